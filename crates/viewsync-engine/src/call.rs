@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::commands::{Command, Words};
 use crate::data::{Keyspace, Kind, UndoLog};
 use crate::error::Result;
-use crate::format::{self, edit::Edit};
+use crate::format::{self, edit::Edit, effects::Cause};
 use crate::limits::{
     BYTES_PER_STEP, Budget, MAX_WRITE_BYTES, OUT_OF_MEMORY, REPLY_TOO_LARGE, STEPS_PER_EDIT,
     WRITE_TOO_LARGE,
@@ -25,6 +25,10 @@ pub struct Call {
     pub undo: UndoLog,
     /// The encoded edits that are not yet in a decision.
     pub edits: Vec<u8>,
+    /// Likewise for their causes.
+    pub causes: Vec<u8>,
+    /// How many edits the group had made before those.
+    sealed_version: u64,
     pub host: Arc<dyn Host>,
     pub scripting: Scripting,
 
@@ -33,7 +37,9 @@ pub struct Call {
     pub reply: Reply,
     pub budget: Budget,
     pub random: fastrand::Rng,
-    edits_before: usize,
+    unsealed_before: usize,
+    /// That of the edits which are being made.
+    cause: Cause<'static>,
 }
 
 impl Call {
@@ -42,13 +48,16 @@ impl Call {
             keys: Keyspace::default(),
             undo: UndoLog::new(),
             edits: Vec::new(),
+            causes: Vec::new(),
+            sealed_version: 0,
             host: host.clone(),
             scripting: Scripting::default(),
             context: Context::at(0),
             reply: Reply::default(),
             budget: Budget::new(host),
             random: fastrand::Rng::with_seed(0),
-            edits_before: 0,
+            unsealed_before: 0,
+            cause: Cause::default(),
         }
     }
 
@@ -64,8 +73,14 @@ impl Call {
         self.reply.protocol = context.protocol;
         self.budget.begin(context.time_limit);
         self.random = fastrand::Rng::with_seed(context.seed ^ self.random.u64(..));
-        self.edits_before = self.edits.len();
+        self.unsealed_before = self.unsealed_bytes();
+        let (edits, causes) = (self.edits.len(), self.causes.len());
         let (undo, version, bytes) = (self.undo.len(), self.keys.version(), self.keys.bytes());
+        if edits == 0 {
+            self.sealed_version = version;
+        }
+        let next = version - self.sealed_version;
+        self.cause = Cause { edits: next..next, event: "", author: context.author };
 
         let mut outcome = work(self);
         if self.keys.bytes() > bytes.max(context.max_memory_bytes) {
@@ -73,7 +88,8 @@ impl Call {
         }
         outcome.inspect_err(|error| {
             self.keys.undo(self.undo.drain(undo..), version);
-            self.edits.truncate(self.edits_before);
+            self.edits.truncate(edits);
+            self.causes.truncate(causes);
             self.reply.bytes.clear();
             self.reply.error(error);
         })
@@ -84,14 +100,26 @@ impl Call {
         // So a command never sees a key whose time is up.
         command.keys(words).try_for_each(|key| self.expire_if_due(key))?;
         let start = self.reply.bytes.len();
+        self.announce(command.event);
         if let Err(error) = (command.handler)(self, words) {
             self.reply.bytes.truncate(start);
             self.reply.error(&error);
         }
+        self.announce("");
         if self.reply.is_too_large() {
             self.budget.refuse(REPLY_TOO_LARGE);
         }
         self.budget.spend(words.len() + (self.reply.bytes.len() - start) / BYTES_PER_STEP)
+    }
+
+    /// The command's next edits are for one key, and together are this keyspace event. With "", each is its own.
+    pub fn announce(&mut self, event: &'static str) {
+        let (ended, next) = (&mut self.cause, self.keys.version() - self.sealed_version);
+        ended.edits.end = next;
+        if !ended.edits.is_empty() && (!ended.event.is_empty() || ended.author.is_some()) {
+            format::append(&*ended, &mut self.causes);
+        }
+        (ended.edits.start, ended.event) = (next, event);
     }
 
     pub fn now_ms(&self) -> i64 {
@@ -108,7 +136,11 @@ impl Call {
     }
 
     pub fn written_bytes(&self) -> usize {
-        self.edits.len() - self.edits_before
+        self.unsealed_bytes() - self.unsealed_before
+    }
+
+    pub fn unsealed_bytes(&self) -> usize {
+        self.edits.len() + self.causes.len()
     }
 
     pub fn edit(&mut self, edit: Edit) -> Result {

@@ -152,7 +152,7 @@ impl Engine {
 
     /// About how large a decision [`Engine::seal`] would give now.
     pub fn unsealed_bytes(&self) -> usize {
-        self.call.edits.len()
+        self.call.unsealed_bytes()
     }
 
     /// Makes one decision of all edits since the last, or gives `None` if there were none.
@@ -162,10 +162,12 @@ impl Engine {
         }
         let (from, to) =
             (self.in_flight.back().unwrap_or(&self.settled).version, self.call.keys.version());
-        let decision = decision::encode(from, to, &self.call.edits);
+        let decision = decision::encode(from, to, &self.call.edits, &self.call.causes);
         self.in_flight.push_back(self.present());
-        self.call.edits.clear();
-        self.call.edits.shrink_to(KEPT_BUFFER_BYTES);
+        for sealed in [&mut self.call.edits, &mut self.call.causes] {
+            sealed.clear();
+            sealed.shrink_to(KEPT_BUFFER_BYTES);
+        }
         Some(decision)
     }
 
@@ -205,6 +207,7 @@ impl Engine {
     pub fn discard(&mut self) {
         self.call.keys.undo(self.call.undo.drain(..), self.settled.version);
         self.call.edits.clear();
+        self.call.causes.clear();
         self.in_flight.clear();
     }
 

@@ -21,6 +21,8 @@ pub struct Context {
     /// How long the request may run, by [`Host::stopwatch`]. Undoing it can take as long again, so keep this
     /// below half of the time after which a silent member is evicted.
     pub time_limit: Duration,
+    /// Any number, which comes back in the [effects](crate::effects) of this request. It is for `NOLOOP`.
+    pub author: Option<u64>,
 }
 
 impl Context {
@@ -32,6 +34,7 @@ impl Context {
             seed: now_ms,
             protocol: Protocol::Resp2,
             max_memory_bytes: 1 << 30,
+            author: None,
             time_limit: Duration::from_millis(80),
         }
     }

@@ -76,6 +76,9 @@ pub struct Caller {
     /// For the user `operator`, from [`KnownEra::operator`](crate::KnownEra::operator).
     #[n(1)]
     pub operator: Option<Operator>,
+    /// Marks its changes, if it is not to be told of them.
+    #[n(2)]
+    pub author: Option<u64>,
 }
 
 /// Which halt an operator's writes are meant for.

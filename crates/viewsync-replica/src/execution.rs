@@ -114,6 +114,7 @@ impl<'a> Execution<'a> {
     fn answer(&mut self, caller: &Caller, request: &Request) -> bool {
         let (version, start) = (self.state.engine.version(), self.bytes.len());
         self.context.protocol = if caller.speaks_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        self.context.author = caller.author;
         match self.check(caller, request) {
             Ok(command) => self.carry_out(request, command),
             Err(Bar::Refused(why)) => self.write_error(&why),

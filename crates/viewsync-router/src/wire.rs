@@ -101,9 +101,11 @@ pub struct Interest {
     /// A script or a transaction can publish to another group's channel.
     #[n(3)]
     pub foreign_channels: bool,
-    /// Every key that is deleted or expires.
-    #[n(4)]
-    pub removals: bool,
+    /// The channels of keyspace events, and their patterns.
+    #[cbor(n(6), default, with = "topics")]
+    pub event_channels: BTreeMap<Bytes, u32>,
+    #[cbor(n(7), default, with = "topics")]
+    pub event_patterns: BTreeMap<Bytes, u32>,
     /// Every change to a key with one of these.
     #[cbor(n(5), with = "byte_strings")]
     pub prefixes: Vec<Bytes>,
@@ -127,12 +129,12 @@ pub enum Event {
     /// Those that follow are of the decision that ends here.
     #[n(0)]
     Decision(#[n(0)] Position),
+    /// A tracked key, and the author of the change.
     #[n(1)]
-    Changed(#[cbor(n(0), with = "tagged::bytes")] Bytes),
-    #[n(2)]
-    Deleted(#[cbor(n(0), with = "tagged::bytes")] Bytes),
-    #[n(3)]
-    Expired(#[cbor(n(0), with = "tagged::bytes")] Bytes),
+    Changed(#[cbor(n(0), with = "tagged::bytes")] Bytes, #[n(1)] Option<u64>),
+    /// A keyspace event's name, and its key.
+    #[n(6)]
+    Keyspace(#[n(0)] String, #[cbor(n(1), with = "tagged::bytes")] Bytes),
     #[n(4)]
     Flushed,
     #[n(5)]

@@ -39,6 +39,42 @@ fn a_lapsed_hold_is_announced() {
 }
 
 #[test]
+fn keyspace_events_name_their_commands_until_a_client_turns_them_off() {
+    let fleet = two_groups();
+    let [mut listener, mut beside, mut writer] = [2, 2, 0].map(|it| fleet.client(it));
+    listener.transcript("SUBSCRIBE __keyspace@0__:k => subscribe...");
+    let mut expect = |events: &[&str]| {
+        events
+            .iter()
+            .for_each(|it| assert_eq!(listener.hear(), format!("message,__keyspace@0__:k,{it}")));
+    };
+    writer.pipeline(["SET other 1", "SET k 1 EX 90", "INCR k", "DEL k", "RPUSH k a b", "LPOP k 2"]);
+    expect(&["set", "expire", "incrby", "del", "rpush", "lpop", "del"]);
+    beside.transcript(
+        "CONFIG GET notify-keyspace-events => notify-keyspace-events,AKE
+         CONFIG SET notify-keyspace-events K? => ERR...
+         CONFIG SET notify-keyspace-events Kh => OK
+         CONFIG GET notify-keyspace-events => notify-keyspace-events,hK",
+    );
+    writer.pipeline(["SET k 1", "DEL k", "HSET k f v g w"]);
+    expect(&["hset"]);
+}
+
+#[test]
+fn with_noloop_a_client_is_told_only_of_the_changes_of_others() {
+    let fleet = two_groups();
+    for mode in ["NOLOOP", "BCAST NOLOOP"] {
+        let [mut client, mut other] = [2; 2].map(|it| fleet.client(it));
+        client.transcript(&format!("HELLO 3 => server... \n CLIENT TRACKING ON {mode} => OK"));
+        client.pipeline(["MGET {a}own {a}both", "MSET {a}own 1 {a}both 1"]);
+        other.transcript("SET {a}both 2 => OK");
+        assert_eq!(client.hear(), ">invalidate {a}both");
+        client.transcript("PEXPIRE {a}own 1 => :1");
+        assert_eq!(client.hear(), ">invalidate {a}own");
+    }
+}
+
+#[test]
 fn a_subscriber_gets_each_message_once_and_in_order_while_owners_crash() {
     let mut fleet =
         Fleet::start(5, "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 2000");

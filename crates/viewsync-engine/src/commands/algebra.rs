@@ -150,6 +150,9 @@ pub fn store<'a>(
     mut members: impl ExactSizeIterator<Item = Scored<'a>>,
 ) -> Result {
     call.reply.integer(members.len());
+    if members.len() == 0 {
+        call.announce("");
+    }
     call.delete(key)?;
     members.try_for_each(|(member, score)| match kind {
         Kind::Sorted => call.edit(Edit::PutScore { key, member, score }),

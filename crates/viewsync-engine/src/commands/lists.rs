@@ -3,6 +3,7 @@
 use super::Words;
 use super::arguments::{End, at_least, ranks, signed_count, take, take_option};
 use super::keys;
+use super::pops::pop_event;
 use crate::call::Call;
 use crate::data::Kind::List;
 use crate::data::{Collection, Member};
@@ -168,7 +169,9 @@ pub fn shift(call: &mut Call, words: &Words, from: End, to: End) -> Result {
     call.reply.bulk_or_null(element.as_ref().map(Member::name));
     let Some(element) = element else { return Ok(()) };
     // It is added first, so that a list of one that is rotated keeps its deadline.
+    call.announce(if to == End::Front { "lpush" } else { "rpush" });
     push_one(call, destination, to, element.name())?;
     let len = call.keys.collection(source, List)?.len();
+    call.announce(pop_event(List, from));
     call.remove_range(source, List, from.window(0..len, 0, 1))
 }

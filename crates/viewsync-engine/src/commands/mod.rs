@@ -57,6 +57,8 @@ pub struct Command {
     key_count_at: Option<(usize, usize)>,
     /// A script cannot call it, and its arguments may be larger than a value.
     pub(crate) is_scripting: bool,
+    /// Its keyspace event, unless its handler [announces](Call::announce) that, or each edit has its own.
+    pub(crate) event: &'static str,
     pub(crate) handler: Handler,
 }
 

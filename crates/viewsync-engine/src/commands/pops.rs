@@ -21,7 +21,17 @@ fn pop_with(
     let ranks = end.window(0..held.len(), 0, count);
     call.budget.visit(ranks.len())?;
     answer(&mut call.reply, &mut held.range(end.walk(ranks.clone())));
+    call.announce(pop_event(kind, end));
     call.remove_range(key, kind, ranks)
+}
+
+pub fn pop_event(kind: Kind, end: End) -> &'static str {
+    match (kind, end) {
+        (Kind::List, End::Front) => "lpop",
+        (Kind::List, End::Back) => "rpop",
+        (_, End::Front) => "zpopmin",
+        (_, End::Back) => "zpopmax",
+    }
 }
 
 fn write_scored(reply: &mut Reply, member: &Member) {

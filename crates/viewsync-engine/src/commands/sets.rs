@@ -55,6 +55,7 @@ pub fn smove(call: &mut Call, words: &Words) -> Result {
     let is_member = source.get(member).is_some();
     if is_member && from != to {
         call.remove(from, Set, member)?;
+        call.announce("sadd");
         add(call, to, member)?;
     }
     call.reply.flag(is_member);

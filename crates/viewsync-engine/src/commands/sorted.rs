@@ -82,6 +82,9 @@ pub fn zadd(call: &mut Call, words: &Words) -> Result {
     let scores =
         pairs.iter().map(|[score, _]| float(score)).collect::<Result<SmallVec<[f64; 8]>>>()?;
 
+    if increments {
+        call.announce("zincr");
+    }
     let (mut count, mut last_score) = (0, None);
     for (mut score, [_, member]) in scores.into_iter().zip(pairs) {
         call.budget.search(member)?;

@@ -153,7 +153,10 @@ impl<'a> Options<'a> {
         deadline: Option<Deadline>,
     ) -> Result {
         match self.has_other_expiry {
-            true => store_keeping_deadline(call, key, value),
+            true => {
+                call.announce("set");
+                store_keeping_deadline(call, key, value)
+            }
             false => store(call, key, value, deadline),
         }
     }

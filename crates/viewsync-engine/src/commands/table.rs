@@ -51,25 +51,25 @@ pub static COMMANDS: &[Command] = &[
         .help("key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]", "Returns a string, and sets its expiry"),
     writes("delex", -2, strings::delex)
         .help("key [IFEQ value|IFNE value|IFDEQ digest|IFDNE digest]", "Deletes a string, depending on its value"),
-    writes("append", 3, strings::append)
+    writes("append", 3, strings::append).event("append")
         .help("key value", "Adds to the end of a string"),
-    writes("setrange", 4, strings::setrange)
+    writes("setrange", 4, strings::setrange).event("setrange")
         .help("key offset value", "Overwrites part of a string"),
-    writes("incr", 2, |call, words| counters::add(call, words, 1))
+    writes("incr", 2, |call, words| counters::add(call, words, 1)).event("incrby")
         .help("key", "Adds one to a number"),
-    writes("decr", 2, |call, words| counters::add(call, words, -1))
+    writes("decr", 2, |call, words| counters::add(call, words, -1)).event("incrby")
         .help("key", "Takes one from a number"),
-    writes("incrby", 3, counters::incrby)
+    writes("incrby", 3, counters::incrby).event("incrby")
         .help("key amount", "Adds to a number"),
-    writes("decrby", 3, counters::decrby)
+    writes("decrby", 3, counters::decrby).event("incrby")
         .help("key amount", "Takes from a number"),
-    writes("incrbyfloat", 3, counters::incrbyfloat)
+    writes("incrbyfloat", 3, counters::incrbyfloat).event("incrbyfloat")
         .help("key amount", "Adds a fraction to a number"),
     reads("getbit", 3, bits::getbit)
         .help("key offset", "Returns one bit of a string"),
     reads("bitcount", -2, bits::bitcount)
         .help("key [start end [BYTE|BIT]]", "Counts the bits that are set"),
-    writes("setbit", 4, bits::setbit)
+    writes("setbit", 4, bits::setbit).event("setbit")
         .help("key offset 0|1", "Sets one bit of a string, and returns the old one"),
 
     // Keys and expiry
@@ -143,19 +143,19 @@ pub static COMMANDS: &[Command] = &[
         .help("key [count [WITHVALUES]]", "Returns fields at random"),
     reads("hscan", -3, |call, words| scan::members(call, words, Hash))
         .help("key cursor [MATCH pattern] [COUNT count] [NOVALUES]", "Lists fields, a few at a time"),
-    writes("hset", -4, hashes::hset)
+    writes("hset", -4, hashes::hset).event("hset")
         .help("key field value [field value ...]", "Sets fields, and counts the new ones"),
-    writes("hmset", -4, hashes::hmset)
+    writes("hmset", -4, hashes::hmset).event("hset")
         .help("key field value [field value ...]", "Sets fields"),
-    writes("hsetnx", 4, hashes::hsetnx)
+    writes("hsetnx", 4, hashes::hsetnx).event("hset")
         .help("key field value", "Sets a field unless it exists"),
-    writes("hdel", -3, |call, words| keys::remove(call, words, Hash))
+    writes("hdel", -3, |call, words| keys::remove(call, words, Hash)).event("hdel")
         .help("key field [field ...]", "Deletes fields"),
-    writes("hgetdel", -5, hashes::hgetdel)
+    writes("hgetdel", -5, hashes::hgetdel).event("hdel")
         .help("key FIELDS numfields field [field ...]", "Returns fields' values, and deletes them"),
-    writes("hincrby", 4, counters::hincrby)
+    writes("hincrby", 4, counters::hincrby).event("hincrby")
         .help("key field amount", "Adds to a field"),
-    writes("hincrbyfloat", 4, counters::hincrbyfloat)
+    writes("hincrbyfloat", 4, counters::hincrbyfloat).event("hincrbyfloat")
         .help("key field amount", "Adds a fraction to a field"),
 
     // Sets
@@ -179,19 +179,19 @@ pub static COMMANDS: &[Command] = &[
         .help("key [key ...]", "Returns a difference"),
     reads("sintercard", -3, algebra::sintercard).counted_keys(1)
         .help("numkeys key [key ...] [LIMIT limit]", "Counts an intersection"),
-    writes("sadd", -3, sets::sadd)
+    writes("sadd", -3, sets::sadd).event("sadd")
         .help("key member [member ...]", "Adds members"),
-    writes("srem", -3, |call, words| keys::remove(call, words, Set))
+    writes("srem", -3, |call, words| keys::remove(call, words, Set)).event("srem")
         .help("key member [member ...]", "Removes members"),
-    writes("spop", -2, sampling::spop)
+    writes("spop", -2, sampling::spop).event("spop")
         .help("key [count]", "Removes and returns members at random"),
-    writes("smove", 4, sets::smove).keys_at(1, 2, 1)
+    writes("smove", 4, sets::smove).keys_at(1, 2, 1).event("srem")
         .help("source destination member", "Moves a member to another set"),
-    writes("sinterstore", -3, |call, words| algebra::store_set(call, words, Intersection)).all_keys()
+    writes("sinterstore", -3, |call, words| algebra::store_set(call, words, Intersection)).all_keys().event("sinterstore")
         .help("destination key [key ...]", "Stores an intersection"),
-    writes("sunionstore", -3, |call, words| algebra::store_set(call, words, Union)).all_keys()
+    writes("sunionstore", -3, |call, words| algebra::store_set(call, words, Union)).all_keys().event("sunionstore")
         .help("destination key [key ...]", "Stores a union"),
-    writes("sdiffstore", -3, |call, words| algebra::store_set(call, words, Difference)).all_keys()
+    writes("sdiffstore", -3, |call, words| algebra::store_set(call, words, Difference)).all_keys().event("sdiffstore")
         .help("destination key [key ...]", "Stores a difference"),
 
     // Sorted sets
@@ -233,17 +233,17 @@ pub static COMMANDS: &[Command] = &[
         .help("numkeys key [key ...] [WITHSCORES]", "Returns a difference"),
     reads("zintercard", -3, algebra::zintercard).counted_keys(1)
         .help("numkeys key [key ...] [LIMIT limit]", "Counts an intersection"),
-    writes("zadd", -4, sorted::zadd)
+    writes("zadd", -4, sorted::zadd).event("zadd")
         .help("key [NX|XX] [GT|LT] [CH] [INCR] score member [score member ...]", "Adds members, or sets their scores"),
     writes("zincrby", 4, sorted::zincrby)
         .help("key amount member", "Adds to a member's score"),
-    writes("zrem", -3, |call, words| keys::remove(call, words, Sorted))
+    writes("zrem", -3, |call, words| keys::remove(call, words, Sorted)).event("zrem")
         .help("key member [member ...]", "Removes members"),
-    writes("zremrangebyrank", 4, |call, words| ranges::remove(call, words, Rank))
+    writes("zremrangebyrank", 4, |call, words| ranges::remove(call, words, Rank)).event("zremrangebyrank")
         .help("key start stop", "Removes the members between two ranks"),
-    writes("zremrangebyscore", 4, |call, words| ranges::remove(call, words, Score))
+    writes("zremrangebyscore", 4, |call, words| ranges::remove(call, words, Score)).event("zremrangebyscore")
         .help("key min max", "Removes the members between two scores"),
-    writes("zremrangebylex", 4, |call, words| ranges::remove(call, words, Name))
+    writes("zremrangebylex", 4, |call, words| ranges::remove(call, words, Name)).event("zremrangebylex")
         .help("key min max", "Removes the members between two names"),
     writes("zpopmin", -2, |call, words| pops::zpop(call, words, Front))
         .help("key [count]", "Removes and returns the lowest members"),
@@ -251,13 +251,13 @@ pub static COMMANDS: &[Command] = &[
         .help("key [count]", "Removes and returns the highest members"),
     writes("zmpop", -4, |call, words| pops::mpop(call, words, Sorted)).counted_keys(1)
         .help("numkeys key [key ...] MIN|MAX [COUNT count]", "Pops from the first sorted set that exists"),
-    writes("zrangestore", -5, ranges::zrangestore).keys_at(1, 2, 1)
+    writes("zrangestore", -5, ranges::zrangestore).keys_at(1, 2, 1).event("zrangestore")
         .help("destination key start stop [BYSCORE|BYLEX] [REV] [LIMIT offset count]", "Stores a range of members"),
-    writes("zinterstore", -4, |call, words| algebra::store_sorted(call, words, Intersection)).counted_keys(2).keys_at(1, 1, 1)
+    writes("zinterstore", -4, |call, words| algebra::store_sorted(call, words, Intersection)).counted_keys(2).keys_at(1, 1, 1).event("zinterstore")
         .help("destination numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX|COUNT]", "Stores an intersection"),
-    writes("zunionstore", -4, |call, words| algebra::store_sorted(call, words, Union)).counted_keys(2).keys_at(1, 1, 1)
+    writes("zunionstore", -4, |call, words| algebra::store_sorted(call, words, Union)).counted_keys(2).keys_at(1, 1, 1).event("zunionstore")
         .help("destination numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX|COUNT]", "Stores a union"),
-    writes("zdiffstore", -4, |call, words| algebra::store_sorted(call, words, Difference)).counted_keys(2).keys_at(1, 1, 1)
+    writes("zdiffstore", -4, |call, words| algebra::store_sorted(call, words, Difference)).counted_keys(2).keys_at(1, 1, 1).event("zdiffstore")
         .help("destination numkeys key [key ...]", "Stores a difference"),
 
     // Lists
@@ -269,13 +269,13 @@ pub static COMMANDS: &[Command] = &[
         .help("key start stop", "Returns a range of elements"),
     reads("lpos", -3, lists::lpos)
         .help("key element [RANK rank] [COUNT count] [MAXLEN length]", "Finds an element"),
-    writes("lpush", -3, |call, words| lists::push(call, words, Front))
+    writes("lpush", -3, |call, words| lists::push(call, words, Front)).event("lpush")
         .help("key element [element ...]", "Adds to the front"),
-    writes("rpush", -3, |call, words| lists::push(call, words, Back))
+    writes("rpush", -3, |call, words| lists::push(call, words, Back)).event("rpush")
         .help("key element [element ...]", "Adds to the back"),
-    writes("lpushx", -3, |call, words| lists::pushx(call, words, Front))
+    writes("lpushx", -3, |call, words| lists::pushx(call, words, Front)).event("lpush")
         .help("key element [element ...]", "Adds to the front of a list that exists"),
-    writes("rpushx", -3, |call, words| lists::pushx(call, words, Back))
+    writes("rpushx", -3, |call, words| lists::pushx(call, words, Back)).event("rpush")
         .help("key element [element ...]", "Adds to the back of a list that exists"),
     writes("lpop", -2, |call, words| pops::pop(call, words, Front))
         .help("key [count]", "Removes and returns the first elements"),
@@ -283,13 +283,13 @@ pub static COMMANDS: &[Command] = &[
         .help("key [count]", "Removes and returns the last elements"),
     writes("lmpop", -4, |call, words| pops::mpop(call, words, List)).counted_keys(1)
         .help("numkeys key [key ...] LEFT|RIGHT [COUNT count]", "Pops from the first list that exists"),
-    writes("lset", 4, lists::lset)
+    writes("lset", 4, lists::lset).event("lset")
         .help("key index element", "Replaces an element"),
-    writes("linsert", 5, lists::linsert)
+    writes("linsert", 5, lists::linsert).event("linsert")
         .help("key BEFORE|AFTER pivot element", "Adds an element beside another"),
-    writes("lrem", 4, lists::lrem)
+    writes("lrem", 4, lists::lrem).event("lrem")
         .help("key count element", "Removes elements by value"),
-    writes("ltrim", 4, lists::ltrim)
+    writes("ltrim", 4, lists::ltrim).event("ltrim")
         .help("key start stop", "Keeps only a range of elements"),
     writes("lmove", 5, lists::lmove).keys_at(1, 2, 1)
         .help("source destination LEFT|RIGHT LEFT|RIGHT", "Moves an element to another list"),
@@ -345,6 +345,7 @@ const fn reads(name: &'static str, arity: i64, handler: Handler) -> Command {
         route: OneGroup,
         key_count_at: None,
         is_scripting: false,
+        event: "",
         handler,
     }
 }
@@ -360,6 +361,10 @@ impl Command {
 
     const fn keys_at(self, first: i64, last: i64, step: i64) -> Command {
         Command { fixed_keys: [first, last, step], ..self }
+    }
+
+    const fn event(self, event: &'static str) -> Command {
+        Command { event, ..self }
     }
 
     const fn all_keys(self) -> Command {

@@ -5,6 +5,7 @@
 
 pub mod decision;
 pub mod edit;
+pub mod effects;
 pub mod snapshot;
 
 const VERSION: u32 = 1;

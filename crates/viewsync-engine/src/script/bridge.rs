@@ -60,6 +60,8 @@ pub fn install(lua: &Lua) -> mlua::Result<()> {
         };
         Ok(())
     })?;
+    redis.set("REDIS_VERSION", "7.4.0")?;
+    redis.set("REDIS_VERSION_NUM", 0x07_04_00)?;
     // A script's effects are always what is replicated, and the engine has no log to write to.
     redis.add("replicate_commands", |_, ()| Ok(true))?;
     redis.set("REPL_ALL", REPLICATE_ALL)?;

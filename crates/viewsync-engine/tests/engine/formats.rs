@@ -5,6 +5,8 @@ use viewsync_engine::{FormatError, Loader, effects};
 use crate::support::Member;
 
 const DECISION: &[u8] = include_bytes!("samples/decision-1.cbor");
+/// The same, with the causes of its edits.
+const WITH_CAUSES: &[u8] = include_bytes!("samples/decision-1-causes.cbor");
 const SNAPSHOT: &[u8] = include_bytes!("samples/snapshot-1.cbor");
 
 /// Makes every kind of edit.
@@ -22,7 +24,7 @@ fn sample() -> (Member, Vec<u8>) {
 #[test]
 fn this_build_writes_the_samples() {
     let (owner, decision) = sample();
-    assert_eq!(decision, DECISION);
+    assert_eq!(decision, WITH_CAUSES);
     assert_eq!(Vec::from_iter(owner.engine.snapshot()), [SNAPSHOT]);
 }
 

@@ -234,6 +234,7 @@ fn a_decision_says_what_it_touched_and_published_in_order() {
     owner.say("SET hold ann PX 5");
     owner.decide();
     owner.context.expired_before_ms += 6;
+    owner.context.author = Some(7);
     let replies = owner.transact(
         &[],
         &[
@@ -249,19 +250,21 @@ fn a_decision_says_what_it_touched_and_published_in_order() {
     assert_eq!(replies, "[2 1 nil OK 2 OK OK]");
     let (decision, mut told) = (owner.decide(), Vec::new());
     effects(&decision, |effect| told.push(effect)).unwrap();
-    use Effect::*;
-    let published = Published { channel: b"heard", message: b"hello", is_sharded: false };
+    let published = Effect::Published { channel: b"heard", message: b"hello", is_sharded: false };
+    let changed =
+        |key: &'static str, event| Effect::Changed { key: key.as_bytes(), event, author: Some(7) };
     assert_eq!(
         told,
         [
-            Changed(b"h"),
+            changed("h", "hset"),
             published,
-            Expired(b"hold"),
-            Changed(b"h"),
-            Changed(b"g"),
-            Deleted(b"g"),
-            Changed(b"k"),
-            Flushed
+            Effect::Changed { key: b"hold", event: "expired", author: None },
+            changed("h", "rename_from"),
+            changed("g", "rename_to"),
+            changed("g", "hdel"),
+            changed("g", "del"),
+            changed("k", "set"),
+            Effect::Flushed
         ]
     );
 }

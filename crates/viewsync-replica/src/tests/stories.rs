@@ -186,7 +186,7 @@ fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     assert_eq!(group.ask(encoded(|out| request::halt(out, epoch))), "+OK");
     let runs = [None, Some(epoch), None].map(|refill| {
         let operator = Some(KnownEra::default().operator(opened, refill));
-        Run { caller: Caller { operator, speaks_resp3: false }, ..run("SET seat ann") }
+        Run { caller: Caller { operator, ..Caller::default() }, ..run("SET seat ann") }
     });
     let refused = refusal::unnamed(&super::group());
     assert_eq!(group.send(&group.batch(runs.clone())), format!("-{refused}|+OK|-{refused}"));

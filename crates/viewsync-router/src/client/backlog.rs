@@ -83,7 +83,11 @@ impl Connection {
         backlog.sent = Some((0, count));
         let requests = Bytes::copy_from_slice(&backlog.encoded[..bytes]);
         let operator = self.handshake.is_operator().then(|| self.orders.describe(net, id));
-        let caller = Caller { speaks_resp3: self.handshake.protocol == Protocol::Resp3, operator };
+        let caller = Caller {
+            speaks_resp3: self.handshake.protocol == Protocol::Resp3,
+            operator,
+            author: self.listening.author(),
+        };
         Some((Run { caller, requests }, has_writes))
     }
 

@@ -45,6 +45,8 @@ struct Tracking {
     mode: Mode,
     redirect: Option<ClientId>,
     prefixes: Vec<Bytes>,
+    /// With `NOLOOP`: a random mark for its own changes.
+    author: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -57,6 +59,10 @@ enum Mode {
 }
 
 impl Listening {
+    pub fn author(&self) -> Option<u64> {
+        self.tracking.as_ref()?.author
+    }
+
     pub fn end_request(&mut self) {
         self.is_excepted = false;
     }
@@ -203,7 +209,7 @@ pub fn describe_topics(cx: &Context, verb: &[u8], args: &Words) -> Outcome<Value
 }
 
 impl Tracking {
-    fn parse(mut options: &Words) -> Outcome<Tracking> {
+    fn parse(mut options: &Words, author: u64) -> Outcome<Tracking> {
         let mut tracking = Tracking::default();
         while let [option, rest @ ..] = options {
             options = rest;
@@ -218,8 +224,7 @@ impl Tracking {
                 (b"bcast", _, Mode::EveryRead) => tracking.mode = Mode::Broadcast,
                 (b"optin", _, Mode::EveryRead) => tracking.mode = Mode::OptIn,
                 (b"optout", _, Mode::EveryRead) => tracking.mode = Mode::OptOut,
-                // An edit does not say whose it is, so the client hears of its own too.
-                (b"noloop", ..) => {}
+                (b"noloop", ..) => tracking.author = Some(author),
                 _ => return fail("ERR syntax error"),
             }
         }
@@ -278,8 +283,9 @@ impl Connection {
             (Some(Mode::OptOut), false) => &["on", "optout"],
             (Some(Mode::OptOut), true) => &["on", "optout", "caching-no"],
         };
+        let noloop = self.listening.author().map(|_| "noloop");
         Value::map([
-            ("flags", Value::array(flags.iter().copied().map(Value::bulk))),
+            ("flags", Value::array(flags.iter().copied().chain(noloop).map(Value::bulk))),
             ("redirect", Value::Integer(tracking.map_or(-1, |it| it.redirect.unwrap_or(0) as i64))),
             (
                 "prefixes",
@@ -299,8 +305,9 @@ impl Connection {
     }
 
     fn begin_tracking(&mut self, cx: &mut Context, options: &Words) -> Outcome<Value> {
+        let author = self.listening.author().unwrap_or_else(|| cx.net.random.u64(..));
         let (mut new, old, client) =
-            (Tracking::parse(options)?, self.listening.tracking.clone(), self.id());
+            (Tracking::parse(options, author)?, self.listening.tracking.clone(), self.id());
         new.prefixes.extend(old.iter().flat_map(|it| it.prefixes.clone()));
         new.prefixes.sort();
         new.prefixes.dedup_by(|next, kept| next.starts_with(kept));
@@ -318,6 +325,7 @@ impl Connection {
         } else if old.is_none() {
             cx.feeds.track(client, Some(Tracker::Reads(Default::default())));
         }
+        cx.feeds.tracking.authors.extend(new.author.map(|it| (client, it)));
         self.listening.tracking = Some(new);
         Ok(Value::OK)
     }

@@ -9,7 +9,7 @@ use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
 
 use super::connection::{Connection, Context, Outcome, Words, fail, number};
 use super::listening::describe_topics;
-use crate::feed::Kind;
+use crate::feed::{EventFilter, Kind};
 use crate::net::Net;
 
 /// Each has its name, its arity as Redis counts it, its syntax and its summary.
@@ -42,14 +42,15 @@ const OWN: &[(&str, i64, &str, &str)] = &[
 ];
 
 /// What `CONFIG GET` says. Libraries and `redis-benchmark` ask for these.
-const SETTINGS: [(&str, &str); 6] = [
+const SETTINGS: [(&str, &str); 5] = [
     ("save", ""),
     ("appendonly", "no"),
     ("databases", "1"),
     ("maxmemory-policy", "noeviction"),
-    ("notify-keyspace-events", "gxKE"),
     ("timeout", "0"),
 ];
+
+const EVENTS_SETTING: &str = "notify-keyspace-events";
 
 pub fn specs() -> &'static [CommandSpec] {
     static SPECS: LazyLock<Vec<CommandSpec>> = LazyLock::new(|| {
@@ -101,7 +102,7 @@ impl Connection {
             "pubsub" => describe_topics(cx, args[0], &args[1..])?,
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
             "info" => Value::bulk(info(cx.net, cx.others.len() + 1)),
-            "config" => config(args[0], &args[1..])?,
+            "config" => config(&mut cx.feeds.topics.event_filter, args[0], &args[1..])?,
             "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
             "cluster" => return fail("ERR This instance has cluster support disabled"),
             "wait" => self
@@ -153,17 +154,21 @@ impl Connection {
     }
 }
 
-fn config(verb: &[u8], args: &Words) -> Outcome<Value> {
+fn config(events: &mut EventFilter, verb: &[u8], args: &Words) -> Outcome<Value> {
     match (&verb.to_ascii_lowercase()[..], args) {
         (b"get", [_, ..]) => {
             let is_asked = |name: &str| {
                 args.iter().any(|it| matches_pattern(&it.to_ascii_lowercase(), name.as_bytes()))
             };
-            let asked = SETTINGS.into_iter().filter(|(name, _)| is_asked(name));
-            Ok(Value::map(asked.map(|(name, value)| (name, Value::bulk(value)))))
+            let fixed = SETTINGS.into_iter().map(|(name, value)| (name, Value::bulk(value)));
+            let all = fixed.chain([(EVENTS_SETTING, Value::bulk(events.letters()))]);
+            Ok(Value::map(all.filter(|(name, _)| is_asked(name))))
         }
-        // The events that there are, are always on.
-        (b"set", [name, _]) if name.eq_ignore_ascii_case(b"notify-keyspace-events") => {
+        (b"set", [name, letters]) if name.eq_ignore_ascii_case(EVENTS_SETTING.as_bytes()) => {
+            let Some(filter) = EventFilter::parse(letters) else {
+                return fail("ERR Invalid event class character. Use 'Ag$lshzxeKEtmdn'.");
+            };
+            *events = filter;
             Ok(Value::OK)
         }
         _ => fail("ERR settings are changed in the fleet file"),

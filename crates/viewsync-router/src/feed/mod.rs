@@ -4,6 +4,7 @@
 //! clients want to hear of a group *follows* it: it asks the owner for what comes after the last position that it
 //! has seen. So it misses nothing when the owner changes, and knows when it has missed something.
 
+mod keyspace;
 mod source;
 mod topics;
 mod tracking;
@@ -11,6 +12,7 @@ mod tracking;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+pub use keyspace::EventFilter;
 pub use source::{Audience, Source};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
 use tracking::Tracking;
@@ -149,12 +151,8 @@ impl Feeds {
                 self.tracking.broadcast(sink);
                 *decision = *next;
             }
-            Event::Changed(key) => self.tracking.note_change(key, *decision, sink),
-            Event::Deleted(key) | Event::Expired(key) => {
-                self.tracking.note_change(key, *decision, sink);
-                let name = if let Event::Deleted(_) = event { "del" } else { "expired" };
-                self.topics.publish_removal(name.as_bytes(), key, sink);
-            }
+            Event::Changed(key, author) => self.tracking.note_change(key, *author, *decision, sink),
+            Event::Keyspace(event, key) => self.topics.publish_event(event, key, sink),
             Event::Flushed => self.tracking.invalidate_group(id, sink),
             Event::Published { channel, message, is_sharded: true } => {
                 self.topics.publish_sharded(channel, message, sink);
@@ -216,7 +214,12 @@ impl Feeds {
                 let count = clients.len() as u32;
                 match (Origin::of(kind, topic), kind) {
                     (Origin::ThisServer, _) => {}
-                    (Origin::Removals, _) => everywhere.removals = true,
+                    (Origin::Keyspace, Kind::Pattern) => {
+                        everywhere.event_patterns.insert(topic.clone(), count);
+                    }
+                    (Origin::Keyspace, _) => {
+                        everywhere.event_channels.insert(topic.clone(), count);
+                    }
                     (Origin::Publishers, Kind::Pattern) => {
                         everywhere.patterns.insert(topic.clone(), count);
                     }
@@ -257,7 +260,7 @@ impl Feeds {
             for (topic, clients) in self.topics.all(kind) {
                 let is_affected = match (Origin::of(kind, topic), kind) {
                     (Origin::ThisServer, _) => false,
-                    (Origin::Removals, _) | (_, Kind::Pattern) => true,
+                    (Origin::Keyspace, _) | (_, Kind::Pattern) => true,
                     (_, Kind::Channel) if has_gap => true,
                     _ => net.groups.home_of_channel(topic) == Some(id),
                 };

@@ -7,6 +7,7 @@ use viewsync_engine::{Effect, effects, matches_pattern};
 use viewsync_proto::{Name, Time};
 use viewsync_replica::{Changes, Position, Share};
 
+use super::keyspace;
 use crate::limits::{BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES};
 use crate::net::{Asker, GroupId, Net};
 use crate::timing::{FEED_BEAT, FEED_LOST};
@@ -49,24 +50,48 @@ impl Interest {
         patterns.map(|it| it.1).chain(named.get(channel)).map(|&count| count as usize).sum()
     }
 
-    fn event_for(&self, effect: Effect, changes: &Changes, share: Option<&Share>) -> Option<Event> {
-        let is_tracked = |key: &[u8]| self.prefixes.iter().any(|it| key.starts_with(it));
+    fn has_listeners(&self, event: &str, key: &[u8]) -> bool {
+        let is_wanted = |channel: &Vec<u8>| {
+            self.event_channels.contains_key(&channel[..])
+                || self.event_patterns.keys().any(|it| matches_pattern(it, channel))
+        };
+        self.event_channels.len() + self.event_patterns.len() > 0
+            && keyspace::channels(event, key).iter().any(is_wanted)
+    }
+
+    fn add_events(
+        &self,
+        to: &mut Vec<Event>,
+        effect: Effect,
+        changes: &Changes,
+        share: Option<&Share>,
+    ) {
         let is_foreign =
             |channel| self.foreign_channels && share.is_none_or(|it| !it.contains(channel));
         let keep = |part| changes.edits.slice_ref(part);
-        Some(match effect {
-            Effect::Changed(key) if is_tracked(key) => Event::Changed(keep(key)),
-            Effect::Deleted(key) if self.removals || is_tracked(key) => Event::Deleted(keep(key)),
-            Effect::Expired(key) if self.removals || is_tracked(key) => Event::Expired(keep(key)),
-            Effect::Flushed if !self.prefixes.is_empty() => Event::Flushed,
+        match effect {
+            Effect::Changed { key, event, author } => {
+                let is_told = matches!(to.last(), Some(Event::Changed(it, by)) if (&it[..], *by) == (key, author));
+                if !is_told && self.prefixes.iter().any(|it| key.starts_with(it)) {
+                    to.push(Event::Changed(keep(key), author));
+                }
+                if self.has_listeners(event, key) {
+                    to.push(Event::Keyspace(event.into(), keep(key)));
+                }
+            }
+            Effect::Flushed if !self.prefixes.is_empty() => to.push(Event::Flushed),
             Effect::Published { channel, message, is_sharded }
                 if self.subscribers(channel, is_sharded) > 0
                     || !is_sharded && is_foreign(channel) =>
             {
-                Event::Published { channel: keep(channel), message: keep(message), is_sharded }
+                to.push(Event::Published {
+                    channel: keep(channel),
+                    message: keep(message),
+                    is_sharded,
+                })
             }
-            _ => return None,
-        })
+            _ => {}
+        }
     }
 }
 
@@ -161,7 +186,7 @@ impl Source {
         let mut bytes = 0;
         for changes in self.kept.range(first..) {
             news.events.push(Event::Decision(changes.to));
-            let add = |effect| news.events.extend(interest.event_for(effect, changes, share));
+            let add = |effect| interest.add_events(&mut news.events, effect, changes, share);
             news.has_gap |= effects(&changes.edits, add).is_err();
             news.events.pop_if(|last| matches!(last, Event::Decision(_)));
             (news.to, bytes) = (changes.to, bytes + changes.edits.len());

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use viewsync_engine::matches_pattern;
 
+use super::keyspace::{self, EventFilter};
 use super::{Push, Sink};
 use crate::ClientId;
 use crate::limits::ALL_TOPICS_BYTES;
@@ -27,8 +28,7 @@ pub enum Kind {
 #[derive(PartialEq)]
 pub enum Origin {
     ThisServer,
-    /// Keyspace events.
-    Removals,
+    Keyspace,
     Publishers,
 }
 
@@ -42,7 +42,7 @@ impl Origin {
         };
         match kind {
             Kind::Channel if is_own() => Origin::ThisServer,
-            Kind::Channel | Kind::Pattern if topic.starts_with(b"__key") => Origin::Removals,
+            Kind::Channel | Kind::Pattern if topic.starts_with(b"__key") => Origin::Keyspace,
             _ => Origin::Publishers,
         }
     }
@@ -55,6 +55,7 @@ pub struct Topics {
     /// For each kind and client, its topics.
     topics: [BTreeMap<ClientId, BTreeSet<Bytes>>; 3],
     bytes: usize,
+    pub event_filter: EventFilter,
 }
 
 impl Topics {
@@ -117,10 +118,10 @@ impl Topics {
         send(self.all(Kind::Shard).get(channel), &[b"smessage", channel, message], sink);
     }
 
-    pub(super) fn publish_removal(&self, event: &[u8], key: &[u8], sink: Sink) {
-        if self.bytes > 0 {
-            self.publish(Origin::Removals, &[b"__keyspace@0__:", key].concat(), event, sink);
-            self.publish(Origin::Removals, &[b"__keyevent@0__:", event].concat(), key, sink);
+    pub(super) fn publish_event(&self, event: &str, key: &[u8], sink: Sink) {
+        let both = keyspace::channels(event, key).into_iter().zip([event.as_bytes(), key]);
+        for ((channel, message), _) in both.zip(self.event_filter.passes(event)).filter(|it| it.1) {
+            self.publish(Origin::Keyspace, &channel, message, sink);
         }
     }
 }

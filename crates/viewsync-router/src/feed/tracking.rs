@@ -22,9 +22,11 @@ pub enum Tracker {
 #[derive(Default)]
 pub struct Tracking {
     pub trackers: BTreeMap<ClientId, Tracker>,
+    /// The mark on each client's own changes, if it is not to be told of them.
+    pub authors: BTreeMap<ClientId, u64>,
     readers: BTreeMap<Bytes, BTreeMap<ClientId, Box<Reader>>>,
-    /// The keys that the present decision has changed, if there are broadcasts.
-    changed: BTreeSet<Bytes>,
+    /// The keys that the present decision has changed, if there are broadcasts. Each has its author, if it had only one.
+    changed: BTreeMap<Bytes, Option<u64>>,
     broadcasts: BTreeMap<Bytes, BTreeSet<ClientId>>,
     bytes: usize,
 }
@@ -47,6 +49,10 @@ pub type Seen = Option<Position>;
 
 fn includes(seen: Seen, change: Position) -> bool {
     seen.is_some_and(|it| it.epoch == change.epoch && it.edits >= change.edits)
+}
+
+fn is_own(authors: &BTreeMap<ClientId, u64>, client: ClientId, author: Option<u64>) -> bool {
+    author.is_some_and(|it| authors.get(&client) == Some(&it))
 }
 
 impl Reader {
@@ -72,7 +78,10 @@ impl Tracking {
         if self.trackers.is_empty() {
             (self.readers, self.bytes) = Default::default();
         }
-        let Some(tracker) = tracker else { return old.is_some() };
+        let Some(tracker) = tracker else {
+            self.authors.remove(&client);
+            return old.is_some();
+        };
         if let Tracker::Broadcast(prefixes) = &tracker {
             for prefix in prefixes {
                 self.broadcasts.entry(prefix.clone()).or_default().insert(client);
@@ -105,12 +114,14 @@ impl Tracking {
         reader.change.is_some_and(|change| !includes(seen, change))
     }
 
-    pub fn note_change(&mut self, key: &Bytes, change: Position, sink: Sink) {
-        self.changed.extend((!self.broadcasts.is_empty()).then(|| key.clone()));
+    pub fn note_change(&mut self, key: &Bytes, author: Option<u64>, change: Position, sink: Sink) {
+        if !self.broadcasts.is_empty() {
+            self.changed.entry(key.clone()).or_insert(author).take_if(|it| Some(*it) != author);
+        }
         let Some(readers) = self.readers.get_mut(key) else { return };
         let before = readers.len();
         readers.retain(|&client, reader| {
-            if reader.note_change(change) {
+            if !is_own(&self.authors, client, author) && reader.note_change(change) {
                 sink(client, Push::Invalidate(std::slice::from_ref(key)));
             }
             reader.unanswered > 0 || reader.copies.is_some()
@@ -125,12 +136,14 @@ impl Tracking {
     pub fn broadcast(&mut self, sink: Sink) {
         let changed = std::mem::take(&mut self.changed);
         for (prefix, clients) in self.broadcasts.iter().filter(|_| !changed.is_empty()) {
-            let keys = changed.range(prefix.clone()..).take_while(|key| key.starts_with(prefix));
-            let keys = Vec::from_iter(keys.cloned());
-            clients
-                .iter()
-                .filter(|_| !keys.is_empty())
-                .for_each(|&client| sink(client, Push::Invalidate(&keys)));
+            let keys = changed.range(prefix.clone()..).take_while(|it| it.0.starts_with(prefix));
+            for &client in clients {
+                let news = keys.clone().filter(|it| !is_own(&self.authors, client, *it.1));
+                let news = Vec::from_iter(news.map(|(key, _)| key.clone()));
+                if !news.is_empty() {
+                    sink(client, Push::Invalidate(&news));
+                }
+            }
         }
     }
 

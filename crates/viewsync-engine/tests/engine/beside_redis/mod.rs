@@ -1,6 +1,7 @@
 //! Random commands get the same replies as from a real Redis. `tests/engine-beside-redis.sh` runs this
 //! on the engine, and `tests/cache-beside-redis.sh` on a running cache.
 
+mod events;
 mod subjects;
 
 use std::io::BufReader;
@@ -285,13 +286,19 @@ fn setting(name: &str) -> String {
 fn random_commands_get_the_replies_that_redis_gives() {
     match std::env::var("SCRATCH_CACHE_PORTS") {
         Ok(ports) => compare_with_redis(Cache::on_ports(&ports), CACHE_CLOCK_ERROR_MS),
-        Err(_) => compare_with_redis(Engines::new(), 0),
+        Err(_) => {
+            compare_with_redis(Engines::new(), 0);
+            events::compare_with_redis();
+        }
     }
 }
 
+fn connect() -> Connection<UnixStream> {
+    Connection(BufReader::new(UnixStream::connect(setting("SCRATCH_REDIS_SOCKET")).unwrap()))
+}
+
 fn compare_with_redis(ours: impl Subject, lag_ms: u64) {
-    let mut redis =
-        Connection(BufReader::new(UnixStream::connect(setting("SCRATCH_REDIS_SOCKET")).unwrap()));
+    let mut redis = connect();
     let is_redis_8 = redis.ask(&["DELEX", "key"]).kind != b'-';
     for ours in viewsync_engine::COMMANDS.iter().filter(|_| is_redis_8) {
         let theirs = redis.ask(&["COMMAND", "INFO", ours.name]).items.remove(0).items;
