@@ -66,7 +66,19 @@ These were run, and the product was not changed. Where it misses an original fig
 The last two are the nearest equivalents, since the originals counted alarms and calls, which are gone.
 The slow view's story passes with its original lone sender, but that is its own root and cannot turn, so the test has three.
 
-## Still open
+## The rest
 
-- 1, 2, 6 to 10, 14, 16 and 17, and the other three tests of 11, were not attempted here.
-- 15 was tried. At 250 ms one way the distant member is still dropped, so that cannot be an ordinary test, and the expected failure is unchanged.
+| | outcome |
+| --- | --- |
+| 1 | Restored. The cache's tests are [durable unless they say otherwise](2027-01-08-flaky-tests.md#the-caches-tests-on-durable-groups) |
+| 2 | Ported to the router's `tests/limits`, with its rates, its 600 timely answers and its 20 s. It sets a deadline of 500 ms, since there is none by default. The one command in a thousand that could not be refused is gone with that kind of command |
+| 6 | Restored with [the planted mistakes](2027-01-08-five-mistakes-uncaught.md) |
+| 7 | Restored. The bystander sends an `MGET` of 800 keys |
+| 8 | All three ported. One is looser by one place: the modest client's second reply is the ninth, and was the eighth, because the first turn of all is a share of a whole batch |
+| 9 | Ported, at 64 MiB |
+| 10 | The operator's test is ported to the router, and the server that hardly runs has a deadline of 1 ms. The slow reader runs against a real server, with 40 MB of replies left unread beyond its deadline. It has 10,000 commands, where the old one had 600,000 small ones |
+| 11 | The other three are ported. Acknowledgements are no longer split over frames, so that test shows that the largest fit for 32 members, where a relay answers for twelve |
+| 14 | Half restored. Beside a lone founder only a majority of the roster is healed, unless files have been edited. An old log is still left out: the simulator rolls a log back only to a copy that differs, so each may be stale |
+| 15 | Not possible as it stands. At 250 ms one way the distant member is still dropped, so the expected failure is unchanged |
+| 16 | A storm of 3,000 strangers against the default limits, from one address and from one IPv6 host |
+| 17 | Both sums are written for the new detector |
