@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use viewsync::Origin;
+use viewsync::ServerStatus;
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
 
@@ -52,6 +53,11 @@ fn remove_fails_while_the_roster_that_a_group_moved_to_is_silent() {
     let mut cluster = Cluster::formed("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "a")]);
     cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "b")]);
     cluster.run("reload").expect(0, &[]);
+    // `reload` does not wait for that, since a is no majority of the roster before.
+    eventually("a has noted the move", || {
+        let status: ServerStatus = serde_json::from_str(&cluster.get('a', "/status")?.1).unwrap();
+        (status.notes.get("g")?.legible()?.configuration.roster.concat() == "b").then_some(())
+    });
     cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION]);
     cluster.run("reload").expect(0, &[]);
     cluster.stop('b', Signal::KILL);
