@@ -21,7 +21,7 @@ use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, explain_handshake, met_plaintext};
-use viewsync::{Fleet, Name, Plaintext, Plan, Server, Standing, Token};
+use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
 use crate::census::Census;
 use crate::error::Error;
@@ -196,7 +196,13 @@ impl Client {
             .values()
             .filter(|it| own.is_none_or(|me| *me.server.name() != it.server));
         let (mut by_layout, mut replies) = (BTreeMap::<u32, Vec<_>>::new(), BTreeMap::new());
-        for it in others {
+        let (ours, asked) = (self.fleet.layout_digest(), BTreeSet::from_iter(groups));
+        let may_know_more = |it: &&ServerStatus| {
+            let unsettled = &survey.vitals[&it.server].unsettled;
+            (it.layout_digest, it.past_digest) != (ours, 0)
+                || unsettled.iter().any(|it| asked.contains(it))
+        };
+        for it in others.filter(may_know_more) {
             let body = if digests.insert(it.past_digest) { &described } else { &named };
             let request = (it.server.clone(), it.server.clone(), body.clone());
             by_layout.entry(it.layout_digest).or_default().push(request);
@@ -206,9 +212,9 @@ impl Client {
             let path = format!("/rosters?layout={layout}");
             replies.extend(self.ask_all(self.at_once(), Method::POST, &path, requests).await);
         }
-        let ours = Some(self.fleet.layout_digest());
-        replies
-            .extend(own.map(|me| (me.server.name().clone(), Ok(me.past_rosters(&sought, ours)))));
+        replies.extend(
+            own.map(|me| (me.server.name().clone(), Ok(me.past_rosters(&sought, Some(ours))))),
+        );
         for (server, reply) in replies {
             let by_group = match reply {
                 Ok(by_group) => by_group,

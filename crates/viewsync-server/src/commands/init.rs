@@ -133,7 +133,8 @@ async fn prepare(client: &Client, args: &Args, order: &Order) -> anyhow::Result<
         if is_settled || pending.is_empty() {
             return Ok((outcome, survey));
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        // Where a look takes long, none is spent too early to count as the second.
+        tokio::time::sleep(began.elapsed().clamp(LOOK_EVERY, SECOND_LOOK_AFTER)).await;
     }
 }
 

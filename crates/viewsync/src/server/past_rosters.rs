@@ -64,10 +64,12 @@ impl Server {
         self.0.past_files.summary().on_deleted_servers.clone()
     }
 
-    /// The groups for which [`Server::settle_rosters`] has anything to forget.
+    /// The groups to which an earlier fleet gave a roster that the present one does not.
     pub fn unsettled_groups(&self) -> Vec<Name> {
-        let all = self.0.past_files.rosters.list();
-        all.iter().filter(|(_, it)| it.0.len() > 1).map(|(group, _)| group.clone()).collect()
+        let (fleet, all) = (self.fleet(), self.0.past_files.rosters.list());
+        let unsettled =
+            all.iter().filter(|(group, it)| it.0.len() > 1 || fleet.group(group).is_none());
+        unsettled.map(|(group, _)| group.clone()).collect()
     }
 
     /// Says that each of these groups has just been seen to run with this roster, and no member to want
