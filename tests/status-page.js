@@ -109,6 +109,7 @@ async function caches({ page, origin, sees, shot, fitsItsWidth }) {
   await sees("#requests b", /^[1-9]/);
   await sees("#latency b", /^≤ [\d.]+ m?s$/);
   await sees("#rows tr", /^arenaok3\/3tw-0[123][\d.,]+≤ [\d.]+ m?s\d+ KiB$/);
+  await sees("#builds", /^Builds\d+\.\d+.*format \d+$/);
   await sees("#certificates", new RegExp(`9 days.*${name(3)}`));
   await sees("#verdict li", `${name(3)} (its certificate expires in 9 days)`);
 
@@ -120,6 +121,7 @@ async function caches({ page, origin, sees, shot, fitsItsWidth }) {
   const quota = setInterval(() => running.get(2).kill(tick++ % 5 ? "SIGSTOP" : "SIGCONT"), 20);
   await sees("#verdict h2", "stalling");
   await sees("#verdict li", /^hurting clients.*\(stalled for \d+%/);
+  await sees("#rows tr", new RegExp(`^arena.*\\(stalled\\)`));
   await shot("cache");
   await page.click("#show-servers");
   await sees(`#rows tr:has-text("${name(2)}") .blamed`, /^\d+%$/);

@@ -205,9 +205,9 @@ impl Collector for Scrape {
         let rows = peers.map(|it| ([("peer", &*it.server)], it.round_trip_ms as f64 / 1e3));
         family(out, "peer_round_trip_seconds", Gauge, "The quicker of the last two pings", rows)?;
 
+        let build = self.status.build.replace(['"', '\\', '\n'], "_");
         let (cluster, server) = (&*self.status.cluster, &*self.status.server);
-        let labels =
-            [("cluster", cluster), ("server", server), ("version", env!("CARGO_PKG_VERSION"))];
+        let labels = [("cluster", cluster), ("server", server), ("version", &*build)];
         family(out, "server_info", Gauge, "Which server this is", [(labels, true)])?;
         if let Some(expires) = self.certificate_expires {
             let help = "When this server's certificate runs out, in Unix time.";

@@ -12,7 +12,7 @@ mod sides;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Fleet, Name, Plaintext, ServerStatus};
+use viewsync::{Fleet, Format, Name, Plaintext, ServerStatus};
 
 pub use self::concerns::{Concern, RENEW_WITHIN_DAYS};
 pub use self::figures::{GroupFigures, ServerFigures, Traffic};
@@ -52,6 +52,9 @@ pub struct Overview {
     /// Each server of the file or, if only some groups were asked about, of those.
     #[serde(default)]
     pub by_server: Vec<ServerFigures>,
+    /// The newest format that every server has, if some group has yet to take it up.
+    #[serde(default)]
+    pub unused_format: Option<Format>,
 }
 
 impl Overview {
@@ -134,6 +137,10 @@ impl Overview {
             let own = Vec::from_iter(own.into_iter().flatten());
             warnings.extend((!own.is_empty()).then(|| (server.clone(), own.join("; "))));
         }
+        let common = survey.answers.values().map(|it| it.newest_format).min();
+        let in_use = groups.iter().filter_map(|it| Some(it.agreed.as_ref()?.format)).min();
+        let unused_format =
+            common.filter(|_| unreachable.is_empty() && in_use.is_some() && in_use < common);
         let peers = survey.answers.values().flat_map(|status| &status.peers);
         Overview {
             cluster: fleet.cluster().clone(),
@@ -147,6 +154,7 @@ impl Overview {
             concerns: Vec::new(),
             traffic: Traffic::at(survey.vitals.values()),
             by_server: Vec::new(),
+            unused_format,
         }
     }
 }

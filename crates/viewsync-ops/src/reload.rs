@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use viewsync::tls::Credentials;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
-use viewsync::{Configuration, Fleet, Name, Server, ServerStatus, Token};
+use viewsync::{BUILD, Configuration, Fleet, Name, Server, ServerStatus, Token};
 
 use crate::application::Application;
 use crate::census::Census;
@@ -225,7 +225,11 @@ impl Reloader {
         let program = program.file_name().unwrap_or_default();
         Verdict {
             preview: Preview { refusal, configurations: [].into(), start_vetoes: [].into() },
-            kind: format!("{program:?} {} {}", running.layout_digest(), fingerprint(running)),
+            kind: format!(
+                "{program:?} {BUILD} {} {}",
+                running.layout_digest(),
+                fingerprint(running)
+            ),
             own_groups: known.chain(listed).collect(),
         }
     }

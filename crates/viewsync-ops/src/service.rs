@@ -88,7 +88,7 @@ impl ServeArgs {
             server = %server.name(),
             peers = %server.local_addr(),
             http = operations.local_addr().map(tracing::field::display),
-            version = env!("CARGO_PKG_VERSION"),
+            version = viewsync::BUILD,
             "started"
         );
         Ok(Service { server, operations, termination })

@@ -153,3 +153,17 @@ fn a_file_as_an_editor_saves_it_reads_like_a_clean_one() {
         assert_eq!(Fleet::from_toml(&saved).unwrap(), clean);
     }
 }
+
+#[test]
+fn a_packed_fleet_and_an_excerpt_ask_the_same_of_a_group() {
+    let more = "app.rows = [1, 2]\n[groups.other]\nroster = ['c']\n[servers.c]\naddress = 'c:1'";
+    let fleet = Fleet::from_toml(&format!("{SMALL}{more}")).unwrap();
+    let packed = fleet.clone().packed();
+    assert_eq!(Fleet::from_toml(&packed.to_toml()).unwrap(), fleet);
+    assert_eq!(packed.with_group_apps(|_, _| ()).unwrap(), fleet);
+
+    let excerpt = packed.excerpt(&"a".parse().unwrap(), &[&"seats".parse().unwrap()].into());
+    let excerpt = Fleet::from_toml(&excerpt.to_toml()).unwrap();
+    assert_eq!((excerpt.servers().len(), excerpt.groups().len()), (2, 1));
+    assert_eq!(excerpt.configuration("seats"), fleet.configuration("seats"));
+}

@@ -1,7 +1,7 @@
 //! Request rates, latency and sizes: of a server, of a group, and of the fleet.
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Name, ServerSpec};
+use viewsync::{Format, Name, ServerSpec};
 
 use crate::survey::Survey;
 use crate::usage::Requests;
@@ -27,6 +27,10 @@ pub struct ServerFigures {
     pub server: Name,
     /// Its rack, by the file.
     pub rack: Option<String>,
+    /// Its build, if it answered.
+    pub build: Option<String>,
+    /// The newest format that that has.
+    pub newest_format: Option<Format>,
     /// What its own clients have asked.
     pub traffic: Option<Traffic>,
     /// Its client port.
@@ -84,10 +88,12 @@ impl Traffic {
 
 impl ServerFigures {
     pub(super) fn of(spec: &ServerSpec, survey: &Survey) -> ServerFigures {
-        let vitals = survey.vitals.get(&spec.name);
+        let (status, vitals) = (survey.answers.get(&spec.name), survey.vitals.get(&spec.name));
         ServerFigures {
             server: spec.name.clone(),
             rack: spec.rack.as_deref().map(String::from),
+            build: status.map(|it| it.build.clone()),
+            newest_format: status.map(|it| it.newest_format),
             traffic: Traffic::at(vitals),
             clients: vitals.and_then(|it| it.clients),
             stalled: vitals.map(Vitals::stalled_share),

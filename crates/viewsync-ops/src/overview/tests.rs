@@ -374,3 +374,18 @@ fn a_slow_disk_a_far_member_and_a_wrong_clock_are_each_named() {
     ];
     assert_eq!(Vec::from_iter(found), expected);
 }
+
+#[test]
+fn a_newer_format_is_offered_only_once_every_server_is_seen_to_have_it() {
+    let fleet =
+        "abcde".chars().fold(Fleet::builder("c"), |it, at| it.server(name(at), format!("{at}:1")));
+    let (fleet, next) = (fleet.build().unwrap(), Format(Format::NEWEST.0 + 1));
+    let mut survey = survey(&[("abcde", status(Phase::Primary, 2, "abcde", &[]))]);
+    for server in ["a", "b", "c", "d", "e"] {
+        assert_eq!(Overview::of(&fleet, &survey).unused_format, None);
+        survey.answers.get_mut(server).unwrap().newest_format = next;
+    }
+    assert_eq!(Overview::of(&fleet, &survey).unused_format, Some(next));
+    survey.lose::<()>(name("e"), &"it is down");
+    assert_eq!(Overview::of(&fleet, &survey).unused_format, None);
+}

@@ -17,7 +17,7 @@ export function tiles(overview) {
   const { traffic, by_server: servers } = overview;
   const tile = (id, label, value, note, tone) => el("div", { id, className: `card ${tone || ""}` }, label, el("b", { title: value }, value), note);
   const total = (key) => sum(overview.groups.map(({ figures }) => figures[key]));
-  const builds = [...new Set(servers.flatMap(({ build }) => build?.version ?? []))];
+  const builds = [...new Set(servers.flatMap(({ build }) => build ?? []))];
   const formats = [...new Set(overview.groups.flatMap(({ agreed }) => agreed?.format ?? []))].sort();
   const [soonest] = servers.filter((it) => it.certificate_lasts_s != null).sort((a, b) => a.certificate_lasts_s - b.certificate_lasts_s);
   const [clients, refused] = ["connected", "refused"].map((key) => sum(servers.map((it) => it.clients?.[key])));
@@ -65,7 +65,7 @@ export function serverColumns(overview) {
   return [
     ["Server", "", ({ server }) => [el("b", {}, server), " ", Object.hasOwn(overview.unreachable, server) && badge("unreachable")]],
     ["Rack", "wrap", ({ rack }) => rack ?? "–"],
-    ["Build", "", ({ build }) => (build ? [build.version, quiet(` to format ${build.newest_format}`)] : "–")],
+    ["Build", "", ({ build, newest_format }) => (build ? [build, quiet(` to format ${newest_format}`)] : "–")],
     ["Clients", "number", mark(["refusing_clients", "nearly_out_of_places"], ({ clients }) => (clients ? `${clients.connected}/${clients.limit}` : "–"))],
     ...(overview.traffic ? [
       ["Owns", "number", ({ server }) => owned.get(server)?.length ?? 0],

@@ -144,6 +144,7 @@ function drawVerdict() {
     const links = groups.filter(test).map((group) => el("a", { href: link(group) }, group.group));
     if (links.length) lines.push([label, few(links, 6)]);
   }
+  if (overview.unused_format) lines.push(`Every server has format ${overview.unused_format}. To take it up for good, set format = ${overview.unused_format} and reload.`);
   const unreachable = Object.keys(overview.unreachable);
   if (unreachable.length) lines.push(quiet("No status from ", few(unreachable, 10)));
   for (const warning of new Set(Object.values(overview.warnings))) {

@@ -94,16 +94,37 @@ pub fn say_servers(overview: &Overview, group: &GroupOverview) {
             if server.in_view { "yes" } else { "no" }.into(),
             if_joined(duration(server.lag_ms)),
             if_joined(format!("{}KiB", server.memory_bytes.div_ceil(1024))),
+            build_of(overview, &server.server),
             notes(overview, group, server),
         ]
     };
-    let headings = ["SERVER", "ROLE", "IN VIEW", "LAG", "MEMORY", "NOTES"];
+    let headings = ["SERVER", "ROLE", "IN VIEW", "LAG", "MEMORY", "BUILD", "NOTES"];
     let table = Table::new(headings, group.servers.iter().map(row));
     say(format_args!("\n{}: {place}{}\n{table}", group.group, figures(group)));
 }
 
-fn figures(GroupOverview { figures, .. }: &GroupOverview) -> String {
-    let mut parts = Vec::from_iter(figures.owner.iter().map(|it| format!("owner {it}")));
+fn build_of(overview: &Overview, server: &Name) -> String {
+    let index = overview.by_server.binary_search_by_key(&server, |it| &it.server).ok();
+    let build = index.and_then(|it| overview.by_server[it].build.as_deref());
+    build.unwrap_or("-").escape_debug().to_string()
+}
+
+fn say_builds(overview: &Overview) {
+    let builds = overview.by_server.iter().filter_map(|it| {
+        let (build, format) = (it.build.as_ref()?.escape_debug(), it.newest_format?);
+        Some((&it.server, format!("{build}, with formats up to {format}")))
+    });
+    say_problems("build at", builds);
+    if let Some(it) = overview.unused_format {
+        say(format_args!(
+            "every server has format {it}: to take it up for good, set `format = {it}` and reload"
+        ));
+    }
+}
+
+fn figures(GroupOverview { figures, agreed, .. }: &GroupOverview) -> String {
+    let mut parts = Vec::from_iter(agreed.iter().map(|it| format!("format {}", it.format)));
+    parts.extend(figures.owner.iter().map(|it| format!("owner {it}")));
     if let (Some(keys), Some(bytes), Some(limit)) =
         (figures.keys, figures.bytes, figures.limit_bytes)
     {
@@ -237,6 +258,7 @@ fn say_app_troubles(overview: &Overview) {
 
 fn say_summary(overview: &Overview) {
     say("");
+    say_builds(overview);
     say_problems("no status from", &overview.unreachable);
     overview.concerns.iter().rev().for_each(say_concern);
     say_problems("warning at", &overview.warnings);

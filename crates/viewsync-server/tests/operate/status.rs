@@ -23,6 +23,7 @@ fn status_follows_a_group_from_first_start_to_losing_its_majority() {
     cluster.start('c');
     cluster.wait_until_whole();
     cluster.run("status").expect(0, &["g ok", "3/3", "3 of 3 servers answered"]);
+    cluster.run("status").expect(0, &[&format!("build at a, b, c: {}, with", viewsync::BUILD)]);
     assert!(cluster.has_metric('a', "viewsync_group_primary{group=\"g\"} 1"));
 
     cluster.stop('c', Signal::KILL);
