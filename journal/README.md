@@ -16,7 +16,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
   [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md),
   [misconfigured caches](cache-misconfigured.md), [taking a stalled owner's keys](2027-01-05-owners.md),
   [a million keys](2027-01-05-a-million-keys.md), [refilling a halted group](2027-01-05-refilling.md), [the cache on 600 servers](2027-01-05-cache-on-600-servers.md)
-- **Operating and testing:** [TLS](tls.md), [fuzzing](fuzzing.md), [fleet status](fleet-status.md),
+- **Operating and testing:** [TLS](tls.md), [fuzzing](fuzzing.md), [fleet status](fleet-status.md), [what hurts clients](2027-01-08-what-hurts-clients.md), [a file of 6,000 servers](2027-01-08-a-file-of-6000.md),
   [reloading rosters](reloading-rosters.md), [the lab's records](lab-records.md), [the outside check](outside-check.md)
 - **Agreed rosters:** [the design](2027-01-04-agreed-rosters.md), [starting a group](2027-01-04-starting-a-group.md), [retired servers](2027-01-04-retired-servers.md),
   [two primaries](2027-01-04-two-primaries.md), [what the models found](2027-01-04-modelling-reconfiguration.md),

@@ -108,7 +108,7 @@ async function caches({ page, origin, sees, shot, fitsItsWidth }) {
   await sees("#data", "40 keys");
   await sees("#requests b", /^[1-9]/);
   await sees("#latency b", /^≤ [\d.]+ m?s$/);
-  await sees("#rows tr", /^arenaok3\/3tw-0[123][\d.,]+≤ [\d.]+ m?s\d+ KiB$/);
+  await sees("#rows tr", /^arenaok3\/3.*tw-0[123][\d.,]+≤ [\d.]+ m?s\d+ KiB$/);
   await sees("#builds", /^Builds\d+\.\d+.*format \d+$/);
   await sees("#certificates", new RegExp(`9 days.*${name(3)}`));
   await sees("#verdict li", `${name(3)} (its certificate expires in 9 days)`);

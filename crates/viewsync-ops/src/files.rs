@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::{ConfigError, Fleet, Token};
 
@@ -19,8 +20,11 @@ pub(crate) async fn read<T: Send + 'static>(
     what: &'static str,
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
-    match tokio::time::timeout(READ_LIMIT, tokio::task::spawn_blocking(work)).await {
-        Ok(ended) => ended.map_err(|error| Error::io(format!("read {what}"))(error.into()))?,
+    let ((report, outcome), failed) = (oneshot::channel(), || Error::io(format!("read {what}")));
+    // A thread of the runtime's pool would live on, and keep the megabytes that it took to parse a large file.
+    std::thread::Builder::new().spawn(move || drop(report.send(work()))).map_err(failed())?;
+    match tokio::time::timeout(READ_LIMIT, outcome).await {
+        Ok(ended) => ended.map_err(std::io::Error::other).map_err(failed())?,
         Err(_) => Err(Error::ReadHangs { what, limit: READ_LIMIT }),
     }
 }
