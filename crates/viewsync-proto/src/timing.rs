@@ -360,6 +360,11 @@ impl Timing {
         (2 * distance + self.beat / 2).clamp(self.beat, self.longest_timeout())
     }
 
+    /// How long a request that went through relays may be unanswered before it is written directly (10 ms).
+    pub fn relayed_answer_due_after(self) -> Duration {
+        self.just_answered(Duration::ZERO)
+    }
+
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).
     pub fn phase_timeout_without_holder(self) -> Duration {
         self.beat / 4

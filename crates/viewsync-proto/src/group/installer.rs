@@ -17,6 +17,8 @@ pub(super) struct Installer {
     /// In the new view.
     me: Rank,
     as_joiner: bool,
+    /// Whether it installs the view as it sends the decision to its relays.
+    pub is_first: bool,
     repair: Repair,
     flush_began: Time,
     began: Time,
@@ -55,6 +57,7 @@ impl Installer {
         Installer {
             me,
             as_joiner: true,
+            is_first: false,
             repair,
             flush_began: now,
             began: now,
@@ -66,6 +69,10 @@ impl Installer {
 
     pub fn with_paces(self, paces: Paces) -> Installer {
         Installer { paces, ..self }
+    }
+
+    pub fn first_if(self, is_first: bool) -> Installer {
+        Installer { is_first, ..self }
     }
 
     pub fn take_paces(&mut self) -> Paces {

@@ -32,6 +32,7 @@ impl Message {
     pub fn group_format(&self) -> Option<Format> {
         let proposal = match self {
             Message::InView(_, InView::Accept(_, proposal) | InView::Decided(proposal)) => proposal,
+            Message::InView(_, InView::Relay(_, Request::Accept(_, proposal))) => proposal,
             Message::InView(_, InView::Promise(_, promise)) => &promise.accepted.as_ref()?.1,
             Message::Recovery(
                 Recovery::Standing(standing) | Recovery::Promise { standing, .. },
@@ -99,13 +100,48 @@ pub(crate) enum InView {
     /// "My disk is full."
     #[n(18)]
     DiskFull,
+    /// A coordinator's request for these members. The recipient passes it on to its part of them. An `Accept`
+    /// may have chunks of the cut as its pieces.
+    #[n(19)]
+    Relay(#[n(0)] Ranks, #[n(1)] Request),
+    /// "The proposal of this ballot has been decided."
+    #[n(20)]
+    Chosen(#[n(0)] Ballot),
+}
+
+/// The messages that may be relayed.
+#[derive(Debug, Clone, Encode, Decode)]
+pub(crate) enum Request {
+    #[n(0)]
+    Prepare(#[n(0)] Ballot),
+    #[n(1)]
+    Accept(#[n(0)] Ballot, #[n(1)] Box<Proposal>),
+    #[n(2)]
+    Chosen(#[n(0)] Ballot),
+}
+
+impl From<Request> for InView {
+    fn from(request: Request) -> InView {
+        match request {
+            Request::Prepare(ballot) => InView::Prepare(ballot),
+            Request::Accept(ballot, proposal) => InView::Accept(ballot, proposal),
+            Request::Chosen(ballot) => InView::Chosen(ballot),
+        }
+    }
 }
 
 impl InView {
     /// Whether it is acted on even if its author is not a member of the view. Joiners fetch and serve
     /// a cut, and anyone who has heard of a decision passes it on.
     pub fn is_open_to_non_members(&self) -> bool {
-        matches!(self, InView::Decided(_) | InView::Superseded | InView::Fetch(_) | InView::Repair)
+        matches!(
+            self,
+            InView::Decided(_)
+                | InView::Chosen(_)
+                | InView::Superseded
+                | InView::Fetch(_)
+                | InView::Repair
+        )
     }
 
     /// Whether its author keeps sending it until answered. Only these are told that they are out of

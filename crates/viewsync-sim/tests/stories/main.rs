@@ -17,6 +17,7 @@ mod flush;
 mod forming_anew;
 mod joining;
 mod joining_under_load;
+mod large_flushes;
 mod last_to_stay;
 mod lasting_faults;
 mod learner_storms;

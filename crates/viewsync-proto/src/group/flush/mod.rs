@@ -3,6 +3,7 @@
 //! There is no special case for a crash in a flush. It is just a higher ballot.
 
 mod acceptor;
+mod branches;
 mod closed;
 mod coordinator;
 mod long_fetches;
@@ -12,6 +13,7 @@ mod repair;
 mod tests;
 
 pub(crate) use acceptor::Acceptor;
+pub(crate) use branches::Branches;
 pub(crate) use closed::ClosedView;
 pub(crate) use coordinator::{Coordinator, Step};
 pub(crate) use long_fetches::LongFetches;

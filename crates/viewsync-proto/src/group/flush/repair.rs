@@ -12,10 +12,12 @@ use crate::name::Name;
 use crate::ranks::Rank;
 use crate::time::Time;
 use crate::view::{MAX_MEMBERS, View};
-use crate::wire::{FRAME_TARGET_BYTES, InView, Malformed, Message, Piece, Pieces, Proposal, Want};
+use crate::wire::{
+    FRAME_TARGET_BYTES, Frame, InView, Malformed, Message, Piece, Pieces, Proposal, Want,
+};
 
 /// A coordinator offers this much to everyone. More is better fetched from many holders at once.
-const OFFER_BYTES: usize = 48 << 10;
+pub(super) const OFFER_BYTES: usize = 48 << 10;
 /// More than any offer, and less than a full frame.
 const LONG_CUT_BYTES: usize = FRAME_TARGET_BYTES / 2;
 
@@ -221,6 +223,15 @@ pub(super) fn send_frame(
 ) -> bool {
     let mut frame = cx.frame(&Message::InView(view.id, InView::Repair));
     let empty = frame.len();
+    fill(&mut frame, streams, wants, enough_bytes);
+    let is_sent = frame.len() > empty && cx.has_room(to, Lane::Repair);
+    if is_sent {
+        cx.send_bulk(to, Lane::Repair, frame);
+    }
+    is_sent
+}
+
+pub(super) fn fill(frame: &mut Frame, streams: &Streams, wants: &mut [Want], enough_bytes: usize) {
     for want in wants.iter_mut().take(MAX_MEMBERS) {
         for number in want.first..=want.last {
             let chunk = streams.get(want.sender, number).filter(|_| frame.len() < enough_bytes);
@@ -229,9 +240,4 @@ pub(super) fn send_frame(
             want.first = number.saturating_add(1);
         }
     }
-    let is_sent = frame.len() > empty && cx.has_room(to, Lane::Repair);
-    if is_sent {
-        cx.send_bulk(to, Lane::Repair, frame);
-    }
-    is_sent
 }
