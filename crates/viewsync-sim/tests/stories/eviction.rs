@@ -103,6 +103,20 @@ fn a_short_timeout_makes_an_idle_group_no_dearer() {
 }
 
 #[test]
+fn a_silent_root_is_suspected_as_soon_as_any_other_member() {
+    let [root, leaf] = [0, 5].map(|victim| {
+        let (mut stage, ranks) = with_timeout::<12>(40 * MS);
+        stage.set_load(Some(Load { bytes: 1000, ..BUSY }));
+        stage.wait(200 * MS);
+        let paused_at = stage.now();
+        stage.pause(ranks[victim], false);
+        stage.until_anyone("began a ballot");
+        stage.now() - paused_at
+    });
+    assert!(root.max(leaf) <= 50 * MS, "{root} and {leaf} µs");
+}
+
+#[test]
 fn a_timeout_of_40_ms_bears_pauses_of_20_and_then_costs_under_60() {
     for victim in [0, 5, 11] {
         let (mut stage, ranks) = with_timeout::<12>(40 * MS);
