@@ -113,7 +113,7 @@ fn a_silent_root_is_suspected_as_soon_as_any_other_member() {
         stage.until_anyone("began a ballot");
         stage.now() - paused_at
     });
-    assert!(root.max(leaf) <= 50 * MS, "{root} and {leaf} µs");
+    assert!(root <= leaf.min(45 * MS), "{root} and {leaf} µs");
 }
 
 #[test]

@@ -76,7 +76,8 @@ impl Stage {
     pub fn boot(layout: Layout) -> Stage {
         let traced = std::env::var_os("STORY_TRACE").is_some();
         let verbosity = if traced { Verbosity::Story } else { Verbosity::Quiet };
-        let mut stage = Stage(World::new(layout, 1, verbosity));
+        let seed = std::env::var("STORY_SEED").map_or(1, |it| it.parse().expect("a number"));
+        let mut stage = Stage(World::new(layout, seed, verbosity));
         stage.servers().for_each(|server| stage.start(server, Disk::Empty));
         stage
     }
