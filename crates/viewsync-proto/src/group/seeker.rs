@@ -17,17 +17,16 @@ pub(super) struct Seeker {
     /// The donors of the attempts that have failed since it was last a member, the latest last.
     tried: Vec<Name>,
     rest_until: Time,
-    /// How many of those attempts the group's traffic has outrun.
-    outrun: u32,
+    /// Whether the group's traffic has outrun any of those attempts.
+    was_outrun: bool,
 }
 
 impl Seeker {
-    /// An attempt to learn has failed. One that was outrun may have held the group up, so those become rarer.
+    /// An attempt to learn has failed. One that was outrun may have held the group up, so after two it rests for long.
     pub fn give_up_on(mut self, cx: &mut Context, learner: &Learner) -> Seeker {
         let (donor, mut rest) = (learner.donor(), cx.timing().rest_between_attempts());
-        if learner.was_outrun() {
-            rest *= 4u32.pow(self.outrun.min(3));
-            self.outrun = self.outrun.saturating_add(1);
+        if learner.was_outrun() && std::mem::replace(&mut self.was_outrun, true) {
+            rest *= 64;
         }
         self.tried.retain(|tried| tried != donor);
         self.tried.push(donor.clone());
