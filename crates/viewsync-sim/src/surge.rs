@@ -1,7 +1,7 @@
 //! Heavy, uneven traffic with hiccups, so that routes change and shares are requested, filled and given
 //! back. Ordinary loads and faults seldom do that.
 
-use viewsync_proto::Outcome;
+use viewsync_proto::{MessageOrder, Outcome};
 
 use crate::agenda::{MS, Micros, NEVER, SECOND};
 use crate::dice::Dice;
@@ -176,7 +176,12 @@ impl Surge<'_> {
                 it != paused && state.is_some_and(|state| !state.contains(message))
             };
             let starved = self.members.iter().find(lacks).map(|&it| server_name(it));
-            require!(starved.is_none(), "prompt", "a pause keeps {message:?} from {starved:?}");
+            // Under total order, deliveries wait for the first in rank. Commits do not.
+            let order = self.world.latest_view(0).map(|view| view.configuration.order);
+            let awaits_sequencer = order == Some(MessageOrder::Total) && paused == self.members[0];
+            let is_prompt =
+                starved.is_none() || awaits_sequencer && self.world.is_committed(0, message);
+            require!(is_prompt, "prompt", "a pause keeps {message:?} from {starved:?}");
         }
         self.world.resume(paused);
         Ok(())
