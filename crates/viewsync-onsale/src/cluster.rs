@@ -97,6 +97,15 @@ impl Cluster {
         Ok(self.processes[host].kill().await?)
     }
 
+    pub async fn kill_all(&mut self) -> anyhow::Result<()> {
+        self.check_alive()?;
+        self.processes.iter_mut().try_for_each(Child::start_kill)?;
+        for process in &mut self.processes {
+            process.wait().await?;
+        }
+        Ok(())
+    }
+
     pub fn restart(&mut self, host: usize) -> anyhow::Result<()> {
         self.processes[host] = self.spawn(host)?;
         Ok(())

@@ -112,9 +112,7 @@ impl Roll<'_> {
     async fn kill_all_and_start(&mut self, build: Build<'_>) -> anyhow::Result<()> {
         sleep(self.noticed_within).await;
         self.aim.set(Victim::EVERYONE);
-        for host in 0..HOSTS {
-            self.cluster.kill(host).await?;
-        }
+        self.cluster.kill_all().await?;
         let killed_at = Instant::now();
         (0..HOSTS).try_for_each(|host| self.cluster.restart_as(host, build.program))?;
         self.settle(killed_at).await
