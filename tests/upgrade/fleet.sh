@@ -1,0 +1,80 @@
+# shellcheck shell=bash
+# . tests/upgrade/fleet.sh DIR   Enters DIR, made anew, with the file of four servers that have TLS and tokens.
+# Use it in a private network.
+root=$PWD bin=$(realpath "${BIN:-target/release}")
+declare -A pids
+set -E
+trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT
+trap 'echo "${BASH_SOURCE[0]}:$LINENO failed: see $PWD" >&2' ERR
+
+new_fleet() {
+  rm -rf "${root:?}/$1"
+  mkdir -p "$root/$1"
+  cd "$root/$1" || exit
+  local port=0
+  {
+    echo 'cluster = "tidewell"'
+    echo 'tls.dir = "certs"'
+    echo 'auth = { client_token_file = "client.token", operator_token_file = "operator.token" }'
+    for it in a b c d; do
+      echo "servers.$it = { address = '127.0.0.1:710$((++port))', client = '127.0.0.1:700$port', http = '127.0.0.1:910$port' }"
+    done
+  } >fleet.toml
+  "${old:-$bin}/viewsync" certs >/dev/null
+}
+
+eventually() {
+  for _ in {1..300}; do
+    if "$@" >last.txt 2>&1; then return; fi
+    sleep 0.2
+  done
+  "$@"
+}
+
+# start PROGRAM [SERVER]
+start() {
+  for it in ${2:-a b c d}; do
+    "$1" serve --name "$it" --data-dir "$it" 2>>"$it.log" &
+    pids[$it]=$!
+  done
+}
+stop() {
+  for it; do kill "${pids[$it]}"; done
+  for it; do wait "${pids[$it]}"; done
+}
+
+client() { REDISCLI_AUTH=$(cat client.token) redis-cli --tls --cacert certs/ca.pem -p "$@"; }
+operator() { REDISCLI_AUTH=$(cat operator.token) redis-cli --tls --cacert certs/ca.pem --user operator -p 7003 "$@"; }
+status() { "$bin/viewsync" status "$@" || true; }
+offers_force() { [ "$(status --json | grep -c '"viewsync force ')" = "$1" ]; }
+halts() { status | grep -oE 'REFILL [^ ]+ [0-9]+-[0-9a-f]+' | sort -u >halts.txt && [ "$(wc -l <halts.txt)" = "$1" ]; }
+
+counts_as_unchanged() {
+  eventually "$bin/viewsync" status
+  [[ $("$bin/viewsync" check) == *"no group will change"* ]]
+  "$bin/viewsync" reload >last.txt
+  if grep -E 'cannot read|could not be read|aside' ./?.log; then false; fi
+}
+
+# CHANGELOG.md's steps, for the stopped cache that tests/upgrade/from-0.1.0 makes.
+upgrade_cache_of_first_release() {
+  sha256sum ./?/known-*.json >lists.sha256
+  start "$bin/viewsync-cache"
+  eventually offers_force 3
+  "$bin/viewsync" force --all --yes >last.txt
+  eventually halts 2
+  [[ $(client 7001 SET seat:1 bob NX) == HALTED* && $(client 7001 SET session:1 x) == OK ]]
+  { cat halts.txt; printf 'SET seat:%s ann\n' {1..100}; } | operator --pipe >last.txt
+  while read -r _ group epoch; do [ "$(operator RESUME "$group" EPOCH "$epoch")" = OK ]; done <halts.txt
+  counts_as_unchanged
+  sha256sum --quiet --check lists.sha256
+
+  # That was the last stop to lose anything.
+  stop a b c d
+  start "$bin/viewsync-cache"
+  eventually "$bin/viewsync" status
+  [ "$(printf 'GET seat:%s\n' {1..100} | client 7004 | grep -c ann)" = 100 ]
+  stop a b c d
+}
+
+new_fleet "$1"
