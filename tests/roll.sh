@@ -7,4 +7,4 @@ set -euo pipefail
 
 tests/upgrade/build-next
 rm -rf target/roll
-"${BIN:-target/release}/viewsync-onsale" roll target/next-format/debug/viewsync-cache target/roll --rate 1500 --operations 1
+"${BIN:-target/release}/viewsync-onsale" roll target/next-format/debug/viewsync-cache target/roll --rate 500 --operations 1

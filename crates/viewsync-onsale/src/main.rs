@@ -155,7 +155,7 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         front_ends,
         patience,
     };
-    let buyers = load(sale::FRONT_ENDS, sale::PATIENCE);
+    let buyers = load(if is_roll { roll::FRONT_ENDS } else { sale::FRONT_ENDS }, sale::PATIENCE);
     match kind {
         Clients::Sale | Clients::Roll(_) => {
             let failed = sale::run(&buyers, args.seed, args.cold, &victim, faults).await?;

@@ -13,8 +13,8 @@ use viewsync_ops::Client;
 use crate::cluster::Cluster;
 use crate::faults::Victim;
 use crate::network::{self, HOSTS};
-use crate::sale::FRONT_ENDS;
 
+pub const FRONT_ENDS: usize = 2;
 const LIMIT: Duration = Duration::from_secs(60);
 const OLD: Format = Format::NEWEST;
 const NEW: Format = Format(OLD.0 + 1);

@@ -167,3 +167,16 @@ fn a_packed_fleet_and_an_excerpt_ask_the_same_of_a_group() {
     assert_eq!((excerpt.servers().len(), excerpt.groups().len()), (2, 1));
     assert_eq!(excerpt.configuration("seats"), fleet.configuration("seats"));
 }
+
+#[test]
+fn a_file_may_name_only_a_format_that_this_build_has() {
+    let with =
+        |line: &str| Fleet::from_toml(&format!("{line}\ncluster = 'c'\nservers.a.address = 'a:1'"));
+    assert_eq!(with("format = 6").unwrap(), with("").unwrap());
+    for (format, advice) in
+        [(viewsync::Format::NEWEST.0 + 1, "upgrade every server"), (5, "the first is 6")]
+    {
+        let error = with(&format!("format = {format}")).unwrap_err().to_string();
+        assert!(error.contains("line 1: format") && error.contains(advice), "{error}");
+    }
+}

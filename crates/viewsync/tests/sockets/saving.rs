@@ -213,6 +213,34 @@ async fn a_server_does_not_start_while_its_file_cannot_be_read() {
     a.story().assert_has("a", 300);
 }
 
+/// A note may be older than the state, so each must be enough.
+#[tokio::test]
+async fn a_server_does_not_start_on_a_later_builds_note_or_state_and_leaves_it_whole() {
+    let mut cluster = stopped(["a"]).await;
+    let (dir, later) = (cluster.path("a"), viewsync::Format::NEWEST.0 + 1);
+    let later_note = || {
+        let json = format!(r#"{{"configuration":{{"format":{later}}},"all else":"is new"}}"#);
+        let text = format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()));
+        std::fs::write(dir.join("g.note"), text).unwrap();
+    };
+    let later_state = || {
+        let dir = std::sync::Arc::new(viewsync_store::RealDir::new(&dir));
+        let mut saving = viewsync_store::SavedFile::new(dir, GROUP).begin().unwrap();
+        saving.append(&minicbor::to_vec((200, ())).unwrap()).unwrap();
+        saving.finish().unwrap();
+    };
+    for (name, write) in [("g.note", &later_note as &dyn Fn()), ("g.saved", &later_state)] {
+        let read = || std::fs::read(dir.join(name)).unwrap();
+        let (ours, (), theirs) = (read(), write(), read());
+        let refusal = cluster.boot("a", cluster.fleet_of("a")).await.unwrap_err();
+        assert!(matches!(refusal, Error::FilesOfLaterBuild { .. }), "{refusal}");
+        assert!(read() == theirs && files(&cluster, "a") == ["note", "saved"]);
+        std::fs::write(dir.join(name), ours).unwrap();
+    }
+    let [a] = cluster.form().await;
+    a.story().assert_has("a", 300);
+}
+
 #[tokio::test]
 async fn the_last_holder_of_a_state_stays_until_its_disk_takes_it() {
     let mut cluster = Cluster::of(&["a"]);
