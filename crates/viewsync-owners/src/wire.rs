@@ -160,3 +160,27 @@ impl Outlet for Members<'_> {
         self.network.waker()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Released builds send these, so never edit them.
+    #[test]
+    fn notes_are_written_and_read_as_their_samples() {
+        let term = Term { view: Default::default(), partition: 1, number: 2 };
+        let samples: [(Note, &[u8]); 6] = [
+            (Note::Confirm(7), b"\0\x81\x07"),
+            (Note::Ping, b"\x01\x80"),
+            (Note::Pong, b"\x02\x80"),
+            (Note::Behind, b"\x03\x80"),
+            (Note::Check(7), b"\x04\x81\x07"),
+            (Note::Checked(7), b"\x05\x81\x07"),
+        ];
+        for (note, end) in samples {
+            let sample = [b"\0\x82\x83\xa2\0\xa2\0\0\x01\0\x01\0\x01\x02\x82", end].concat();
+            assert_eq!(note.encode(term), sample);
+            assert_eq!(format!("{:?}", Note::decode(&sample)), format!("{:?}", Some((term, note))));
+        }
+    }
+}

@@ -22,6 +22,8 @@ mod stats;
 mod timing;
 #[doc(hidden)]
 pub mod wire;
+#[cfg(test)]
+mod wire_tests;
 
 pub use feed::Audience;
 pub use interface::{

@@ -6,6 +6,8 @@ mod frame;
 mod hello;
 mod message;
 mod recovery;
+#[cfg(test)]
+mod samples;
 
 pub(crate) use data::{
     Ack, Agreed, Answer, Branch, Data, Gap, Header, News, Progress, ShareRequest, Wave,

@@ -87,10 +87,8 @@ fn one_of_each() -> Vec<Record> {
 
 #[test]
 fn the_samples_read_as_they_were_written() {
-    let byte = |digits: &[u8]| u8::from_str_radix(str::from_utf8(digits).unwrap(), 16).unwrap();
-    let read = include_str!("samples.txt").lines().map(|line| {
-        Record::parse(&line.as_bytes().chunks(2).map(byte).collect::<Vec<_>>()).unwrap()
-    });
+    let lines = include_str!("samples.txt").lines();
+    let read = lines.map(|line| Record::parse(&hex::decode(line).unwrap()).unwrap());
     assert_eq!(format!("{:#?}", read.collect::<Vec<_>>()), format!("{:#?}", one_of_each()));
 }
 
