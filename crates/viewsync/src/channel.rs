@@ -11,8 +11,9 @@ use viewsync_proto::{ConnectionId, Envelope, MAX_MESSAGE_BYTES, Name, Reach};
 
 use crate::state::{Arrival, Hold, Placed};
 
-/// How often a request that is waiting has its connection tested.
+/// How often a request that is waiting has its connection tested, and how soon at first.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+const FIRST_CHECK: Duration = Duration::from_millis(22);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(10);
 
 /// Sends to single servers of the fleet, this one included, whether or not they share a group with it.
@@ -108,8 +109,9 @@ impl Channel {
                 Some(Placed::Unreachable) | None => return Err(AskError::NotDelivered),
             }
         };
+        let mut wait = FIRST_CHECK;
         loop {
-            match timeout(CHECK_EVERY, &mut reply).await {
+            match timeout(std::mem::replace(&mut wait, CHECK_EVERY), &mut reply).await {
                 Ok(reply) => return reply.map_err(|_| AskError::NoReply)?.transpose(),
                 Err(_) if on.is_none_or(|id| self.reach(to) == Reach::Open(id)) => {}
                 Err(_) => return Err(AskError::NoReply),

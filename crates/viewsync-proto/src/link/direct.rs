@@ -58,8 +58,14 @@ impl Links {
             return Reach::Unreachable;
         }
         let patience = self.call_patience(now);
-        let is_quiet =
-            |peer: &Peer| now - peer.heard_at >= self.timing.beat || peer.is_due_a_test(now);
+        let (beat, is_brisk) = (self.timing.beat, self.slowness.lateness(now).is_zero());
+        let is_quiet = |peer: &Peer| {
+            // A member that is called again and again may be holding up its whole group.
+            let is_awaited =
+                is_brisk && !peer.is_guest && peer.called_at.is_some_and(|at| now - at < beat / 3);
+            now - peer.heard_at >= if is_awaited { beat / 5 } else { beat }
+                || peer.is_due_a_test(now)
+        };
         let silent_for = match self.peers.get(server).is_some_and(is_quiet) {
             true => self.watch(now, server),
             false => Duration::ZERO,

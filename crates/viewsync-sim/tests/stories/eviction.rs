@@ -85,6 +85,24 @@ fn a_silent_member_that_keeps_a_direct_message_waiting_is_dropped_within_300_ms(
     }
 }
 
+#[test]
+fn an_owner_that_freezes_under_load_is_dropped_within_240_ms_but_not_for_180() {
+    for (last_wait_ms, is_dropped) in [(118, true), (58, false)] {
+        let (mut stage, [owner, a, b]) = Stage::of();
+        stage.wait(10 * SECOND);
+        stage.pause(owner, false);
+        for wait_ms in [22, 100, last_wait_ms] {
+            [a, b].into_iter().for_each(|it| stage.call(it, owner));
+            stage.wait(wait_ms * MS);
+        }
+        if !is_dropped {
+            stage.resume(owner);
+            stage.wait(SECOND);
+        }
+        assert_eq!(stage.views().len(), 1 + usize::from(is_dropped));
+    }
+}
+
 fn with_timeout<const N: usize>(evict_after: Micros) -> (Stage, [usize; N]) {
     let mut layout = Layout::plain(N, Delivery::OnReceipt);
     (layout.wiring.latency, layout.timeouts) = (MS / 5, vec![evict_after]);

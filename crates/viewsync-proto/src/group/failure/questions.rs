@@ -105,7 +105,7 @@ impl Detector {
 
     /// Asks members that have already kept the group waiting. So much of that is `counted` against
     /// them, unless they have been heard meanwhile.
-    fn ask_late(&mut self, cx: &mut Context, ranks: Ranks, gap: Duration, counted: Duration) {
+    pub fn ask_late(&mut self, cx: &mut Context, ranks: Ranks, gap: Duration, counted: Duration) {
         self.ask(cx, ranks, gap);
         for rank in (ranks & self.unheard_for(cx, counted)).iter() {
             let since = &mut self.contacts[rank].owed_since;
