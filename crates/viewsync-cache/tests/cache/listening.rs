@@ -1,6 +1,6 @@
 //! Subscribers and tracking clients hear of everything, at any server, or else are told that they have not.
 
-use crate::fleet::{Client, Fleet};
+use crate::fleet::*;
 use crate::several_groups::two_groups;
 
 #[track_caller]
@@ -56,8 +56,10 @@ fn keyspace_events_name_their_commands_until_a_client_turns_them_off() {
          CONFIG SET notify-keyspace-events Kh => OK
          CONFIG GET notify-keyspace-events => notify-keyspace-events,hK",
     );
+    beside.transcript("PSUBSCRIBE * => psubscribe...");
     writer.pipeline(["SET k 1", "DEL k", "HSET k f v g w"]);
     expect(&["hset"]);
+    assert_eq!(beside.hear(), "pmessage,*,__keyspace@0__:k,hset");
 }
 
 #[test]
@@ -72,6 +74,23 @@ fn with_noloop_a_client_is_told_only_of_the_changes_of_others() {
         client.transcript("PEXPIRE {a}own 1 => :1");
         assert_eq!(client.hear(), ">invalidate {a}own");
     }
+}
+
+#[test]
+fn a_client_is_told_when_its_invalidations_have_nowhere_to_go() {
+    let fleet = two_groups();
+    let [mut client, mut redirected, mut writer] = [2; 3].map(|it| fleet.client(it));
+    let id = redirected.say("CLIENT ID");
+    client.transcript(&format!(
+        "HELLO 3 => server... \n CLIENT TRACKING ON BCAST REDIRECT {} => OK",
+        &id[1..]
+    ));
+    drop(redirected);
+    eventually("it to close", || {
+        writer.say(&format!("CLIENT TRACKING ON REDIRECT {}", &id[1..])) != "OK"
+    });
+    writer.transcript("SET k 1 => OK");
+    assert_eq!(client.hear(), format!(">tracking-redir-broken {id}"));
 }
 
 #[test]

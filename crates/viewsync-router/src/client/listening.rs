@@ -369,7 +369,10 @@ impl Connection {
             _ if self.stage >= Stage::Finishing => {}
             (Push::Invalidate(_), None) => {}
             _ if is_far_behind => self.stage = Stage::Aborted,
-            (Push::Close, _) => self.stage = Stage::Finishing,
+            (Push::RedirectBroken(to), _) if self.handshake.protocol == Protocol::Resp3 => {
+                self.push_values([Value::bulk("tracking-redir-broken"), Value::Integer(to as i64)])
+            }
+            (Push::Close | Push::RedirectBroken(_), _) => self.stage = Stage::Finishing,
             (Push::Message(words), _) => self.push_array(|_, out| encode_command(words, out)),
             (Push::Invalidate(keys), Some(None)) => self.invalidate(keys),
             (Push::Invalidate(keys), Some(Some(to))) => self.outbox.push_redirect(to, keys.into()),

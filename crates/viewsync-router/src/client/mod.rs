@@ -278,7 +278,7 @@ impl Clients {
         for (to, keys) in std::mem::take(&mut connection.outbox.redirects) {
             match self.connections.get_mut(&to) {
                 Some(target) => target.invalidate(&keys),
-                None => self.sink()(id, Push::Close),
+                None => self.sink()(id, Push::RedirectBroken(to)),
             }
             self.touched.push(to);
         }

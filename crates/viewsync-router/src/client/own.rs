@@ -9,7 +9,7 @@ use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
 
 use super::connection::{Connection, Context, Outcome, Words, fail, number};
 use super::listening::describe_topics;
-use crate::feed::{EventFilter, Kind};
+use crate::feed::{EventFilter, Feeds, Kind};
 use crate::net::Net;
 
 /// Each has its name, its arity as Redis counts it, its syntax and its summary.
@@ -102,7 +102,7 @@ impl Connection {
             "pubsub" => describe_topics(cx, args[0], &args[1..])?,
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
             "info" => Value::bulk(info(cx.net, cx.others.len() + 1)),
-            "config" => config(&mut cx.feeds.topics.event_filter, args[0], &args[1..])?,
+            "config" => config(cx.feeds, args[0], &args[1..])?,
             "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
             "cluster" => return fail("ERR This instance has cluster support disabled"),
             "wait" => self
@@ -154,21 +154,22 @@ impl Connection {
     }
 }
 
-fn config(events: &mut EventFilter, verb: &[u8], args: &Words) -> Outcome<Value> {
+fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {
     match (&verb.to_ascii_lowercase()[..], args) {
         (b"get", [_, ..]) => {
             let is_asked = |name: &str| {
                 args.iter().any(|it| matches_pattern(&it.to_ascii_lowercase(), name.as_bytes()))
             };
             let fixed = SETTINGS.into_iter().map(|(name, value)| (name, Value::bulk(value)));
-            let all = fixed.chain([(EVENTS_SETTING, Value::bulk(events.letters()))]);
+            let all =
+                fixed.chain([(EVENTS_SETTING, Value::bulk(feeds.topics.event_filter.letters()))]);
             Ok(Value::map(all.filter(|(name, _)| is_asked(name))))
         }
         (b"set", [name, letters]) if name.eq_ignore_ascii_case(EVENTS_SETTING.as_bytes()) => {
             let Some(filter) = EventFilter::parse(letters) else {
                 return fail("ERR Invalid event class character. Use 'Ag$lshzxeKEtmdn'.");
             };
-            *events = filter;
+            feeds.filter_events(filter);
             Ok(Value::OK)
         }
         _ => fail("ERR settings are changed in the fleet file"),

@@ -31,6 +31,8 @@ pub enum Push<'a> {
     Message(&'a [&'a [u8]]),
     /// With no keys, it is for all.
     Invalidate(&'a [Bytes]),
+    /// The connection that its invalidations go to has ended.
+    RedirectBroken(ClientId),
     /// It may have missed a message, and there is no other way to say so.
     Close,
 }
@@ -86,6 +88,10 @@ impl Feeds {
     pub fn track(&mut self, client: ClientId, tracker: Option<Tracker>) -> u64 {
         self.version += u64::from(self.tracking.set(client, tracker));
         self.version
+    }
+
+    pub fn filter_events(&mut self, filter: EventFilter) {
+        (self.topics.event_filter, self.version) = (filter, self.version + 1);
     }
 
     pub fn forget(&mut self, client: ClientId) {
@@ -212,11 +218,11 @@ impl Feeds {
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
             for (topic, clients) in self.topics.all(kind) {
                 let count = clients.len() as u32;
+                if kind == Kind::Pattern && self.topics.may_hear(topic, &Origin::Keyspace) {
+                    everywhere.event_patterns.insert(topic.clone(), count);
+                }
                 match (Origin::of(kind, topic), kind) {
-                    (Origin::ThisServer, _) => {}
-                    (Origin::Keyspace, Kind::Pattern) => {
-                        everywhere.event_patterns.insert(topic.clone(), count);
-                    }
+                    (Origin::ThisServer, _) | (Origin::Keyspace, Kind::Pattern) => {}
                     (Origin::Keyspace, _) => {
                         everywhere.event_channels.insert(topic.clone(), count);
                     }

@@ -104,11 +104,16 @@ impl Topics {
         &self.subscribers[kind as usize]
     }
 
-    /// A pattern hears only of its own origin, so `*` does not bring every expiry in the fleet.
+    /// A pattern hears only of its own origin, so that `*` does not bring every write in the fleet unasked.
+    pub(super) fn may_hear(&self, pattern: &[u8], origin: &Origin) -> bool {
+        Origin::of(Kind::Pattern, pattern) == *origin
+            || *origin == Origin::Keyspace && self.event_filter.is_asked_for
+    }
+
     pub fn publish(&self, origin: Origin, channel: &[u8], message: &[u8], sink: Sink) {
         send(self.all(Kind::Channel).get(channel), &[b"message", channel, message], sink);
         for (pattern, clients) in self.all(Kind::Pattern) {
-            if Origin::of(Kind::Pattern, pattern) == origin && matches_pattern(pattern, channel) {
+            if self.may_hear(pattern, &origin) && matches_pattern(pattern, channel) {
                 send(Some(clients), &[b"pmessage", pattern, channel, message], sink);
             }
         }
