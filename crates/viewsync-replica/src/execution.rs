@@ -29,6 +29,7 @@ pub struct Executed {
     /// Nothing more may be run until this has been applied.
     pub order: Option<Order>,
     pub took: Duration,
+    pub has_put_off: bool,
 }
 
 pub struct Execution<'a> {
@@ -103,7 +104,7 @@ impl<'a> Execution<'a> {
         let replies = Replies { counts, lengths: self.lengths, bytes: self.bytes.into() };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
         let took = self.state.host.stopwatch().saturating_sub(began);
-        Executed { replies, lasting, order: self.order, took }
+        Executed { replies, lasting, order: self.order, took, has_put_off: put_off.is_some() }
     }
 
     fn time_allowed(&self) -> Duration {

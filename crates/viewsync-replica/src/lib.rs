@@ -24,6 +24,7 @@ mod group_time;
 mod host;
 mod interface;
 mod ledger;
+mod long_requests;
 mod owner;
 mod pace;
 pub mod refusal;

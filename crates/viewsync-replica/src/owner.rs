@@ -17,13 +17,12 @@ use crate::format::{self, Decision, Order, Record};
 use crate::group_time::{GroupTime, Moment};
 use crate::interface::Output;
 use crate::ledger::{Fate, reply_bytes};
+use crate::long_requests::LongRequests;
 use crate::pace::Pace;
 use crate::state::State;
 
 /// One poll begins no more work after this long, so that the server's other tasks run.
 const TURN: Duration = Duration::from_millis(1);
-/// Only one long request makes a batch take this long.
-const LONG_BATCH: Duration = Duration::from_millis(20);
 /// A round of this size is full: it takes no more, and waits for no earlier one.
 const ROUND_BYTES: usize = 128 << 10;
 const MOST_ROUNDS: usize = 32;
@@ -94,8 +93,7 @@ pub struct Owner {
     has_settled_a_round: bool,
     /// Until then it changes nothing, and refuses writes.
     disk_full_until: Time,
-    /// Until then it puts off every request that is not brief.
-    brief_until: Time,
+    long_requests: LongRequests,
     pace: Pace,
     next_sweep_at: Time,
 }
@@ -124,7 +122,7 @@ impl Owner {
             must_catch_up,
             has_settled_a_round: false,
             disk_full_until,
-            brief_until: Time::default(),
+            long_requests: LongRequests::default(),
             pace: Pace::new(members),
             next_sweep_at,
         }
@@ -288,19 +286,15 @@ impl Owner {
         self.open.held.push(Held { token, session, number, replies });
     }
 
-    /// While one request runs, nothing else moves on this server, and an answer takes many moves. So a long one is
-    /// followed by half as long for brief ones alone.
     fn execute(&mut self, turn: &mut Turn, mut context: Context, batch: &Batch) -> Executed {
         let now = turn.now.steady();
-        if now < self.brief_until {
+        if !self.long_requests.may_run(now, batch.session) {
             context.time_limit = BRIEF;
         }
         let is_disk_full = now < self.disk_full_until;
         let executed =
             Execution::new(turn.state, turn.group, context, is_disk_full).run(&batch.runs);
-        if executed.took >= LONG_BATCH {
-            self.brief_until = now + executed.took + executed.took.min(context.time_limit) / 2;
-        }
+        self.long_requests.note_batch(now, batch.session, executed.took, executed.has_put_off);
         executed
     }
 

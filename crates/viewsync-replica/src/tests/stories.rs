@@ -244,6 +244,6 @@ fn after_a_long_request_another_is_put_off_with_no_effect_and_brief_ones_pass_it
     let both = |group: &Group| group.batch([runaway.clone(), run("GET n")]);
     assert!(group.send(&both(&group)).starts_with(":1 -ERR request takes too long"));
     assert_eq!(group.send(&both(&group)), ":2|$1 2");
-    group.wait_ms(150);
+    group.wait_ms(200);
     assert!(group.send(&both(&group)).starts_with(":3 -ERR request takes too long"));
 }
