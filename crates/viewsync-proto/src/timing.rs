@@ -25,6 +25,8 @@ pub(crate) const TRAIL_LASTS: Duration = Duration::from_secs(60);
 pub(crate) const FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a durable member that has restarted waits for outsiders to object. It counts against promise 5.
 pub(crate) const SAMPLE_WAIT: Duration = Duration::from_millis(750);
+/// How long a member that is not durable waits for a roll call, before it begins to ask a large fleet itself.
+pub(crate) const ROLL_WAIT: Duration = Duration::from_secs(10);
 
 /// How long a dial may take to connect. It bounds how long a healed cut goes unnoticed. So a
 /// driver should also end a dial whose handshake has had bytes unacknowledged for this long.
@@ -522,6 +524,9 @@ impl Timing {
     /// How many times longer those two are while a new group waits for `init` (10 s and 25 s). Each
     /// server asks the whole roster, so at the usual pace a waiting group costs far more than an idle one.
     pub const SLOWER_BEFORE_INIT: u32 = 50;
+
+    /// The same while a member waits for a roll call before it resumes (1 s and 2.5 s).
+    pub const SLOWER_BEFORE_ROLL: u32 = 5;
 
     /// The same under load (1 to 20). Each of a roster's answers names the whole roster, so the cost of an
     /// inquiry grows with the square of its size.

@@ -78,6 +78,7 @@ impl Group {
             && *name == asked.member
         {
             clearance.pass_over(strangers);
+            self.recovery.survey.hurry();
         }
     }
 
@@ -207,6 +208,9 @@ impl Group {
             return false;
         };
         let is_cleared = clearance.poll(cx, &own, view, &self.recovery.survey);
+        if clearance.awaits_roll() {
+            self.recovery.survey.await_roll();
+        }
         // A stop from here on must save the place again, even if the disk has yet to answer.
         self.restart.is_as_loaded &= !is_cleared;
         let may_vote = is_cleared && (cx.has_logged_state() || cx.spend_file());

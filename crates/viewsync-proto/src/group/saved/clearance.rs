@@ -16,7 +16,7 @@ use crate::group::recovery::Survey;
 use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
-use crate::timing::SAMPLE_WAIT;
+use crate::timing::{ROLL_WAIT, SAMPLE_WAIT};
 use crate::view::View;
 use crate::wire::{Recovery as Message, Rivals, Standing};
 
@@ -38,6 +38,7 @@ pub(crate) struct Clearance {
     asked: Vec<Name>,
     ask_at: Time,
     awaits_roll: bool,
+    roll_due_at: Option<Time>,
     has_had_roll: bool,
 }
 
@@ -138,9 +139,10 @@ impl Clearance {
         self.awaits_roll = self.sample.is_none()
             && !self.has_had_roll
             && unheard.len() > MOST_ASKED + view.configuration.roster.len();
+        let roll_due_at = *self.roll_due_at.get_or_insert(cx.now + ROLL_WAIT);
         let asked: Vec<Name> = match self.awaits_roll {
-            // Slowly, in case no roll comes.
-            true if !is_due => self.asked.clone(),
+            // Late and slowly, in case no roll comes. Every member of the fleet would call the same servers at once.
+            true if !is_due || cx.now < roll_due_at => self.asked.clone(),
             true => unheard.into_iter().take(1).cloned().collect(),
             false => unheard.into_iter().take(MOST_ASKED).cloned().collect(),
         };
