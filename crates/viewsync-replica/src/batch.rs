@@ -1,5 +1,7 @@
 //! What a router gives a group's owner, and what it gets back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use viewsync_owners::Term;
@@ -37,12 +39,16 @@ pub struct Batch {
     /// At most one for each connection.
     #[n(5)]
     pub runs: Vec<Run>,
+    /// How long the owner's own router kept it back for a round, after the last of its requests had come.
+    #[cbor(skip)]
+    pub kept_back: Duration,
 }
 
 impl Batch {
     /// The first attempt.
     pub fn new(session: u64, number: u64, term: Term, runs: Vec<Run>) -> Batch {
-        Batch { session, number, attempt: 0, term, in_doubt_since: None, runs }
+        let kept_back = Duration::ZERO;
+        Batch { session, number, attempt: 0, term, in_doubt_since: None, runs, kept_back }
     }
 
     /// Says that the latest attempt may have been carried out: it got [`Answer::InDoubt`], or no answer.

@@ -282,6 +282,7 @@ impl Owner {
                 replies
             }
         };
+        self.pace.note_requests(turn.now.steady() - batch.kept_back, replies.lengths.len());
         self.open.reply_bytes += replies.size();
         self.open.held.push(Held { token, session, number, replies });
     }
@@ -327,8 +328,7 @@ impl Owner {
             if let Some(due_at) = self.pace.put_off(now, under_way) {
                 return due_at;
             }
-            let requests = self.open.held.iter().map(|it| it.replies.lengths.len()).sum();
-            self.pace.begin_round(now, requests, turn.network.lateness());
+            self.pace.begin_round(now, turn.network.lateness());
         }
         self.seal(turn.state, (!is_full).then_some(now));
         self.send_last(turn);

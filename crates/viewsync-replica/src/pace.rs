@@ -14,20 +14,32 @@ const SMALL_VIEWS_ROUNDS: usize = 4;
 /// In a view of at least this many, rounds are apart even on an idle machine.
 const LARGE_VIEW: usize = 10;
 const GAP_PER_MEMBER: Duration = Duration::from_micros(250);
-const GAP_PER_LATENESS: u32 = 16;
-/// These bound what load can cost a client that sends one request at a time.
-const MOST_ROUNDS_IN_A_GAP: u32 = 4;
-const LONGEST_REST: Duration = Duration::from_millis(15);
+const GAP_PER_LATENESS: u32 = 64;
+const LONGEST_GAP: Duration = Duration::from_millis(20);
+/// A gap is worth little more than the time for which requests keep coming in it. Those of clients that wait for each
+/// answer all come at its start, so such clients are hardly slowed.
+const GAP_PER_INFLOW: f64 = 1.5;
 /// With so many requests, a round spends most of its time on them.
-const REQUESTS_WORTH_A_ROUND: usize = 512;
+const REQUESTS_WORTH_A_ROUND: f64 = 256.0;
+const ROUNDS_AVERAGED: u32 = 8;
 /// Other servers' batches are waited for, for a small part of a round.
 const GATHERINGS_IN_A_ROUND: u32 = 12;
 const LONGEST_GATHERING: Duration = Duration::from_millis(2);
+
+/// The requests that have come since a round began, and for how long they kept coming.
+#[derive(Default)]
+struct Inflow {
+    requests: f64,
+    lasted: Duration,
+}
 
 #[derive(Default)]
 pub struct Pace {
     most_rounds: usize,
     least_gap: Duration,
+    began_at: Time,
+    inflow: Inflow,
+    usual_inflow: Inflow,
     /// Of the latest round that has been settled.
     took: Duration,
     ended_at: Time,
@@ -59,11 +71,20 @@ impl Pace {
         is_early.then(|| now.max(self.next_at))
     }
 
-    pub fn begin_round(&mut self, now: Time, requests: usize, lateness: Duration) {
-        let longest = (MOST_ROUNDS_IN_A_GAP * self.took).min(self.took + LONGEST_REST);
-        if requests < REQUESTS_WORTH_A_ROUND {
-            self.next_at = now + (GAP_PER_LATENESS * lateness).min(longest).max(self.least_gap);
-        }
+    /// So many have been run, of which the last came then.
+    pub fn note_requests(&mut self, came_at: Time, count: usize) {
+        self.inflow.lasted = self.inflow.lasted.max(came_at - self.began_at).min(LONGEST_GAP);
+        self.inflow.requests += count as f64;
+    }
+
+    pub fn begin_round(&mut self, now: Time, lateness: Duration) {
+        let (latest, usual) = (std::mem::take(&mut self.inflow), &mut self.usual_inflow);
+        usual.lasted = (usual.lasted * (ROUNDS_AVERAGED - 1) + latest.lasted) / ROUNDS_AVERAGED;
+        usual.requests += (latest.requests - usual.requests) / f64::from(ROUNDS_AVERAGED);
+        let worth =
+            usual.lasted.mul_f64(GAP_PER_INFLOW.min(REQUESTS_WORTH_A_ROUND / usual.requests));
+        let for_load = (GAP_PER_LATENESS * lateness).min(worth).min(LONGEST_GAP);
+        (self.began_at, self.next_at) = (now, now + for_load.max(self.least_gap));
     }
 
     /// `batches` were in it or are waiting. The connections that it has answered have more to ask by now, and if the
@@ -91,23 +112,30 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
     const START: Time = Time::from_micros(0);
 
-    /// The milliseconds from one round's start to the next one's.
-    fn gap(members: usize, requests: usize, took_ms: u32, lateness_ms: u32) -> u128 {
-        let (mut pace, now) = (Pace::new(members), START + took_ms * MS);
-        pace.end_round(START, now, 1);
-        pace.begin_round(now, requests, lateness_ms * MS);
+    /// The gap that it settles on, in milliseconds. Each round takes 2 ms, and `came` says when the last request came
+    /// in a gap of some length, and how many there were.
+    fn gap(members: usize, lateness_ms: u32, came: fn(Duration) -> (Duration, usize)) -> u128 {
+        let (mut pace, mut now) = (Pace::new(members), START);
+        for _ in 0..200 {
+            let gap = (pace.next_at() - now).max(2 * MS);
+            let (after, count) = came(gap);
+            pace.note_requests(now + after, count);
+            now = now + gap;
+            pace.begin_round(now, lateness_ms * MS);
+        }
         (pace.next_at() - now).as_millis()
     }
 
     #[test]
-    fn a_slow_disk_alone_puts_no_rounds_apart() {
-        assert_eq!([gap(3, 1, 50, 0), gap(9, 1, 50, 0), gap(40, 1, 50, 0)], [0, 0, 10]);
+    fn a_trickle_of_requests_shares_rounds_only_while_the_server_is_late() {
+        let trickle = |gap: Duration| (gap - MS / 4, gap.as_millis() as usize);
+        assert_eq!([gap(3, 0, trickle), gap(40, 0, trickle), gap(3, 400, trickle)], [0, 10, 20]);
     }
 
     #[test]
-    fn lateness_puts_rounds_apart_within_bounds_unless_they_are_large() {
-        assert_eq!([gap(3, 1, 5, 1), gap(3, 1, 1, 400), gap(3, 1, 50, 400)], [16, 4, 65]);
-        assert_eq!(gap(40, 1000, 5, 400), 0);
+    fn lateness_hardly_slows_a_flood_or_clients_that_wait_for_their_answers() {
+        assert_eq!(gap(3, 400, |gap| (gap, 350 * gap.as_millis() as usize)), 0);
+        assert_eq!(gap(3, 400, |_| (2 * MS, 50)), 2);
     }
 
     #[test]

@@ -200,9 +200,20 @@ fn split_word(input: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((word, rest.strip_prefix(b"\r\n")?))
 }
 
-/// Eight digits are enough for any command that is taken.
+/// Most lengths have one digit or two. The general case was a fifth of the cost of refusing a command.
+#[inline]
 fn split_length(kind: u8, input: &[u8]) -> Option<(usize, &[u8])> {
-    let input = input.strip_prefix(&[kind])?;
+    match input.strip_prefix(&[kind])? {
+        [ones @ b'0'..=b'9', b'\r', b'\n', rest @ ..] => Some(((ones - b'0').into(), rest)),
+        [tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', rest @ ..] => {
+            Some(((10 * (tens - b'0') + (ones - b'0')).into(), rest))
+        }
+        longer => split_any_length(longer),
+    }
+}
+
+/// Eight digits are enough for any command that is taken.
+fn split_any_length(input: &[u8]) -> Option<(usize, &[u8])> {
     let end = input.iter().take(10).position(|&byte| byte == b'\n')?;
     Some((length(&input[..=end])?, &input[end + 1..]))
 }

@@ -167,6 +167,8 @@ impl Lane {
             }
         }
         if is_fence || !trip.clients.is_empty() {
+            let came_at = trip.clients.iter().filter_map(|it| clients.read_at(*it)).max();
+            trip.batch.kept_back = net.clock.running - came_at.unwrap_or_default();
             session.number += 1;
             session.trip.insert(trip).send(self.id, net);
         }

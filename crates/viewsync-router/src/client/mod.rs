@@ -139,6 +139,10 @@ impl Clients {
         self.connections.get(&id).is_some_and(|it| it.unanswered_writes > 0)
     }
 
+    pub fn read_at(&self, id: ClientId) -> Option<Time> {
+        Some(self.connections.get(&id)?.read_at)
+    }
+
     pub fn backlog_bytes(&self, id: ClientId, group: GroupId) -> usize {
         let backlog = self.connections.get(&id).and_then(|it| it.backlogs.get(&group));
         backlog.map_or(0, |it| it.encoded.len())
