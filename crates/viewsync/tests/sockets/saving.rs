@@ -77,7 +77,7 @@ async fn in_a_large_fleet_a_roll_call_finds_the_servers_that_a_stopped_group_mus
             assert_eq!(*epoch.get_or_insert(view.id.epoch), view.id.epoch);
             other.view_of(&["s89"]).await;
         }
-        assert!(began.elapsed().as_secs() < 10, "without a roll it takes 11 s");
+        assert!(began.elapsed().as_secs() < 10, "without a roll it takes 21 s");
         for server in servers {
             soon(server.shutdown()).await;
         }
