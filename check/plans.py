@@ -160,10 +160,10 @@ _SHORT = (
     Plan("quiet", False, _SMALL, 20, bouts=_HARMLESS, batch=3),
     Plan("quiet-large", False, (_group("eleven", 1, 11),), 5, bouts=_HARMLESS, batch=3),
     replace(_FULL[-1], batch=4),
-    Plan("ordered", False, _ORDERED, 40, bouts=_REORDERING, batch=4),
-    Plan("ordered-durable", False, _ORDERED_LOGS, 40, bouts=_CUTS, batch=4),
     *(replace(plan, batch=5) for plan in _STOPPING),
     *(replace(plan, batch=6) for plan in _DURABLE),
+    Plan("ordered", False, _ORDERED, 40, bouts=_REORDERING, batch=7),
+    Plan("ordered-durable", False, _ORDERED_LOGS, 40, bouts=_CUTS, batch=7),
 )
 # The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
 _CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)

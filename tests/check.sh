@@ -4,7 +4,7 @@
 # needs: iproute2 nftables python3 python3-venv util-linux
 # cores: 4
 # minutes: 3
-# parts: 6
+# parts: 7
 set -euo pipefail
 
 fleets=$(python3 -B -c "from check.plans import FORMS
