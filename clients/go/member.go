@@ -131,6 +131,7 @@ func (r *Replica[State, Command, Result]) give(id int64, data []byte) {
 	for _, step := range append(steps, [2]any{"END", len(steps)}) {
 		if err := client.Do(context.Background(), "SNAPSHOT", r.group, id, step[0], step[1]).Err(); err != nil {
 			slog.Info("viewsync gave up a snapshot, which is asked for again if need be", "group", r.group, "error", err)
+			client.Do(context.Background(), "SNAPSHOT", r.group, id, "ABORT")
 			return
 		}
 	}

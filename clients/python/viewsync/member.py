@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import redis
@@ -141,3 +142,5 @@ class Member:
             self._sidecar.call("SNAPSHOT", self._group, snapshot, "END", len(starts))
         except redis.RedisError as error:
             log.info("gave up a snapshot of %s, which is asked for again if need be: %s", self._group, error)
+            with suppress(redis.RedisError):
+                self._sidecar.call("SNAPSHOT", self._group, snapshot, "ABORT")
