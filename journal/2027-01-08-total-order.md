@@ -45,3 +45,6 @@ A stalled sequencer holds up every delivery until it wakes or is evicted. To rep
 ## How it was checked
 
 The oracle catches six planted mistakes (`order-*.patch`). A sidecar built with two of them, the cut and the log by sender, broke the outside check's `total-order` in 5 of 183 cases and `replays-in-order` in 18,594 of 55,675, and no other judge.
+
+One crowded run of the new fleets broke `resumed-views-lose-nothing`, and the judge was wrong. The power failed just after a view was installed, before any client had read it. A waiting send that was tied to the old view had been refused unheard, and the next, untied, had gone out.
+The judge now allows just that gap: tied sends that nobody called committed, where a view's number was skipped.

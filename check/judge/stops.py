@@ -17,12 +17,23 @@ def _restarts(timeline: Timeline, group: str) -> list[dict]:
     return [line for line in timeline.lines["restart"] if line["group"] == group]
 
 
-def _possible_gains(history: History, stay: Stay) -> set[tuple[int, int]]:
-    """The count and checksum of each run of sends that this member can have made in its view."""
+def _possible_gains(history: History, stay: Stay, after: Stay) -> set[tuple[int, int]]:
+    """The count and checksum of each run of sends that this member can have made in its view.
+
+    A view that no application lived to hear of may lie between. As that began, the sends that were waiting and
+    tied were refused, perhaps unheard, and the untied ones went on.
+    """
     number, member = stay.view[1], stay.member
     before = max((seq for n, seq in history.last_delivered[member.name].items() if n < number), default=0)
-    sums = [s.sum for s in member.sends[before:] if not s.when("refused") and s.tied in (None, number)]
-    return {(count, total % 2**32) for count, total in enumerate(accumulate(sums, initial=0))}
+    sends = [s for s in member.sends[before:] if not s.when("refused") and s.tied in (None, number)]
+    runs = [sends]
+    for at in reversed(range(len(sends) if after.view[1] > number + 1 else 0)):
+        if sends[at].tied is not None:
+            if sends[at].commits or sends[at].when("stable"):
+                break
+            runs.append(sends[:at] + [s for s in sends[at:] if s.tied is None])
+    totals = (enumerate(accumulate((s.sum for s in run), initial=0)) for run in runs)
+    return {(count, total % 2**32) for each in totals for count, total in each}
 
 
 def resumed_views_lose_nothing(history: History, verdict: Verdict) -> None:
@@ -43,7 +54,7 @@ def resumed_views_lose_nothing(history: History, verdict: Verdict) -> None:
                 (count, total), (later, later_total) = (s.tally.get(server, (0, 0)) for s in (stay, after))
                 gain = later - count, (later_total - total) % 2**32
                 verdict.expect(
-                    gain in _possible_gains(history, stay), "%s gained %s from %s", after, gain, stay
+                    gain in _possible_gains(history, stay, after), "%s gained %s from %s", after, gain, stay
                 )
 
 

@@ -125,6 +125,14 @@ class Doctored(Trial):
             record["faults"] += faults
             self.assertEqual(judge_group(record)["one-primary"].broken, broken)
 
+    def test_only_a_tied_send_may_be_skipped_and_only_uncommitted_and_for_a_view_that_nobody_read(self):
+        for number, tied, is_committed, broken in ((3, 1, 0, 0), (2, 1, 0, 1), (3, None, 0, 1), (3, 1, 1, 1)):
+            record = group_record()
+            both(resume_with(view=number, **state(2, 1 + 3)), change("a.1", 3, tied=tied))(record)
+            if not is_committed:
+                drop("a.1", 3.1)(record)
+            self.assertEqual(judge_group(record)["resumed-views-lose-nothing"].broken, broken)
+
     def test_the_audit_is_overruled_only_for_a_majority_that_saved(self):
         for doctor, still_broken in ((both(), 0), (drop("faults", 7.1), 1)):
             doctor(record := group_record())
