@@ -111,15 +111,16 @@ pub(crate) const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
 /// late on average went silent for up to a second.
 pub(crate) const BORNE_LATENESS: Duration = Duration::from_millis(5);
 
-/// The beat of a root that carries light traffic for several senders. It is also how long any root waits for
-/// answers before it sends more.
+/// A root that carries light traffic for several senders takes a beat that leaves two rounds of this.
+pub(crate) const LIGHT_SEND_TAKES: Duration = Duration::from_millis(12);
+/// That beat is no shorter than this. It is also how long any root waits for answers before it sends more.
 pub(crate) const LONGEST_BEAT: Duration = Duration::from_millis(8);
 /// With a beat no longer than this, sends go with the answers to waves, and take three beats to be stable.
 pub(crate) const LONGEST_CARRYING_BEAT: Duration = Duration::from_micros(2500);
 /// For how long traffic is counted before the beat is set by it.
 pub(crate) const TRAFFIC_PERIOD: Duration = Duration::from_millis(40);
-/// How long before the end of a beat a sender posts what it has saved up.
-pub(crate) const POST_AHEAD: Duration = Duration::from_millis(1);
+/// The least time between one sender's posts for the same wave.
+pub(crate) const POST_INTERVAL: Duration = Duration::from_micros(500);
 /// How long the answer to a wave waits for the application to deliver it.
 pub(crate) const ANSWER_HELD_FOR: Duration = Duration::from_millis(1);
 /// A member has at least this long to answer a wave.

@@ -224,8 +224,7 @@ fn a_last_message_that_is_stuck_at_a_shared_root_goes_by_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "the commit is late")]
-fn known_issue_a_turn_from_a_stuck_root_commits_within_five_hops() {
+fn a_turn_from_a_stuck_root_commits_within_five_hops() {
     commits_past_a_stuck_root_within(5 * MS);
 }
 

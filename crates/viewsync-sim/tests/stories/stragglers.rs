@@ -79,6 +79,32 @@ fn what_a_paused_root_left_half_spread_reaches_the_rest() {
     pause_in_mid_wave::<7>();
 }
 
+/// The root stalls before any answer has come, so nobody knows that a majority holds its wave.
+fn pause_before_the_count<const N: usize>() {
+    for (root, missed, sender) in [(0, 1, 1), (0, 1, 2), (1, 0, 0), (2, 1, 0)] {
+        let (mut stage, members) = crate::detours::patient::<N>(Delivery::Safe);
+        let (root, view) = (members[root], stage.view());
+        stage.mute(root, &[members[missed]]);
+        let message = stage.send(root);
+        stage.wait(MS + MS / 2);
+        stage.pause(root, false);
+        stage.wait(PROMPTLY);
+        assert!(members.iter().all(|&it| !stage.has(it, message)));
+
+        stage.send(members[sender]);
+        stage.wait(4 * PROMPTLY);
+        assert!(members.iter().all(|&it| it == root || stage.has(it, message)));
+        assert_eq!(stage.view(), view);
+    }
+}
+
+#[test]
+fn under_safe_delivery_another_root_commits_what_a_paused_one_left() {
+    pause_before_the_count::<3>();
+    pause_before_the_count::<7>();
+    pause_before_the_count::<12>();
+}
+
 fn patient<const N: usize>() -> (Stage, [usize; N]) {
     Stage::from(Layout { timeouts: vec![10 * SECOND], ..Layout::plain(N, Delivery::Safe) })
 }

@@ -152,8 +152,7 @@ fn a_busy_view_with_nothing_wrong_repairs_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the burst is late")]
-fn known_issue_a_burst_after_heavy_traffic_is_stable_within_twelve_hops() {
+fn a_burst_after_heavy_traffic_is_stable_within_twelve_hops() {
     let (mut stage, ranks) = after_heavy_traffic::<14>(Delivery::OnReceipt);
     let slowest = slowest_send(&mut stage, &ranks);
     assert!(slowest < 12 * MS, "the burst is late: {slowest} µs");

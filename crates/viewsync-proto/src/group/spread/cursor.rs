@@ -39,7 +39,13 @@ impl Cursor {
     }
 
     /// Moves past a frame's worth of these senders' chunks, up to the `last` of each.
-    pub fn advance(&mut self, streams: &Streams, senders: Ranks, last: &[u64]) -> Load {
+    pub fn advance(
+        &mut self,
+        streams: &Streams,
+        senders: Ranks,
+        last: &[u64],
+        frame_bytes: usize,
+    ) -> Load {
         let mut load = Load { runs: Vec::with_capacity(senders.len()), ..Load::default() };
         let early = senders & Ranks::all(self.next_sender);
         for sender in (senders - early).iter().chain(early.iter()) {
@@ -47,7 +53,7 @@ impl Cursor {
             let had = if sender == self.to { last } else { streams.agreed(sender).stable };
             *sent = had.max(Streams::VIEW_CHUNK).max(*sent);
             let before = *sent;
-            while *sent < last && load.bytes < FRAME_BYTES {
+            while *sent < last && load.bytes < frame_bytes {
                 *sent += 1;
                 load.bytes += streams.get(sender, *sent).map_or(0, Chunk::cost);
                 self.next_sender = sender + 1;

@@ -3,26 +3,25 @@
 //! A relay waits for its branch with no time limit. No branch is needed for a majority, and the root goes
 //! around one that is late.
 
-use std::time::Duration;
-
-use super::cursor::{self, Cursor};
+use super::cursor::{self, Cursor, FRAME_BYTES};
 use super::tree::Tree;
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::timing::{ANSWER_HELD_FOR, LONGEST_BEAT, POST_AHEAD};
+use crate::timing::{ANSWER_HELD_FOR, LONGEST_BEAT, POST_INTERVAL};
 use crate::view::View;
 use crate::wire::{Ack, Answer, Branch, Data, Gap, Progress, Wave};
 
 pub(super) struct Follower {
     me: Rank,
     pub tree: Tree,
-    /// Towards whoever brought the latest wave, and straight to the root. The first is unused if they are the same.
+    /// Who brought the latest wave.
+    source: Rank,
+    /// Towards whoever gets its answer, and straight to the root. The first is unused if they are the same.
     to_parent: Cursor,
     to_root: Cursor,
     awaited: Ranks,
-    wave_at: Time,
     posted_at: Time,
     /// The frame that did not follow on from what this member holds, until its author has been told.
     gap: Option<u64>,
@@ -39,17 +38,16 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn new(size: usize, me: Rank, root: Rank) -> Follower {
-        let (awaited, wave_at, posted_at, gap, told, answered, gathered, held_since) =
-            Default::default();
+        let (awaited, posted_at, gap, told, answered, gathered, held_since) = Default::default();
         let [to_parent, to_root] = [(); 2].map(|()| Cursor::new(root, vec![0; size]));
         let tree = Tree::new(size, root);
         Follower {
             me,
             tree,
+            source: root,
             to_parent,
             to_root,
             awaited,
-            wave_at,
             posted_at,
             gap,
             told,
@@ -61,17 +59,22 @@ impl Follower {
     }
 
     /// Its chunks have been taken in.
-    pub fn handle_wave(&mut self, now: Time, streams: &Streams, from: Rank, wave: &Wave) {
+    pub fn handle_wave(&mut self, streams: &Streams, from: Rank, wave: &Wave) {
         let tree = &mut self.tree;
         if wave.header.stamp < tree.header.stamp {
             return;
-        } else if from != self.to_parent.to {
-            self.to_parent = Cursor::new(from, vec![0; streams.len()]);
         }
-        let children = (wave.branch.awaited | wave.branch.late) - Ranks::only(self.me);
-        tree.pass_to(children.iter().map(|it| (it, Branch::default())));
-        (self.awaited, self.wave_at, self.gap) = (wave.branch.awaited, now, None);
-        self.has_told_all = false;
+        let Branch { awaited, late, answers_root } = wave.branch;
+        let parent = if answers_root { tree.root } else { from };
+        if parent != self.to_parent.to {
+            self.to_parent = Cursor::new(parent, vec![0; streams.len()]);
+        }
+        let children = (awaited | late) - Ranks::only(self.me);
+        tree.pass_to(children.iter().map(|it| {
+            (it, Branch { answers_root: answers_root && !late.contains(it), ..Branch::default() })
+        }));
+        self.awaited = if answers_root { Ranks::NONE } else { awaited };
+        (self.source, self.gap, self.has_told_all) = (from, None, false);
         for news in &wave.news {
             let sender = Rank::from(news.sender);
             tree.senders.insert(sender);
@@ -177,19 +180,16 @@ impl Follower {
         self.tree.posters().iter().any(|it| self.to_root.sent[it] < self.tree.posted[it])
     }
 
-    /// Whether to post a send now. The first in each beat goes at once, and the rest together just before its end.
+    /// Whether to post a send now. The first in each beat goes at once, and the rest not too close together.
     pub fn is_post_due(&mut self, cx: &mut Context) -> bool {
-        let beat = Duration::from_micros(self.tree.header.beat_micros.into());
-        let round = Duration::from_micros(self.tree.header.round_micros.into());
-        let last_call = (self.wave_at + beat - round - POST_AHEAD).max(self.posted_at + POST_AHEAD);
         !self.tree.header.is_followed
-            && (!self.tree.posters().contains(self.me) || cx.has_come(last_call))
+            && (!self.tree.posters().contains(self.me)
+                || cx.has_come(self.posted_at + POST_INTERVAL))
     }
 
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams, answers: bool) {
         self.tree.transmit(cx, view, streams);
         let (root, parent) = (self.tree.root, self.to_parent.to);
-        let mut answer = Answer::default();
         if answers {
             let mut progress = std::mem::take(&mut self.told.progress);
             progress.clear();
@@ -202,11 +202,11 @@ impl Follower {
             self.told = Ack { members: Ranks::only(self.me), stamp, senders, progress };
             self.gather(self.told.clone());
             (self.answered, self.held_since) = (self.tree.answered_by(self.awaited), None);
-            answer.acks = std::mem::take(&mut self.gathered);
+            let acks = std::mem::take(&mut self.gathered);
+            self.write(cx, view, streams, parent, Answer { acks, ..Answer::default() });
         }
-        if answers || self.gap.is_some() && cursor::has_room(cx, view, parent) {
-            answer.gap = self.gap.take().map(|frame| Gap { frame, held: streams.all_held() });
-            self.write(cx, view, streams, parent, answer);
+        if self.gap.is_some() && cursor::has_room(cx, view, self.source) {
+            self.write(cx, view, streams, self.source, Answer::default());
         }
         // What a relay could not fit into its answer follows at once.
         while (!self.tree.header.is_followed || answers && parent == root)
@@ -226,6 +226,8 @@ impl Follower {
         to: Rank,
         mut answer: Answer,
     ) {
+        let gap = self.gap.take_if(|_| to == self.source);
+        answer.gap = gap.map(|frame| Gap { frame, held: streams.all_held() });
         let tree = &mut self.tree;
         let cursor = if to == tree.root { &mut self.to_root } else { &mut self.to_parent };
         let posters =
@@ -233,7 +235,7 @@ impl Follower {
         let posters: Ranks =
             posters.iter().filter(|&it| cursor.sent[it] < tree.posted[it]).collect();
         posters.iter().for_each(|it| cursor.sent[it] = cursor.sent[it].max(tree.last[it]));
-        let load = cursor.advance(streams, posters, &tree.posted);
+        let load = cursor.advance(streams, posters, &tree.posted, FRAME_BYTES);
         answer.root = tree.root as u8;
         answer.news = posters.iter().map(|it| tree.news(streams, it, cursor.sent[it])).collect();
         cursor::write(cx, view, streams, to, Data::Answer(answer), load);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::cursor::{self, FRAME_BYTES, Load};
-use super::routes::{DIRECT_UP_TO, Routes};
+use super::routes::{DIRECT_UP_TO, Routes, Shape};
 use super::tempo::Tempo;
 use super::tree::Tree;
 use crate::group::context::Context;
@@ -27,6 +27,8 @@ pub(super) struct Root {
     uncommitted_since: Option<(u64, Time)>,
     /// Until when it keeps to the beat, since it has lately carried the chunks of others.
     shared_until: Time,
+    /// The senders whose chunks are in the next wave although they have not posted them.
+    adopted: Ranks,
     /// For each stream, the last commit that a wave has told of.
     announced: Vec<u64>,
     /// What each sender has been told, and those for whom there may be more.
@@ -44,6 +46,7 @@ impl Root {
             timed: None,
             uncommitted_since: None,
             shared_until: Time::default(),
+            adopted: Ranks::NONE,
             announced: vec![Streams::VIEW_CHUNK; size],
             told: vec![Default::default(); size],
             untold: Ranks::NONE,
@@ -69,9 +72,10 @@ impl Root {
         self.tree.senders.iter().any(|it| streams.agreed(it).stable < self.tree.last[it])
     }
 
-    /// An answer is not late before the next wave is due.
+    /// With a long beat, nobody is in a hurry for an answer.
     fn patience(&self, cx: &Context, tempo: &Tempo) -> Duration {
-        tempo.patience(cx).max(Duration::from_micros(self.tree.header.beat_micros.into()))
+        let beat = Duration::from_micros(self.tree.header.beat_micros.into());
+        tempo.patience(cx).max(beat.min(LONGEST_BEAT))
     }
 
     pub fn handle_answer(
@@ -164,12 +168,13 @@ impl Root {
         }
         // A chunk that was sealed before its wave is full, and so worth a write of its own.
         let is_full = posters.contains(self.tree.root) && cx.now >= self.shared_until;
+        let beat = Duration::from_micros(header.beat_micros.into());
         let wait = match self.routes.is_answered() {
             _ if is_full => Duration::ZERO,
             true if self.is_pressed => Duration::ZERO,
-            true => Duration::from_micros(header.beat_micros.into()),
+            true => beat,
             // On a long path waves overlap, at a rate that even a small machine can take.
-            false => LONGEST_BEAT + cx.lateness().min(2 * LONGEST_BEAT),
+            false => beat.max(LONGEST_BEAT) + cx.lateness().min(2 * LONGEST_BEAT),
         };
         is_wanted && (wait.is_zero() || cx.has_come(Time::from_micros(header.stamp) + wait))
     }
@@ -188,33 +193,45 @@ impl Root {
             + THIN_PATH_TAKES_FOR_A_BYTE * bytes as u32
     }
 
+    /// Has the next wave carry the unstable chunks of these senders, so that it counts who holds them.
+    pub fn adopt(&mut self, streams: &Streams, senders: Ranks) {
+        self.adopted =
+            senders.iter().filter(|&it| streams.agreed(it).stable < streams.held(it)).collect();
+        self.adopted.iter().for_each(|sender| self.tree.post(sender, streams.held(sender)));
+    }
+
     /// The `absent` may not have installed the view.
     pub fn begin_wave(&mut self, now: Time, streams: &Streams, tempo: &Tempo, absent: Ranks) {
         let (me, tree) = (self.tree.root, &mut self.tree);
         let (stamp, posters) = (now.as_micros().max(tree.header.stamp + 1), tree.posters());
-        let is_shared = !(posters - Ranks::only(me)).is_empty();
+        let is_shared = !(posters - std::mem::take(&mut self.adopted) - Ranks::only(me)).is_empty();
         if is_shared && now >= self.shared_until {
             // Senders come here only when those ahead in rank have failed them.
             self.routes.mark_late(Ranks::all(me));
         }
-        tree.pass_to(self.routes.begin_wave(now, stamp, absent).into_iter());
-        tree.senders = tree.senders | posters;
-        for sender in posters.iter() {
-            tree.last[sender] = tree.posted[sender];
-            self.tally.record_one(sender, Ranks::only(me), streams.progress(sender));
-        }
-
         if is_shared {
             self.shared_until = now + 4 * LONGEST_BEAT;
         }
         // Every send is waiting for a new view to become stable.
         let is_settled = streams.agreed(me).stable >= Streams::VIEW_CHUNK;
         let beat = if now < self.shared_until && is_settled { tempo.beat } else { Duration::ZERO };
+        let is_followed = is_shared && beat <= LONGEST_CARRYING_BEAT;
+        let shape = match beat > LONGEST_CARRYING_BEAT && tempo.fits_one_writer {
+            true => Shape::Star,
+            false if is_followed => Shape::Loop,
+            false => Shape::Tree,
+        };
+        tree.pass_to(self.routes.begin_wave(now, stamp, absent, shape).into_iter());
+        tree.senders = tree.senders | posters;
+        for sender in posters.iter() {
+            tree.last[sender] = tree.posted[sender];
+            self.tally.record_one(sender, Ranks::only(me), streams.progress(sender));
+        }
         tree.header = Header {
             stamp,
             beat_micros: beat.as_micros() as u32,
             round_micros: tempo.round.as_micros().try_into().unwrap_or(u32::MAX),
-            is_followed: is_shared && beat <= LONGEST_CARRYING_BEAT,
+            is_followed,
             late: self.routes.blamed(),
         };
         (self.is_pressed, self.untold) = (false, Ranks::NONE);

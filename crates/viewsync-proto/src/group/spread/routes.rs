@@ -17,6 +17,17 @@ use crate::wire::Branch;
 /// In a view no larger than this, a root writes to everyone itself.
 pub(crate) const DIRECT_UP_TO: usize = 9;
 
+/// How a wave reaches the members of a larger view.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Shape {
+    /// By way of relays, which gather the answers. That spares the root the most.
+    Tree,
+    /// By way of relays, and everyone answers the root. That saves a hop, and the relays' wake-ups.
+    Loop,
+    /// The root writes to everyone, and stays awake until they have answered. That takes the fewest wake-ups.
+    Star,
+}
+
 #[derive(Clone, Copy)]
 struct Route {
     /// The latest wave that it has answered.
@@ -65,6 +76,11 @@ impl Routes {
     /// If most seem late, the fault is more likely this member's own.
     pub fn blamed(&self) -> Ranks {
         if self.is_minority(self.late) { self.late } else { Ranks::NONE }
+    }
+
+    /// Those that are blamed, and have not answered by a second way either.
+    pub fn silent(&self) -> Ranks {
+        self.blamed().iter().filter(|&it| self.routes[it].failures > 1).collect()
     }
 
     pub fn mark_late(&mut self, members: Ranks) {
@@ -149,7 +165,13 @@ impl Routes {
 
     /// Returns those to whom the root writes this wave, each with its branch. The `absent` may not have
     /// installed the view.
-    pub fn begin_wave(&mut self, now: Time, stamp: u64, absent: Ranks) -> Vec<(Rank, Branch)> {
+    pub fn begin_wave(
+        &mut self,
+        now: Time,
+        stamp: u64,
+        absent: Ranks,
+        shape: Shape,
+    ) -> Vec<(Rank, Branch)> {
         (self.stamp, self.owing) = (stamp, self.others());
         for member in self.owing.iter() {
             self.routes[member].owed_since = now.min(self.routes[member].owed_since);
@@ -159,9 +181,10 @@ impl Routes {
         let below = prompt & Ranks::all(self.me);
         let mut order: Vec<Rank> = (prompt - below).iter().chain(below.iter()).collect();
         order.reverse();
-        let is_small = self.routes.len() <= DIRECT_UP_TO;
-        let relays = if is_small { order.len() } else { order.len().isqrt() };
-        let mut plan: Vec<_> = order[..relays].iter().map(|&it| (it, Branch::default())).collect();
+        let is_direct = self.routes.len() <= DIRECT_UP_TO || shape == Shape::Star;
+        let branch = Branch { answers_root: shape == Shape::Loop, ..Branch::default() };
+        let relays = if is_direct { order.len() } else { order.len().isqrt() };
+        let mut plan: Vec<_> = order[..relays].iter().map(|&it| (it, branch)).collect();
         for (index, &leaf) in order[relays..].iter().enumerate() {
             plan[index % relays].1.awaited.insert(leaf);
         }
@@ -184,7 +207,8 @@ mod tests {
     #[test]
     fn a_wave_reaches_everyone_once_and_no_branch_stands_between_the_root_and_a_majority() {
         for (size, root) in (3..=MAX_MEMBERS).flat_map(|size| [(size, 0), (size, size / 2)]) {
-            let plan = Routes::new(size, root).begin_wave(Time::default(), 1, Ranks::NONE);
+            let plan =
+                Routes::new(size, root).begin_wave(Time::default(), 1, Ranks::NONE, Shape::Tree);
             let mut reached = Ranks::only(root);
             for branch in plan.iter().map(|(relay, it)| it.awaited | Ranks::only(*relay)) {
                 assert!((reached & branch).is_empty() && size - branch.len() > size / 2);

@@ -3,11 +3,10 @@
 //! A root may stall when a wave has reached only some members, or before it has filled a gap. The rest cannot tell
 //! that they lack anything. So while waves name a silent member as late, each asks the others in turn.
 
-use super::cursor::{self, Cursor};
+use super::cursor::{self, Cursor, FRAME_BYTES};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
-use crate::settings::Delivery;
 use crate::time::Time;
 use crate::timing::SALVAGE_AFTER;
 use crate::view::View;
@@ -35,6 +34,11 @@ impl Salvage {
         self.silent.remove(member);
     }
 
+    /// Those about whom it is asking.
+    pub fn sought(&self) -> Ranks {
+        if self.asked > 0 { self.silent } else { Ranks::NONE }
+    }
+
     pub fn is_any_silent(&self, members: Ranks) -> bool {
         !(self.silent & members).is_empty()
     }
@@ -42,9 +46,7 @@ impl Salvage {
     /// It needs no timer, since a root repeats its wave for as long as a member is silent.
     pub fn poll(&mut self, cx: &mut Context, view: &View, me: Rank, streams: &Streams) {
         let late = std::mem::take(&mut self.named) - Ranks::only(me);
-        // Safe delivery also needs the news of a commit, which the root may have told to nobody.
-        let is_of_use = view.configuration.delivery != Delivery::Safe;
-        if !is_of_use || late.is_empty() || cx.now < self.review_at {
+        if late.is_empty() || cx.now < self.review_at {
             return;
         }
         let roots = std::mem::replace(&mut self.silent, late) & late;
@@ -82,7 +84,7 @@ pub(super) fn reply(
     if senders.is_empty() || !cursor::has_room(cx, view, to) {
         return;
     }
-    let load = cursor.advance(streams, senders, &held);
+    let load = cursor.advance(streams, senders, &held, FRAME_BYTES);
     let news = senders.iter().map(|it| News::new(it, cursor.sent[it], streams.agreed(it), 0));
     let unfinished = if load.has_more { roots } else { Ranks::NONE };
     cursor::write(cx, view, streams, to, Data::Salvaged { news: news.collect(), unfinished }, load);

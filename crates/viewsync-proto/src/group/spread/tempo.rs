@@ -10,18 +10,23 @@ use tracing::debug;
 use crate::group::context::Context;
 use crate::time::Time;
 use crate::timing::{
-    LONGEST_BEAT, LONGEST_CARRYING_BEAT, LONGEST_RETRY, SHORTEST_PATIENCE, TRAFFIC_PERIOD,
+    LIGHT_SEND_TAKES, LONGEST_BEAT, LONGEST_CARRYING_BEAT, LONGEST_RETRY, SHORTEST_PATIENCE,
+    TRAFFIC_PERIOD,
 };
 use crate::view::View;
 
 /// A wave is worth its wake-ups when it has this much for each member.
 const FULL_WAVE_BYTES_FOR_EACH_MEMBER: usize = 512;
+/// Most of a gigabit, which is also what a relay writes when a view of 40 carries Tidewell's whole peak.
+const ONE_WRITERS_BYTES_A_SECOND: f64 = 100e6;
 
 pub(super) struct Tempo {
     size: usize,
     /// How long a majority takes to answer a wave, smoothed.
     pub round: Duration,
     pub beat: Duration,
+    /// Whether a root could write all the traffic to everyone itself.
+    pub fits_one_writer: bool,
     is_heavy: bool,
     /// The bytes of all senders, and since when they have been counted.
     traffic: (usize, Time),
@@ -33,7 +38,14 @@ impl Tempo {
         let size = distances.len();
         let round = *distances.select_nth_unstable(size / 2).1
             * if size > super::DIRECT_UP_TO { 2 } else { 1 };
-        Tempo { size, round, beat: Duration::ZERO, is_heavy: false, traffic: (0, cx.now) }
+        Tempo {
+            size,
+            round,
+            beat: Duration::ZERO,
+            fits_one_writer: false,
+            is_heavy: false,
+            traffic: (0, cx.now),
+        }
     }
 
     pub fn count_bytes(&mut self, cx: &Context, bytes: usize) {
@@ -45,7 +57,10 @@ impl Tempo {
             let beat = (now - *since).min(LONGEST_RETRY).div_f64(waves);
             // Posts cost as much at any beat, so one in between would save no frames.
             let is_heavy = beat <= LONGEST_CARRYING_BEAT;
-            self.beat = if is_heavy { beat } else { LONGEST_BEAT };
+            let light_beat = LIGHT_SEND_TAKES.saturating_sub(2 * self.round).max(LONGEST_BEAT);
+            self.beat = if is_heavy { beat } else { light_beat };
+            let to_everyone = *counted as f64 * self.size as f64 / (now - *since).as_secs_f64();
+            self.fits_one_writer = to_everyone <= ONE_WRITERS_BYTES_A_SECOND;
             match (std::mem::replace(&mut self.is_heavy, is_heavy), is_heavy) {
                 (false, true) => {
                     debug!(group = %cx.group(), "took a short beat, since the traffic is heavy")

@@ -82,7 +82,7 @@ impl Scene {
 fn wave(last: u64, branch: &[Rank], is_followed: bool) -> Data {
     Data::Wave(Wave {
         header: Header { stamp: 1, is_followed, ..Header::default() },
-        branch: Branch { awaited: branch.iter().copied().collect(), late: Ranks::NONE },
+        branch: Branch { awaited: branch.iter().copied().collect(), ..Branch::default() },
         news: vec![News::new(A, last, Agreed::default(), 0)],
         ..Wave::default()
     })
@@ -158,6 +158,23 @@ fn a_relay_passes_a_wave_on_at_once_and_answers_for_its_branch_with_one_acknowle
     scene.acknowledge(&[9], 2);
     let members: Vec<_> = only_answer(&scene.poll()).acks.iter().map(|it| it.members).collect();
     assert_eq!(members, [Ranks::from_iter([B, 5, 9])]);
+}
+
+#[test]
+fn in_heavy_traffic_everyone_answers_the_root_and_tells_only_a_gap_to_a_relay() {
+    let heavy = |last, branch| {
+        let Data::Wave(mut wave) = wave(last, branch, true) else { unreachable!() };
+        wave.branch.answers_root = true;
+        Data::Wave(wave)
+    };
+    let recipients = |sent: Vec<Sent>| Ranks::from_iter(sent.iter().map(|it| it.to));
+    let (mut relay, mut leaf) = (Scene::of(12, B), Scene::of(12, 5));
+    relay.hear(A, heavy(2, &[5, 9]), &[(A, 2)]).unwrap();
+    assert_eq!(recipients(relay.poll()), Ranks::from_iter([A, 5, 9]));
+    for (last, told) in [(2, A), (4, B)] {
+        leaf.hear(B, heavy(last, &[]), &[(A, last)]).unwrap();
+        assert_eq!(recipients(leaf.poll()), Ranks::only(told));
+    }
 }
 
 #[test]

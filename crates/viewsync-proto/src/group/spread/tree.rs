@@ -2,12 +2,13 @@
 
 use tracing::debug;
 
-use super::cursor::{self, Cursor};
+use super::cursor::{self, Cursor, FRAME_BYTES};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
+use crate::timing::LONGEST_BEAT;
 use crate::view::View;
-use crate::wire::{Answer, Branch, Data, Header, News, Wave};
+use crate::wire::{Answer, Branch, Data, FRAME_TARGET_BYTES, Header, News, Wave};
 
 struct Child {
     cursor: Cursor,
@@ -129,10 +130,24 @@ impl Tree {
     }
 
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
+        // A wave that comes in several frames wakes each member several times. One that is both heavy and quick
+        // shows that the paths are not thin.
+        let Header { is_followed, beat_micros, round_micros, .. } = self.header;
+        let is_quick = u128::from(round_micros) < LONGEST_BEAT.as_micros();
+        let frame_bytes = if is_followed && beat_micros > 0 && is_quick {
+            FRAME_TARGET_BYTES
+        } else {
+            FRAME_BYTES
+        };
         for index in 0..self.children.len() {
             let to = self.children[index].cursor.to;
             while self.children[index].is_due && cursor::has_room(cx, view, to) {
-                let load = self.children[index].cursor.advance(streams, self.senders, &self.last);
+                let load = self.children[index].cursor.advance(
+                    streams,
+                    self.senders,
+                    &self.last,
+                    frame_bytes,
+                );
                 self.children[index].is_due = load.has_more;
                 self.frames += 1;
                 let Child { cursor, branch, .. } = &self.children[index];
