@@ -70,7 +70,7 @@ impl Carrier {
         }
     }
 
-    pub fn shun(&mut self, now: Time, late: Ranks) {
+    fn shun(&mut self, now: Time, late: Ranks) {
         for root in (late & Ranks::all(SHARED_ROOTS)).iter() {
             self.shunned_until[root] = now + ROOT_SHUNNED_FOR;
         }

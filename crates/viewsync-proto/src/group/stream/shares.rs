@@ -55,7 +55,8 @@ impl Shares {
             pending: None,
             counted: [0; 2],
             recent: [0; 2],
-            review_at: now + SHARE_REVIEW_INTERVAL,
+            // Apart, or all the busy senders of a new view would ask everyone at the same moment.
+            review_at: now + SHARE_REVIEW_INTERVAL + SHARE_REVIEW_INTERVAL * me as u32 / 100,
         }
     }
 
