@@ -61,16 +61,12 @@ impl Carrier {
     /// Only this member's own waves count, and a shared root's word on those ahead of it. Under load anyone is late to
     /// someone, and if even the last shared root were shunned, every sender would add waves of its own to that load.
     pub fn handle_late(&mut self, now: Time, root: Rank, late: Ranks) {
-        if root == self.me && late.contains(SHARED_ROOTS - 1) {
-            // The last is no better, so those ahead of it that are no longer late get their turn at once.
-            self.shunned_until[..SHARED_ROOTS - 1].fill(now);
-        }
         if root < SHARED_ROOTS || root == self.me {
             self.shun(now, late & Ranks::all(root.min(SHARED_ROOTS - 1)));
         }
     }
 
-    fn shun(&mut self, now: Time, late: Ranks) {
+    pub fn shun(&mut self, now: Time, late: Ranks) {
         for root in (late & Ranks::all(SHARED_ROOTS)).iter() {
             self.shunned_until[root] = now + ROOT_SHUNNED_FOR;
         }

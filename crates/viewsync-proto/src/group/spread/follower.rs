@@ -183,9 +183,11 @@ impl Follower {
     /// Whether to post a send now. The first in each beat goes at once, and the rest not too close together.
     /// A root that has begun no wave yet is busy with the view.
     pub fn is_post_due(&mut self, cx: &mut Context) -> bool {
+        let may_repeat =
+            self.tree.header.stamp > 0 || self.tree.posted[self.me] <= Streams::VIEW_CHUNK;
         !self.tree.header.is_followed
             && (!self.tree.posters().contains(self.me)
-                || self.tree.header.stamp > 0 && cx.has_come(self.posted_at + POST_INTERVAL))
+                || may_repeat && cx.has_come(self.posted_at + POST_INTERVAL))
     }
 
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams, answers: bool) {

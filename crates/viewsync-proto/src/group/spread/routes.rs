@@ -78,6 +78,11 @@ impl Routes {
         if self.is_minority(self.late) { self.late } else { Ranks::NONE }
     }
 
+    /// Those that are blamed, and have not answered by a second way either. Not even the last shared root is chosen then.
+    pub fn silent(&self) -> Ranks {
+        self.blamed().iter().filter(|&it| self.routes[it].failures > 1).collect()
+    }
+
     pub fn mark_late(&mut self, members: Ranks) {
         self.late = self.late | members;
     }

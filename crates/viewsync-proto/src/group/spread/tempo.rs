@@ -57,7 +57,9 @@ impl Tempo {
             let beat = (now - *since).min(LONGEST_RETRY).div_f64(waves);
             // Posts cost as much at any beat, so one in between would save no frames.
             let is_heavy = beat <= LONGEST_CARRYING_BEAT;
-            let light_beat = LIGHT_SEND_TAKES.saturating_sub(2 * self.round).max(LONGEST_BEAT);
+            // It is a wave that finds a silent member, so an impatient group allows less.
+            let allowed = LIGHT_SEND_TAKES.min(cx.evict_after() / 16);
+            let light_beat = allowed.saturating_sub(2 * self.round).max(LONGEST_BEAT);
             self.beat = if is_heavy { beat } else { light_beat };
             let to_everyone = *counted as f64 * self.size as f64 / (now - *since).as_secs_f64();
             self.fits_one_writer = to_everyone <= ONE_WRITERS_BYTES_A_SECOND;
