@@ -114,7 +114,7 @@ pub(crate) const BORNE_LATENESS: Duration = Duration::from_millis(5);
 /// A root that carries light traffic for several senders takes a beat that leaves two rounds of this.
 pub(crate) const LIGHT_SEND_TAKES: Duration = Duration::from_millis(12);
 /// That beat is no shorter than this. It is also how long any root waits for answers before it sends more.
-pub(crate) const LONGEST_BEAT: Duration = Duration::from_millis(8);
+pub(crate) const LONG_BEAT: Duration = Duration::from_millis(8);
 /// With a beat no longer than this, sends go with the answers to waves, and take three beats to be stable.
 pub(crate) const LONGEST_CARRYING_BEAT: Duration = Duration::from_micros(2500);
 /// For how long traffic is counted before the beat is set by it.

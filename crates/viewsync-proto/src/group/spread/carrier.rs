@@ -10,7 +10,7 @@ use tracing::debug;
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::timing::{LONGEST_BEAT, ROOT_SHUNNED_FOR};
+use crate::timing::{LONG_BEAT, ROOT_SHUNNED_FOR};
 
 /// In a view no larger than this, a shared wave saves no more frames than its posts cost.
 const UNSHARED_UP_TO: usize = 3;
@@ -50,12 +50,12 @@ impl Carrier {
     /// These senders have new chunks.
     pub fn observe(&mut self, now: Time, senders: Ranks) {
         let others = (senders - Ranks::only(self.me)).len() as u32;
-        let until = self.company_until.max(now) + others * LONGEST_BEAT;
-        self.company_until = until.min(now + 4 * CROWD * LONGEST_BEAT);
+        let until = self.company_until.max(now) + others * LONG_BEAT;
+        self.company_until = until.min(now + 4 * CROWD * LONG_BEAT);
     }
 
     pub fn is_crowded(&self, now: Time) -> bool {
-        self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONGEST_BEAT
+        self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONG_BEAT
     }
 
     /// Only this member's own waves count, and a shared root's word on those ahead of it. Under load anyone is late to

@@ -11,7 +11,7 @@ use crate::group::stream::{Streams, Tally};
 use crate::ranks::{Rank, Ranks};
 use crate::settings::Delivery;
 use crate::time::Time;
-use crate::timing::{LONGEST_BEAT, LONGEST_CARRYING_BEAT, THIN_PATH_TAKES_FOR_A_BYTE};
+use crate::timing::{LONG_BEAT, LONGEST_CARRYING_BEAT, THIN_PATH_TAKES_FOR_A_BYTE};
 use crate::view::View;
 use crate::wire::{Agreed, Answer, Data, Header, Progress};
 
@@ -75,7 +75,7 @@ impl Root {
     /// With a long beat, nobody is in a hurry for an answer.
     fn patience(&self, cx: &Context, tempo: &Tempo) -> Duration {
         let beat = Duration::from_micros(self.tree.header.beat_micros.into());
-        tempo.patience(cx).max(beat.min(LONGEST_BEAT))
+        tempo.patience(cx).max(beat.min(LONG_BEAT))
     }
 
     pub fn handle_answer(
@@ -164,7 +164,7 @@ impl Root {
             }
             // Where a late member holds up nobody else there is no hurry, which spares a timer for each send.
             let is_urgent = is_wanted || streams.len() > DIRECT_UP_TO || cx.now < self.shared_until;
-            cx.wake_at(if is_urgent { fails_at } else { fails_at + 3 * LONGEST_BEAT });
+            cx.wake_at(if is_urgent { fails_at } else { fails_at + 3 * LONG_BEAT });
         }
         // A chunk that was sealed before its wave is full, and so worth a write of its own.
         let is_full = posters.contains(self.tree.root) && cx.now >= self.shared_until;
@@ -174,7 +174,7 @@ impl Root {
             true if self.is_pressed => Duration::ZERO,
             true => beat,
             // On a long path waves overlap, at a rate that even a small machine can take.
-            false => beat.max(LONGEST_BEAT) + cx.lateness().min(2 * LONGEST_BEAT),
+            false => beat.max(LONG_BEAT) + cx.lateness().min(2 * LONG_BEAT),
         };
         is_wanted && (wait.is_zero() || cx.has_come(Time::from_micros(header.stamp) + wait))
     }
@@ -210,7 +210,7 @@ impl Root {
             self.routes.mark_late(Ranks::all(me));
         }
         if is_shared {
-            self.shared_until = now + 4 * LONGEST_BEAT;
+            self.shared_until = now + 4 * LONG_BEAT;
         }
         // Every send is waiting for a new view to become stable.
         let is_settled = streams.agreed(me).stable >= Streams::VIEW_CHUNK;

@@ -1,7 +1,8 @@
 //! Fetching what a silent root left half spread.
 //!
 //! A root may stall when a wave has reached only some members, or before it has filled a gap. The rest cannot tell
-//! that they lack anything. So while waves name a silent member as late, each asks the others in turn.
+//! that they lack anything. So while waves name a silent member as late, each asks the others in turn. Under
+//! safe delivery those waves also carry its chunks, since it may have told nobody that they are committed.
 
 use super::cursor::{self, Cursor, FRAME_BYTES};
 use crate::group::context::Context;

@@ -10,7 +10,7 @@ use tracing::debug;
 use crate::group::context::Context;
 use crate::time::Time;
 use crate::timing::{
-    LIGHT_SEND_TAKES, LONGEST_BEAT, LONGEST_CARRYING_BEAT, LONGEST_RETRY, SHORTEST_PATIENCE,
+    LIGHT_SEND_TAKES, LONG_BEAT, LONGEST_CARRYING_BEAT, LONGEST_RETRY, SHORTEST_PATIENCE,
     TRAFFIC_PERIOD,
 };
 use crate::view::View;
@@ -59,7 +59,7 @@ impl Tempo {
             let is_heavy = beat <= LONGEST_CARRYING_BEAT;
             // It is a wave that finds a silent member, so an impatient group allows less.
             let allowed = LIGHT_SEND_TAKES.min(cx.evict_after() / 16);
-            let light_beat = allowed.saturating_sub(2 * self.round).max(LONGEST_BEAT);
+            let light_beat = allowed.saturating_sub(2 * self.round).max(LONG_BEAT);
             self.beat = if is_heavy { beat } else { light_beat };
             let to_everyone = *counted as f64 * self.size as f64 / (now - *since).as_secs_f64();
             self.fits_one_writer = to_everyone <= ONE_WRITERS_BYTES_A_SECOND;

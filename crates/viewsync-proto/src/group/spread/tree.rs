@@ -6,7 +6,7 @@ use super::cursor::{self, Cursor, FRAME_BYTES};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
-use crate::timing::LONGEST_BEAT;
+use crate::timing::LONG_BEAT;
 use crate::view::View;
 use crate::wire::{Answer, Branch, Data, FRAME_TARGET_BYTES, Header, News, Wave};
 
@@ -133,7 +133,7 @@ impl Tree {
         // A wave that comes in several frames wakes each member several times. One that is both heavy and quick
         // shows that the paths are not thin.
         let Header { is_followed, beat_micros, round_micros, .. } = self.header;
-        let is_quick = u128::from(round_micros) < LONGEST_BEAT.as_micros();
+        let is_quick = u128::from(round_micros) < LONG_BEAT.as_micros();
         let frame_bytes = if is_followed && beat_micros > 0 && is_quick {
             FRAME_TARGET_BYTES
         } else {
