@@ -218,7 +218,7 @@ impl Root {
         let is_followed = is_shared && beat <= LONGEST_CARRYING_BEAT;
         let shape = match beat > LONGEST_CARRYING_BEAT && tempo.fits_one_writer {
             true => Shape::Star,
-            false if is_followed => Shape::Loop,
+            false if is_followed || !is_settled => Shape::Loop,
             false => Shape::Tree,
         };
         tree.pass_to(self.routes.begin_wave(now, stamp, absent, shape).into_iter());

@@ -48,6 +48,14 @@ impl Tempo {
         }
     }
 
+    /// Until this view's traffic has been measured, it goes by the `last` view's beat. After that it sets that.
+    pub fn carry_over(&mut self, last: &mut Duration) {
+        if self.beat.is_zero() {
+            self.beat = *last;
+        }
+        *last = self.beat;
+    }
+
     pub fn count_bytes(&mut self, cx: &Context, bytes: usize) {
         let now = cx.now;
         let (counted, since) = &mut self.traffic;
