@@ -37,3 +37,8 @@ The overloaded owner used 16% of a core. It made 142 rounds in 9 s, of only 1,58
 - **The two batches ran out of step.** At the end of a round the owner sealed the next, with the other batch, before the router had come back with the first one's connections. So a request waited three rounds on average, where the floor's waits one and a half. That is by reading, and it fits the p50.
 
 Two guesses were wrong. I expected the machines to be short of processor, and the median one was half idle. I also expected the syncs to matter, and they took about 2 ms.
+
+## Second: does the cure hold there?
+
+Since f04a26d6, all that waits goes into the next round. One machine with slow syncs shows that the ceiling has gone, but not what the tail is among machines that stall, nor whether the busiest event drains its backlog after a power cut.
+This run also tries `answer_at = "committed"`, which does not wait for the slowest member.
