@@ -329,3 +329,24 @@ fn a_caller_off_the_roster_does_not_keep_a_deserted_founder_from_being_forced() 
     stage.until(|stage| stage.epochs() == 3);
     assert_returns_whole(&mut stage, &[a], sale);
 }
+
+/// With the one member that keeps its place, it proves that the view has ended. So the proof by two disks is not used.
+#[test]
+fn an_old_disk_never_founds_as_a_witness() {
+    for victim in 0..3 {
+        let (mut stage, everyone, sale) = after_a_sale::<3>();
+        let (witness, broken) = ((victim + 1) % 3, (victim + 2) % 3);
+        // So that the others let go of the sale.
+        for _ in 0..40 {
+            let later = stage.send_bytes(witness, 200_000, false).unwrap();
+            stage.until(|stage| stage.is_stable(later));
+        }
+        stage.set_health(broken, Health::Dead);
+        stage.crash(victim);
+        stage.wait(SECOND);
+        stage.set_health(broken, Health::Sound);
+        stage.wait(SECOND);
+        stage.start(victim, Disk::OldSave(9));
+        assert_returns_whole(&mut stage, &everyone, sale);
+    }
+}

@@ -334,6 +334,11 @@ impl Remains {
                 return false;
             }
         }
+        let is_out_of_reach = |it: &&Holdings| lesser(&own.held, &it.discarded) != it.discarded;
+        if origin == Origin::NothingLost && known.iter().any(is_out_of_reach) {
+            debug!("cannot found an epoch without chunks that another server has let go of");
+            return false;
+        }
         self.goal = lesser(&own.held, &bound);
         let latest_accepted = || Some(known.iter().filter_map(|it| it.accepted.clone()).max()?.1);
         self.possible_cut = known.iter().find_map(|it| it.cut.clone()).or_else(latest_accepted);

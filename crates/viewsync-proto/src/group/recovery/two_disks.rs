@@ -19,10 +19,8 @@ impl<'a> Answers<'a> {
             return Vec::new();
         };
         let in_last = reaches.filter(|(_, it)| it.view.id == last.id);
-        let can_fetch_all = |own: &Reach| !in_last.clone().any(|(_, it)| own.falls_short_of(it));
         let is_proved = self.is_all_on_these_disks(last, note);
-        let able =
-            in_last.clone().filter(|(_, it)| is_proved && it.is_reached && can_fetch_all(it));
+        let able = in_last.filter(|(_, it)| is_proved && it.is_reached && self.can_fetch_all(it));
         able.map(|(standing, _)| standing).collect()
     }
 

@@ -1,0 +1,15 @@
+# An old disk founded an epoch, and lost stable sends
+
+Durable seed 46023062, with total order, failed `origin`. The order had no part in it, and by reading 200f0c4c has the bug too.
+
+In a durable group of three, one member gives up its place because its disk fails. A second restarts from an old copy of its disk, made in the same view. The third keeps its place.
+The last two are witnesses, which proves that the view had no successor. They tied as founders, so the name decided, or the fact that only the old disk had not heard of the flush.
+The old disk could not fetch what the others had let go of. It skipped that, said that nothing was lost, and overwrote them.
+
+The proof by two disks had always checked that its founder can fetch everything. The proof by witnesses is older than logs. A file that is saved at a stop cannot be behind within its view, so it needed no such check.
+
+- The check is now in the one measure of how advanced a state is, so every way of choosing a founder has it, and `force` too.
+- A founder that claims no loss does not finish while it lacks a chunk that another has let go of. That silent skip is what turned a poor choice into a loss.
+
+The story is `an_old_disk_never_founds_as_a_witness`, and the mistake is 250. My first story failed both other disks, and passed without the cure: a member that gives up its place is no witness.
+At least 25,000 durable seeds had missed this.
