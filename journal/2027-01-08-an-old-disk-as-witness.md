@@ -13,3 +13,9 @@ The proof by two disks had always checked that its founder can fetch everything.
 
 The story is `an_old_disk_never_founds_as_a_witness`, and the mistake is 250. My first story failed both other disks, and passed without the cure: a member that gives up its place is no witness.
 At least 25,000 durable seeds had missed this.
+
+## An old disk of an earlier identity
+
+Durable seed 42003035. A group of two lost both disks, and was forced back from nothing as a group in memory. Both then crashed, and one came back with a log from before all that.
+The proof by two disks counted the other as the one empty disk that it allows for, although its note named another identity, and said that nothing was lost.
+It already refused a note of anything later. A note of another identity may be later, so it now refuses that too. The story is `an_old_disk_of_an_earlier_identity_proves_nothing`, and the mistake is 251.

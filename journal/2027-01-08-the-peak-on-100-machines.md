@@ -42,3 +42,20 @@ Two guesses were wrong. I expected the machines to be short of processor, and th
 
 Since f04a26d6, all that waits goes into the next round. One machine with slow syncs shows that the ceiling has gone, but not what the tail is among machines that stall, nor whether the busiest event drains its backlog after a power cut.
 This run also tries `answer_at = "committed"`, which does not wait for the slowest member.
+
+The build was bdc5d786, on other machines, which were also held for ten minutes.
+
+| run | p50 | p99 | p99.9 | servers' cores | |
+| --- | --- | --- | --- | --- | --- |
+| steady, 30 s | 38 | 136 | 213 | 33 | |
+| then a kill every 20 s, 45 s | 39 | 155 | 258 | 33 | |
+| then a roster edit | 40 | 347 | 466 | 36 | **one healthy member was evicted**, for 300 ms. Its machine lost a third of its time to its host |
+| the same at committed: steady | 30 | 272 | 590 | 40 | **worse**: the busiest group changed its owner 40 times in 88 s |
+| with the kills | 31 | 464 | 952 | 39 | |
+| the floor, 40 s | 22 | 72 | 114 | 12 | |
+| the other seed, steady | 37 | 297 | 452 | 34 | no longer overloaded |
+
+Again no sale was lost or made twice. After 5 machines lost power, their events sold within 0.3 s of the start. After all 100 the median was 1.7 s, and **the busiest event still confirmed nothing in the 32 s that were left**.
+Its buyers ask again every 1.3 s for a minute, so an outage of five seconds leaves some 100,000 requests a second. With no `deadline_ms` nothing is refused, and the queue stayed longer than their patience. It drained once the load had ended, and nobody went unanswered.
+
+At committed, a successor gave the owner 15 ms and the path's quickest round trip. These machines are often later than that. It now adds twice the one measure of lateness.

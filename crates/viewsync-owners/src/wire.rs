@@ -122,7 +122,7 @@ pub(super) trait Outlet {
     fn broadcast(&mut self, header: Header, payload: &[u8]) -> Result<Box<dyn Receipt>, SendError>;
     fn barrier(&mut self) -> Box<dyn Receipt>;
     fn tell(&mut self, rank: usize, term: Term, note: Note);
-    /// The round trip that the path to a member needs.
+    /// The round trip that the path to a member needs, with both ends as late as they have been.
     fn distance(&self, rank: usize) -> Duration;
     fn waker(&self) -> &Waker {
         Waker::noop()
@@ -153,7 +153,7 @@ impl Outlet for Members<'_> {
     }
 
     fn distance(&self, rank: usize) -> Duration {
-        self.network.distance(&self.view.members[rank].server)
+        self.network.distance(&self.view.members[rank].server) + 2 * self.network.lateness()
     }
 
     fn waker(&self) -> &Waker {

@@ -350,3 +350,22 @@ fn an_old_disk_never_founds_as_a_witness() {
         assert_returns_whole(&mut stage, &everyone, sale);
     }
 }
+
+#[test]
+fn an_old_disk_of_an_earlier_identity_proves_nothing() {
+    let (mut stage, both @ [a, b], _) = after_a_sale();
+    cut_power(&mut stage, &both);
+    set_durable(&mut stage, false);
+    both.into_iter().for_each(|server| stage.start(server, Disk::Empty));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&both);
+    stage.send_until_stable(a);
+    cut_power(&mut stage, &both);
+    stage.start(b, Disk::OldSave(0));
+    stage.wait(2 * SECOND);
+    stage.start(a, Disk::Kept);
+    stage.wait(5 * SECOND);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (1, 2));
+}

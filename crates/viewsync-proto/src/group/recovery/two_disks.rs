@@ -36,7 +36,11 @@ impl<'a> Answers<'a> {
         };
         let may_hide_more =
             |it: &Standing| reach_of(it, note).is_none() && it.state_as_of() > Some(last.id);
+        // Epochs of two identities cannot be compared, so that one may be the later.
+        let is_of_another =
+            |it: &Standing| it.note.legible().is_some_and(|it| it.identity != note.identity);
         is_latest
+            && !answers.clone().any(is_of_another)
             && last.configuration.durable
             && note.configuration.durable
             && (last.commits_on_two_disks() || keepers.len() == 1)
