@@ -520,6 +520,11 @@ fn known_issue_a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once()
 
 #[test]
 fn a_greeting_is_answered_with_the_wave_that_came_too_early() {
+    // Both fall between the sender's retries, and the first before it has tried a relay.
+    [12 * MS, 90 * MS].into_iter().for_each(greet_after);
+}
+
+fn greet_after(delay: Micros) {
     let (mut stage, [a, b, c, d]) = Stage::of();
     stage.crash(d);
     stage.until_it(a, "decided");
@@ -527,8 +532,7 @@ fn a_greeting_is_answered_with_the_wave_that_came_too_early() {
     stage.mute(c, &[b]);
     stage.wait(2 * MS);
     let message = stage.send(b);
-    // By now the sender's retries are far apart.
-    stage.wait(90 * MS);
+    stage.wait(delay);
     stage.heal();
     stage.wait(6 * MS);
     assert!(stage.has(c, message));
