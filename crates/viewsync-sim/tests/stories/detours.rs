@@ -521,7 +521,7 @@ fn known_issue_a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once()
 #[test]
 fn a_greeting_is_answered_with_the_wave_that_came_too_early() {
     // Both fall between the sender's retries, and the first before it has tried a relay.
-    [12 * MS, 90 * MS].into_iter().for_each(greet_after);
+    [13 * MS / 2, 90 * MS].into_iter().for_each(greet_after);
 }
 
 fn greet_after(delay: Micros) {
