@@ -163,6 +163,8 @@ async fn a_server_that_is_restored_from_before_a_move_waits_for_an_order() {
 
     cluster.crash("a");
     std::fs::write(note, backup).unwrap();
+    // This names x, and lasts a moment longer than the move.
+    let _ = std::fs::remove_file(cluster.path("a").join("g.moving"));
     let a = Replica::join(&cluster.boot("a", old_file).await.unwrap(), GROUP);
     assert_waits(&cluster, "a", &a, Need::Force).await;
 }
