@@ -19,3 +19,8 @@ At least 25,000 durable seeds had missed this.
 Durable seed 42003035. A group of two lost both disks, and was forced back from nothing as a group in memory. Both then crashed, and one came back with a log from before all that.
 The proof by two disks counted the other as the one empty disk that it allows for, although its note named another identity, and said that nothing was lost.
 It already refused a note of anything later. A note of another identity may be later, so it now refuses that too. The story is `an_old_disk_of_an_earlier_identity_proves_nothing`, and the mistake is 251.
+
+## An old disk that takes 3 s to leave
+
+Durable seed 40002815 recovered too slowly, as about one in some thousands did. A server with an old disk searched for a cut that nobody had, and its leave waited 3 s for that. Its next life then searched for 2 s more.
+A fetch that has got nowhere for a second already counts as a minority, and a leave no longer waits for it. That cured a known issue too.

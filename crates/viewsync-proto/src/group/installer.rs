@@ -105,6 +105,10 @@ impl Installer {
         }
     }
 
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        self.repair.progressed_at().is_some_and(|at| cx.now >= at + cx.timing().fetch_timeout())
+    }
+
     pub fn is_hopeful(&self, cx: &Context) -> bool {
         self.hope.since.is_none_or(|it| cx.uptime() - it < cx.timing().fetch_hopeless_after())
     }
@@ -138,9 +142,8 @@ impl Installer {
                 self.hope = Hope::new(progressed_at);
             }
             self.hope.since.get_or_insert(cx.uptime() - (cx.now - self.hope.progressed_at));
-            let deadline = progressed_at + cx.timing().fetch_timeout();
-            cx.wake_at(deadline);
-            if cx.now >= deadline {
+            cx.wake_at(progressed_at + cx.timing().fetch_timeout());
+            if self.is_stuck(cx) {
                 app.set_minority(cx, true);
             }
             return false;

@@ -248,10 +248,8 @@ fn an_old_file_that_lacks_a_freed_cut_loses_nothing() {
     assert!(stage.has(restored, sale) && stage.view().origin == Origin::NothingLost);
 }
 
-/// Its leave waits for the cut, and so does its next life.
 #[test]
-#[should_panic(expected = "the group is back in time")]
-fn known_issue_a_restart_does_not_prolong_an_old_files_search_for_its_cut() {
+fn a_restart_does_not_prolong_an_old_files_search_for_its_cut() {
     let (mut stage, both @ [_, restored], sale) = restore_a_file_that_lacks_its_cut();
     stage.leave(restored, 0);
     stage.join(restored, 0);
