@@ -7,7 +7,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
   [what the models found](model-counterexamples.md), [what the simulator found](simulator-findings.md),
   [what "nothing lost" covers](nothing-lost.md)
 - **Speed:** [the baseline](baseline.md), [waiting for a beat](waiting-for-a-beat.md), [spreading](spreading.md),
-  [batching](batching.md), [flush latency](flush-latency.md), [a view change, step by step](2027-01-08-view-changes.md), [wake-ups](2027-01-08-wake-ups.md), [the library's hot path](library-hot-path.md),
+  [batching](batching.md), [flush latency](flush-latency.md), [a view change, step by step](2027-01-08-view-changes.md), [the slowest sends](2027-01-08-the-slowest-sends.md), [wake-ups](2027-01-08-wake-ups.md), [the library's hot path](library-hot-path.md),
   [shortening the tail](shortening-the-tail.md), [the fleet's CPU](fleet-cpu.md), [small machines](small-machines.md),
   [the grid](grid.md), [the earlier design on many machines](machines-with-trees.md), [hubs, rows and the tick on 40 machines](2027-01-05-rows-on-small-machines.md)
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
@@ -26,7 +26,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
   [turning TLS on](2027-01-04-turning-tls-on.md)
 - **Nobody waits for the slowest member:** [hubs and rows](2027-01-05-hubs-and-rows.md), [waves by the hubs](2027-01-05-waves.md), [naps between passes](2027-01-05-naps.md), [shares, and a learner that cannot keep up](2027-01-05-shares.md),
   [timeouts and timers](2027-01-05-timing.md)
-- **Paths and silence:** [one timeout, and paths that prove themselves](2027-01-08-one-timeout.md), [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [the 200 ms default](2027-01-05-patience.md), [three faults around relays](2027-01-05-attacking-relays.md), [why the short check failed](2027-01-05-why-the-short-check-failed.md)
+- **Paths and silence:** [one timeout, and paths that prove themselves](2027-01-08-one-timeout.md), [silent owners and slow frames](2027-01-08-silent-owners-and-slow-frames.md), [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [the 200 ms default](2027-01-05-patience.md), [three faults around relays](2027-01-05-attacking-relays.md), [why the short check failed](2027-01-05-why-the-short-check-failed.md)
 - **Committed sends:** [what a sender is told](2027-01-05-committed-sends.md), [keeping them when a group forms anew](2027-01-05-committed-through-forming-anew.md), [checking them, and dead paths, from outside](2027-01-05-checking-committed-and-paths.md)
 - **Smaller recovery:** [the design](2027-01-05-smaller-recovery.md), [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md),
   [views that are taken late, and a state that `force` threw away](2027-01-05-views-taken-late.md)
