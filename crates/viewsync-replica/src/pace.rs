@@ -15,6 +15,7 @@ const SMALL_VIEWS_ROUNDS: usize = 4;
 const LARGE_VIEW: usize = 10;
 const GAP_PER_MEMBER: Duration = Duration::from_micros(250);
 const GAP_PER_LATENESS: u32 = 64;
+/// Unless two hops are later than that.
 const LONGEST_GAP: Duration = Duration::from_millis(20);
 /// A gap is worth little more than the time for which requests keep coming in it. Those of clients that wait for each
 /// answer all come at its start, so such clients are hardly slowed.
@@ -73,17 +74,19 @@ impl Pace {
 
     /// So many have been run, of which the last came then.
     pub fn note_requests(&mut self, came_at: Time, count: usize) {
-        self.inflow.lasted = self.inflow.lasted.max(came_at - self.began_at).min(LONGEST_GAP);
+        self.inflow.lasted = self.inflow.lasted.max(came_at - self.began_at);
         self.inflow.requests += count as f64;
     }
 
     pub fn begin_round(&mut self, now: Time, lateness: Duration) {
+        let longest = LONGEST_GAP.max(2 * lateness);
         let (latest, usual) = (std::mem::take(&mut self.inflow), &mut self.usual_inflow);
-        usual.lasted = (usual.lasted * (ROUNDS_AVERAGED - 1) + latest.lasted) / ROUNDS_AVERAGED;
+        usual.lasted =
+            (usual.lasted * (ROUNDS_AVERAGED - 1) + latest.lasted.min(longest)) / ROUNDS_AVERAGED;
         usual.requests += (latest.requests - usual.requests) / f64::from(ROUNDS_AVERAGED);
         let worth =
             usual.lasted.mul_f64(GAP_PER_INFLOW.min(REQUESTS_WORTH_A_ROUND / usual.requests));
-        let for_load = (GAP_PER_LATENESS * lateness).min(worth).min(LONGEST_GAP);
+        let for_load = (GAP_PER_LATENESS * lateness).min(worth).min(longest);
         (self.began_at, self.next_at) = (now, now + for_load.max(self.least_gap));
     }
 
@@ -129,7 +132,8 @@ mod tests {
     #[test]
     fn a_trickle_of_requests_shares_rounds_only_while_the_server_is_late() {
         let trickle = |gap: Duration| (gap - MS / 4, gap.as_millis() as usize);
-        assert_eq!([gap(3, 0, trickle), gap(40, 0, trickle), gap(3, 400, trickle)], [0, 10, 20]);
+        assert_eq!([gap(3, 0, trickle), gap(40, 0, trickle), gap(3, 1, trickle)], [0, 10, 20]);
+        assert_eq!(gap(3, 50, trickle), 100);
     }
 
     #[test]

@@ -76,13 +76,23 @@ impl Lane {
         if now - since >= net.groups[self.id].patience() {
             self.give_up(net, clients);
         }
-        for session in 0..SESSIONS {
-            match self.sessions[session].trip {
-                Some(_) => self.try_again(session, net),
-                None => self.begin(session, net, clients),
-            }
-        }
+        (0..SESSIONS).for_each(|session| self.try_again(session, net));
+        while self.free_session().is_some_and(|session| self.begin(session, net, clients)) {}
         true
+    }
+
+    /// The one to begin next, if any may.
+    fn free_session(&self) -> Option<usize> {
+        let is_fenced = self.sessions.iter().any(|it| it.needs_fence);
+        let small = self.trips().filter(|it| it.bytes < BATCH_BYTES / 2).count();
+        if self.waiting.is_empty() || small >= SMALL_BATCHES && !is_fenced {
+            return None;
+        }
+        self.sessions.iter().position(|it| it.trip.is_none() && it.needs_fence == is_fenced)
+    }
+
+    fn trips(&self) -> impl Iterator<Item = &Trip> {
+        self.sessions.iter().filter_map(|it| it.trip.as_ref())
     }
 
     /// Fails the requests that have themselves waited as long as the group has been silent.
@@ -121,28 +131,21 @@ impl Lane {
         }
     }
 
-    fn begin(&mut self, session: usize, net: &mut Net, clients: &mut Clients) {
-        let is_fence = self.sessions[session].needs_fence;
-        if self.waiting.is_empty() || !is_fence && self.sessions.iter().any(|it| it.needs_fence) {
-            return;
-        }
-        let trips = || self.sessions.iter().filter_map(|it| it.trip.as_ref());
-        let small = trips().filter(|it| it.bytes < BATCH_BYTES / 2).count();
-        let clients_each = self.waiting.len().div_ceil(SESSIONS - trips().count());
-        if small >= SMALL_BATCHES && !is_fence {
-            return;
-        }
+    /// Returns whether it has sent a batch.
+    fn begin(&mut self, session: usize, net: &mut Net, clients: &mut Clients) -> bool {
         // A connection has one run under way, so an early batch would keep its later requests out of the round.
         if let Some(member) = &net.groups[self.id].membership
             && net.clock.now < member.summary.next_round_at
         {
-            return net.clock.wake_in(member.summary.next_round_at - net.clock.now);
+            net.clock.wake_exactly_at(member.summary.next_round_at);
+            return false;
         }
         let may_write = || self.waiting.iter().any(|client| clients.has_writes(*client));
         let Some(term) = net.open_term(self.id, net.groups[self.id].is_outside() && may_write())
         else {
-            return;
+            return false;
         };
+        let clients_each = self.waiting.len().div_ceil(SESSIONS - self.trips().count());
         let session = &mut self.sessions[session];
         let batch = Batch::new(session.id, session.number + 1, term, Vec::new());
         let mut trip = Trip {
@@ -154,7 +157,7 @@ impl Lane {
             ticket: None,
         };
         let turn = (self.batch_bytes / clients_each).max(TURN_BYTES);
-        while !is_fence
+        while !session.needs_fence
             && let Some(&client) = self.waiting.front()
             && trip.bytes + clients.backlog_bytes(client, self.id).min(turn) <= self.batch_bytes
         {
@@ -166,12 +169,13 @@ impl Lane {
                 trip.clients.push(client);
             }
         }
-        if is_fence || !trip.clients.is_empty() {
+        if session.needs_fence || !trip.clients.is_empty() {
             let came_at = trip.clients.iter().filter_map(|it| clients.read_at(*it)).max();
             trip.batch.kept_back = net.clock.running - came_at.unwrap_or_default();
             session.number += 1;
             session.trip.insert(trip).send(self.id, net);
         }
+        session.trip.is_some()
     }
 
     pub fn handle_reply(

@@ -31,8 +31,9 @@ pub(crate) const SMALL_BATCHES: usize = 2;
 /// Other servers' batches that wait for one replica.
 pub(crate) const IN_HAND_BYTES: usize = 64 << 20;
 
-/// In a fleet with more servers than this, each so many in the order of names share a relay.
+/// In a fleet with more servers than this, each so many in the order of names share so many relays.
 pub(crate) const ROW_SERVERS: usize = 32;
+pub(crate) const ROW_RELAYS: usize = 8;
 /// A server that answers this many batches in a second is worth a connection of its own.
 pub(crate) const BATCHES_WORTH_A_CONNECTION: u32 = 16;
 /// How many other servers are asked for a group that cannot be found, in case their files are newer.

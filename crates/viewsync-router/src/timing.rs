@@ -28,6 +28,8 @@ pub const OVERDUE_AT_STABLE: Duration = ms(100);
 pub const ASK_ANOTHER: Duration = ms(200);
 /// The usual pause before asking again.
 pub const ASK_AGAIN: Duration = ms(25);
+/// How often a server may ask after an owner, over all groups, for long.
+pub const QUESTION_EARNED_IN: Duration = ms(1);
 /// A server with no majority may just have been quicker to answer than those that have one.
 pub const BELIEVE_NO_VIEW: Duration = ms(1000);
 /// Long enough for every connection to have been given up on, and made afresh.
@@ -71,8 +73,13 @@ impl Clock {
         pause.max((4 * self.slowness).min(LOADING_WAIT))
     }
 
+    /// While servers are late, many waits share each wake-up. Otherwise waiting alone could keep them late.
     pub fn wake_in(&mut self, wait: Duration) {
-        self.wake_at = Some(self.wake_at.unwrap_or(Time::NEVER).min(self.now + wait));
+        self.wake_exactly_at(self.now + wait.max(self.paced(Duration::ZERO).min(2 * TICK)));
+    }
+
+    pub fn wake_exactly_at(&mut self, time: Time) {
+        self.wake_at = Some(self.wake_at.unwrap_or(Time::NEVER).min(time));
     }
 
     /// Whether the running time has come to this. If not, the router is polled when it has.

@@ -14,6 +14,8 @@ use crate::state::{Arrival, Hold, Placed};
 /// How often a request that is waiting has its connection tested, and how soon at first.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const FIRST_CHECK: Duration = Duration::from_millis(22);
+const CHECK_PER_LATENESS: u32 = 16;
+const LONGEST_EXTRA_WAIT: Duration = Duration::from_millis(350);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(10);
 
 /// Sends to single servers of the fleet, this one included, whether or not they share a group with it.
@@ -104,14 +106,16 @@ impl Channel {
                 .map(|mut state| state.ask(self.server.now(), &self.me, to, self.key, payload));
             match placed {
                 Some(Placed::Sent { on, reply }) => break (on, reply),
-                Some(Placed::Dialling(ended)) => drop(timeout(CHECK_EVERY, ended).await),
+                Some(Placed::Dialling(ended)) => {
+                    drop(timeout(self.paced(CHECK_EVERY), ended).await)
+                }
                 Some(Placed::NoRoom) => sleep(LOOK_FOR_ROOM_EVERY).await,
                 Some(Placed::Unreachable) | None => return Err(AskError::NotDelivered),
             }
         };
         let mut wait = FIRST_CHECK;
         loop {
-            match timeout(std::mem::replace(&mut wait, CHECK_EVERY), &mut reply).await {
+            match timeout(self.paced(std::mem::replace(&mut wait, CHECK_EVERY)), &mut reply).await {
                 Ok(reply) => return reply.map_err(|_| AskError::NoReply)?.transpose(),
                 Err(_) if on.is_none_or(|id| self.reach(to) == Reach::Open(id)) => {}
                 Err(_) => return Err(AskError::NoReply),
@@ -145,6 +149,11 @@ impl Channel {
     /// The quickest round trip on the present connection to this server, or zero if there is none.
     pub(crate) fn distance(&self, to: &Name) -> Duration {
         self.server.lock().map_or(Duration::ZERO, |state| state.node.distance(to))
+    }
+
+    /// Each request that waits wakes its task, so under load those of a large fleet would keep the load up.
+    fn paced(&self, wait: Duration) -> Duration {
+        wait + (CHECK_PER_LATENESS * self.lateness()).min(LONGEST_EXTRA_WAIT)
     }
 
     fn reach(&self, to: &Name) -> Reach {

@@ -63,21 +63,21 @@ fn a_server_stops_asking_after_a_group_with_no_majority_when_its_clients_do() {
     fleet.client(0).transcript("GET 1:seat => HALTED...");
 }
 
-/// In the order of names, the rows begin with s0 and s38.
+/// In the order of names, the rows begin with s0 and s38, which are the relays to s17.
 #[test]
 fn in_a_large_fleet_a_server_forwards_through_whichever_relay_works() {
-    let mut fleet = Fleet::stopped(40, 0, "auto_init = false\ngroups.g.roster = ['s5']");
-    for server in [0, 1, 5, 38] {
+    let mut fleet = Fleet::stopped(40, 0, "auto_init = false\ngroups.g.roster = ['s17']");
+    for server in [0, 1, 17, 38] {
         fleet.restart(server);
         fleet.client(server);
     }
     fleet.init();
-    fleet.until([5], "state=serving");
+    fleet.until([17], "state=serving");
     let mut client = fleet.client(1);
     client.transcript("INCR n => :1");
     fleet.signal(0, "STOP");
     client.transcript("INCR n => :2");
-    assert_eq!(fleet.connections(1, 5..6), 0);
+    assert_eq!(fleet.connections(1, 17..18), 0);
     fleet.kill(38);
     client.transcript("INCR n => :3");
     // It still has the first copy of the second write.

@@ -1,5 +1,6 @@
 //! Which group holds a key, who owns it, and the way to that server.
 
+mod allowance;
 mod directory;
 mod group;
 mod paths;
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use allowance::{Allowance, Expense};
 pub use directory::{Directory, GroupId};
 pub use group::{Membership, Reach};
 use paths::{Paths, Way};
@@ -58,6 +60,7 @@ pub struct Net {
     /// The addresses of servers that the file lacks.
     introduced: BTreeMap<Name, String>,
     paths: Paths,
+    allowance: Allowance,
     searches: BTreeMap<Quest, Search>,
     /// When each lookup last ended, and whether for lack of time.
     looked_up: BTreeMap<Quest, (Time, bool)>,
@@ -84,6 +87,7 @@ impl Net {
             servers,
             introduced,
             paths,
+            allowance: Allowance::default(),
             searches,
             looked_up,
             asked,
@@ -242,7 +246,9 @@ impl Net {
             reply.is_err() && asked.first_hop != asked.to && !matches!(asked.way, Way::Through(_));
         match reply {
             Ok(_) => self.paths.note_answer(asked.first_hop.clone(), asked.at),
-            Err(_) => self.paths.note_failure(&asked.first_hop, self.clock.now),
+            Err(_) => self.paths.note_failure(&asked.first_hop, self.clock.now, || {
+                self.allowance.spend(&self.clock, Expense::Detour)
+            }),
         }
         let reply = reply.unwrap_or_else(Reply::Failed);
         if let Reply::Answer(Answer::Replies(..)) | Reply::News(_) = reply {
@@ -297,7 +303,8 @@ impl Net {
     /// The owner has not done what it was asked, so the next try waits, and another owner is looked for.
     pub fn note_turned_back(&mut self, id: GroupId) {
         let group = &mut self.groups[id];
-        let pause = (group.approach.pause * 2).clamp(Duration::from_millis(1), ASK_AGAIN);
+        let pause =
+            (group.approach.pause * 2).clamp(Duration::from_millis(1), self.clock.paced(ASK_AGAIN));
         (group.approach.pause, group.approach.not_before) = (pause, self.clock.running + pause);
         group.confirmed_at = None;
         self.seek_owner(id);

@@ -1,15 +1,17 @@
 //! Which server a question is handed to.
 //!
 //! If each of 600 servers called each of 150 owners, nearly every request would need a TLS handshake. So the
-//! servers are divided into rows, and the first of each row relays for the rest. A server calls an owner itself
+//! servers are divided into rows, and the first few of each row relay for the rest, each to its share of the fleet.
+//! One alone would need a whole row's CPU time, which it cannot get on a crowded machine. A server calls an owner itself
 //! only if the two have a connection anyway, or enough traffic to pay for one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use viewsync_engine::slot;
 use viewsync_proto::{Name, Time};
 
 use crate::Layout;
-use crate::limits::{BATCHES_WORTH_A_CONNECTION, NEIGHBOURS, ROW_SERVERS};
+use crate::limits::{BATCHES_WORTH_A_CONNECTION, NEIGHBOURS, ROW_RELAYS, ROW_SERVERS};
 use crate::timing::{DETOUR_LASTS, NEWS_LASTS};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -24,9 +26,9 @@ pub enum Way {
 
 #[derive(Default)]
 pub struct Paths {
-    /// Its own row's and then the others', each with the time until which it is avoided. Another row's has its
-    /// connections already, so a failure costs one dial. A relay itself has none.
-    relays: Vec<(Name, Time)>,
+    /// For each share: its own row's and then the others', each with the time until which it is avoided. Another
+    /// row's has its connections already, so a failure costs one dial. A relay has none for its own share.
+    relays: [Vec<(Name, Time)>; ROW_RELAYS],
     /// Those that share a group with this one.
     partners: BTreeSet<Name>,
     /// The next few in the order of names.
@@ -47,11 +49,15 @@ impl Paths {
     pub fn file(&mut self, me: &Name, layout: &Layout) {
         let servers = layout.servers.names().into_iter();
         let rank = servers.clone().take_while(|it| *it < me).count();
-        let firsts = servers.clone().step_by(ROW_SERVERS);
-        let rows =
-            if servers.len() > ROW_SERVERS && rank % ROW_SERVERS > 0 { firsts.len() } else { 0 };
-        let relays = firsts.cycle().skip(rank / ROW_SERVERS).take(rows);
-        self.relays = relays.map(|it| (it.clone(), Time::default())).collect();
+        let rows = if servers.len() > ROW_SERVERS { usize::MAX } else { 0 };
+        self.relays = std::array::from_fn(|place| {
+            let column = servers.clone().skip(place).step_by(ROW_SERVERS).take(rows);
+            let from_own_row = column.clone().cycle().skip(rank / ROW_SERVERS).take(column.len());
+            from_own_row
+                .take_while(|it| *it != me)
+                .map(|it| (it.clone(), Time::default()))
+                .collect()
+        });
         let around = servers.clone().skip(rank).chain(servers.take(rank));
         self.neighbours = around.filter(|it| *it != me).take(NEIGHBOURS).cloned().collect();
         let rosters = layout.groups.values().map(|it| &it.roster).filter(|it| it.contains(me));
@@ -67,7 +73,8 @@ impl Paths {
                 return None;
             }
             Way::Usual | Way::Aside => {
-                let working = self.relays.iter().filter(|(_, until)| *until <= now);
+                let relays = &self.relays[usize::from(slot(server.as_bytes())) % ROW_RELAYS];
+                let working = relays.iter().filter(|(_, until)| *until <= now);
                 &working.take(if *way == Way::Aside { 2 } else { 1 }).last()?.0
             }
         };
@@ -94,9 +101,12 @@ impl Paths {
         contact.answered = contact.answered.max(Some(asked_at));
     }
 
-    pub fn note_failure(&mut self, server: &Name, now: Time) {
+    pub fn note_failure(&mut self, server: &Name, now: Time, may_turn: impl FnOnce() -> bool) {
         self.contacts.remove(server);
-        if let Some((_, until)) = self.relays.iter_mut().find(|(relay, _)| relay == server) {
+        if let Some((_, until)) =
+            self.relays.iter_mut().flatten().find(|(relay, _)| relay == server)
+            && (now < *until || may_turn())
+        {
             *until = now + DETOUR_LASTS;
         }
     }
@@ -128,14 +138,18 @@ mod tests {
                 connections.insert((relay.unwrap_or(name(server)), owner));
             }
         }
-        assert!(connections.len() < 6 * 600, "{}", connections.len());
+        assert!(connections.len() < 13 * 600, "{}", connections.len());
+        let of = |it| connections.iter().filter(|(from, to)| *from == it || *to == it).count();
+        assert!((0..600).map(name).map(of).max() < Some(85));
     }
 
     #[test]
     fn a_relay_is_left_out_once_it_fails_or_the_traffic_pays_for_a_connection() {
-        let (mut paths, owner, now) = (paths_of(40, 600), name(99), Time::default());
+        let (mut paths, owner, now) = (paths_of(40, 600), name(102), Time::default());
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(32)));
-        paths.note_failure(&name(32), now);
+        paths.note_failure(&name(32), now, || false);
+        assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(32)));
+        paths.note_failure(&name(32), now, || true);
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(64)));
         (0..BATCHES_WORTH_A_CONNECTION).for_each(|_| paths.note_batch(&owner, now));
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now), None);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use viewsync_proto::{MAX_MEMBERS, Name, Time};
 use viewsync_replica::{Route, Term};
 
-use super::{Asked, GroupId, Net, Purpose, Reach, Way};
+use super::{Asked, Expense, GroupId, Net, Purpose, Reach, Way};
 use crate::Action;
 use crate::limits::UNFILED_NAMES;
 use crate::timing::*;
@@ -195,7 +195,10 @@ impl Net {
     }
 
     pub fn poll_searches(&mut self) {
-        for (quest, mut search) in std::mem::take(&mut self.searches) {
+        let mut searches = Vec::from_iter(std::mem::take(&mut self.searches));
+        // They take turns with the allowance.
+        searches.sort_by_key(|(_, search)| search.asked_at);
+        for (quest, mut search) in searches {
             let goes_on = match quest {
                 Quest::Owner(id) => self.poll_for_owner(id, &mut search),
                 Quest::Key(_) | Quest::Roster(_) => self.poll_lookup(quest, &mut search),
@@ -260,6 +263,15 @@ impl Net {
         self.clock.has_reached(search.next_at);
         // A second server may need a dial, so the first is given time to answer.
         if is_waiting && now - search.asked_at < self.clock.paced(ASK_ANOTHER) {
+            return;
+        }
+        let is_doubt = matches!(quest, Quest::Owner(id) if self.groups[id].placement().and(self.groups[id].confirmed_at).is_some());
+        if !self.allowance.spend(&self.clock, if is_doubt { Expense::Doubt } else { Expense::Need })
+        {
+            // Nobody's silence can be held against the group before somebody has been asked.
+            if !is_waiting && search.candidates.iter().all(|it| it.said.is_none()) {
+                search.vouched_at = now;
+            }
             return;
         }
         search.asked_at = now;
