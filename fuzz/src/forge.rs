@@ -171,7 +171,8 @@ pub fn invent(real: &[u8], view: Option<&View>, serial: u64, input: &mut Input) 
             _ => cbor(input.number()),
         };
         let mut places = values(&body);
-        places.retain(|it| shape(&body[it.clone()]) == shape(&new));
+        let wanted = shape(&new);
+        places.retain(|it| shape(&body[it.clone()]) == wanted);
         if let Some(place) = places.get(input.below(places.len().max(1))) {
             body.splice(place.clone(), new);
         }
@@ -179,9 +180,15 @@ pub fn invent(real: &[u8], view: Option<&View>, serial: u64, input: &mut Input) 
     body
 }
 
-/// The major types with which a value begins.
-fn shape(value: &[u8]) -> Vec<u8> {
-    values(value).iter().take(5).map(|it| value[it.start] >> 5).collect()
+/// A value's major type, and those of the first value within it, and so on down.
+fn shape(value: &[u8]) -> u64 {
+    let Some(major) = value.first().map(|it| u64::from(it >> 5)) else { return 0 };
+    let within = match major {
+        4 => value.get(1..),
+        5 => value.get(2..),
+        _ => None,
+    };
+    within.map_or(0, shape) << 3 | major
 }
 
 fn counters(view: &View, input: &mut Input) -> Vec<u64> {
