@@ -60,6 +60,7 @@ That is 1.7 times Redis with `WAIT`, and the aim was twice. A third of the owner
 | all three on it | 2.32, 2.43, 2.41 |
 
 I had blamed the shared disk, which costs only 0.25. Half of the gap is there with no disk at all, which was seen too late to trace. The suspects are the two wake-ups of each append, and that a wave is answered only once it is synced.
+On busy cores it was only 0.2 to 0.3 ms, with twice the context switches and 4.5 futex calls for each append. The runtime's pool gives appends to its idle threads in turn, so try keeping one thread while a log is busy.
 Each such delay is paid about three times, since a request waits for its connection's last batch, a chunk for the last wave, and a record for the last append.
 Several batches under way for one connection would save up to a quarter, by arithmetic. It was not built: a read behind a write would have to go into the ledger, and a fleet would send more frames.
 
