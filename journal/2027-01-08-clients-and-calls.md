@@ -7,7 +7,7 @@
 They are a replicated state machine and nothing more, since that is the part which is easy to get wrong.
 
 - **A command is sent again until it is stable, and counts once.** The group keeps each replica's open answers in its state. To wait for a doubt to be resolved would not do: an excluded member never learns the outcome.
-- **They answer at stable,** as the cache does, and halt after a possible loss.
+- **They answer at stable,** as the cache does, and halt after a possible loss. At first a halt refused every call, so the only way on sold the lost seats again. The independent check found that, and calls can now ask to pass it.
 - **Each send is tied to a view that is known to have total order.** The order could have been a new item of every `view` event, but the released examples match that event exactly. So `JOIN` asks for it.
 - **Python reads JSON by the function's annotations.** With plain `json`, integer keys would come back from a snapshot as text, and a joiner would sell those seats again. Go refuses unexported fields for the same reason.
 

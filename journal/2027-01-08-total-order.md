@@ -40,6 +40,14 @@ Simulated, 40 members, 16 MB a second, with no cost for CPU. Times to stable are
 
 So ordering adds nothing to safe delivery, which takes 3.5 rounds in place of 2.5. Its waves wait for no beat, which is quicker on short hops and costs more wake-ups.
 
+Real servers on 32 quiet cores (the vCPUs waited 1.1 s in 110), with `hot-churn`'s load and eight view changes in 9 s (`bench/scenarios/view-changes.toml`, `--set fleet.groups.0.order=total`). One run each, in ms.
+
+| | p50 | p99 | p99.9 | longest stall | cores |
+| --- | --- | --- | --- | --- | --- |
+| on receipt | 2.6 | 4.5 | 9.5 | 12.2 | 9.4 |
+| safe | 3.1 | 5.2 | 9.1 | 11.2 | 9.2 |
+| total | 3.2 | 5.2 | 9.7 | 11.5 | 9.3 |
+
 A stalled sequencer holds up every delivery until it wakes or is evicted. To replace it inside a view would take a second consensus, which `owners` has for those who need it.
 
 ## How it was checked

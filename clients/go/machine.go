@@ -22,9 +22,10 @@ type message struct {
 	Client string `json:"client"`
 	Number uint64 `json:"number"`
 	// The client will never again send a number below this.
-	Oldest  uint64          `json:"oldest"`
-	Command json.RawMessage `json:"command,omitempty"`
-	Resume  string          `json:"resume,omitempty"`
+	Oldest      uint64          `json:"oldest"`
+	Command     json.RawMessage `json:"command,omitempty"`
+	Resume      string          `json:"resume,omitempty"`
+	DespiteHalt bool            `json:"despite_halt,omitempty"`
 }
 
 type answer struct {
@@ -91,8 +92,8 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 	if sent.Resume == m.Ledger.Epoch {
 		m.Ledger.Halted = false
 	}
-	if m.Ledger.Halted || sent.Command == nil {
-		return sent, &answer{Halted: m.Ledger.Halted}
+	if isRefused := m.Ledger.Halted && !sent.DespiteHalt; isRefused || sent.Command == nil {
+		return sent, &answer{Halted: isRefused}
 	}
 	own := m.Ledger.sessionOf(sent)
 	if sent.Number >= own.Oldest && own.Answers[sent.Number] == nil {

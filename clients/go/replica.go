@@ -26,7 +26,7 @@ var (
 	// The application's function returned an error, as it did at every member.
 	ErrRejected = errors.New("viewsync: rejected")
 	// The group applies no command until [Replica.Resume] is called.
-	ErrHalted = errors.New("viewsync: commands may have been lost: check the state, and call Resume")
+	ErrHalted = errors.New("viewsync: commands may have been lost: repair the state with DespiteHalt, and call Resume")
 )
 
 const (
@@ -124,6 +124,13 @@ func (r *Replica[State, Command, Result]) Read(ctx context.Context, look func(St
 	return err
 }
 
+type despiteHalt struct{}
+
+// DespiteHalt gives a context whose calls work in a halted group, to inspect its state and put back what it has lost.
+func DespiteHalt(ctx context.Context) context.Context {
+	return context.WithValue(ctx, despiteHalt{}, true)
+}
+
 // Resume ends a halt, at every member. It is your word that the group may go on without what it has lost.
 func (r *Replica[State, Command, Result]) Resume(ctx context.Context) error {
 	_, err := r.submit(ctx, call{resumes: true})
@@ -159,6 +166,7 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, what call)
 	defer cancel()
 	defer context.AfterFunc(r.closing, cancel)()
 	sent := r.begin(what.command)
+	sent.DespiteHalt = ctx.Value(despiteHalt{}) != nil
 	defer r.change(func() { delete(r.open, sent.Number) })
 	payload, _ := json.Marshal(sent)
 	if len(payload) > maxPayloadBytes {

@@ -83,8 +83,10 @@ func TestALossHaltsTheGroupUntilItIsResumed(t *testing.T) {
 	restart(os.Kill)
 	expect(t, replica.Read(ctx, func([]string) {}), ErrHalted)
 	expect(t, errorOf(replica.Execute(ctx, "refused")), ErrHalted)
+	expect(t, replica.Read(DespiteHalt(ctx), func([]string) {}), nil)
+	expect(t, errorOf(replica.Execute(DespiteHalt(ctx), "put back")), nil)
 	expect(t, replica.Resume(ctx), nil)
-	if count, err := replica.Execute(ctx, "afresh"); count != 1 {
+	if count, err := replica.Execute(ctx, "afresh"); count != 2 {
 		t.Fatal(count, err)
 	}
 }

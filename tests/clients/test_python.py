@@ -77,10 +77,12 @@ class WithSidecars(unittest.TestCase):
         self.fleet.restart(EVERYONE, SIGKILL)
         for replica in replicas:
             self.assertRaises(Halted, replica.read, len, PATIENCE_S)
+        replicas[0].execute("put back", PATIENCE_S, despite_halt=True)
+        self.assertEqual(replicas[1].read(dict, PATIENCE_S, despite_halt=True), {0: "put back"})
         replicas[2].close()
         self.assertRaises(Halted, self.join(2).execute, "refused", PATIENCE_S)
         replicas[1].resume(PATIENCE_S)
-        self.assertEqual(replicas[0].execute("afresh", PATIENCE_S), 1)
+        self.assertEqual(replicas[0].execute("afresh", PATIENCE_S), 2)
 
 
 class Ledger(unittest.TestCase):

@@ -29,6 +29,7 @@ class Message(Struct, omit_defaults=True):
     oldest: int  # the client will never again send a number below this
     command: Raw = NOTHING
     resume: str = ""
+    despite_halt: bool = False
 
 
 class Answer(Struct, omit_defaults=True):
@@ -96,8 +97,9 @@ class Machine(Generic[State, Command, Result]):
             return None
         if message.resume == self.ledger.epoch:
             self.ledger.halted = False
-        if self.ledger.halted or not message.command:
-            return message, Answer(halted=self.ledger.halted)
+        is_refused = self.ledger.halted and not message.despite_halt
+        if is_refused or not message.command:
+            return message, Answer(halted=is_refused)
         session = self._session(message)
         if message.number < session.oldest:
             return None

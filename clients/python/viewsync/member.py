@@ -15,7 +15,7 @@ MAX_PAYLOAD_BYTES = 256 << 10
 POLL_MS = 200
 REJOIN_AFTER_S = 0.1
 CONNECT_WITHIN_S = 5.0
-HALTED = "commands may have been lost: check the state, and call resume"
+HALTED = "commands may have been lost: repair the state with despite_halt=True, and call resume"
 
 
 class Sidecar:

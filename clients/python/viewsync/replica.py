@@ -29,6 +29,7 @@ class Replica(Generic[State, Command, Result]):
     a Go member may have written. Its annotations may be any types that msgspec reads from JSON.
 
     `url` is the sidecar's, as for redis-py. The group must have `order = "total"`. Any thread may call.
+    While the group is halted, calls with `despite_halt` can inspect the state and put back what it has lost.
     """
 
     def __init__(
@@ -40,17 +41,19 @@ class Replica(Generic[State, Command, Result]):
         self._member = Member(self._sidecar, group, self._machine, self._hear)
         self._member.thread.start()
 
-    def execute(self, command: Command, timeout: float = TIMEOUT_S) -> Result:
+    def execute(self, command: Command, timeout: float = TIMEOUT_S, *, despite_halt: bool = False) -> Result:
         """Has every member apply the command once, and returns its result when they all have."""
         encoded = json.encode(command)
         self._machine.commands.decode(encoded)  # A command of the wrong type fails here, and is not sent.
-        answer = self._submit(timeout, Raw(encoded))
+        answer = self._submit(timeout, Raw(encoded), despite_halt=despite_halt)
         if answer.error:
             raise Rejected(answer.error)
         result: Result = self._machine.results.decode(answer.result)
         return result
 
-    def read(self, look: Callable[[State], Found], timeout: float = TIMEOUT_S) -> Found:
+    def read(
+        self, look: Callable[[State], Found], timeout: float = TIMEOUT_S, *, despite_halt: bool = False
+    ) -> Found:
         """Looks at a state that has every command which was answered before this call, at any member.
 
         `look` holds this member up. It must not change the state, and must copy whatever it returns.
@@ -58,7 +61,7 @@ class Replica(Generic[State, Command, Result]):
         deadline = time.monotonic() + timeout
         while True:
             view = self._member.view
-            self._submit(deadline - time.monotonic())
+            self._submit(deadline - time.monotonic(), despite_halt=despite_halt)
             with self._member.changed:
                 # Otherwise the state may be half way through a rejoin.
                 if self._member.view == view and not self._member.problem:
@@ -86,13 +89,15 @@ class Replica(Generic[State, Command, Result]):
         if message.client == self._client and message.number in self._open:
             self._open[message.number] = answer
 
-    def _submit(self, timeout: float, command: Raw = NOTHING, resumes: bool = False) -> Answer:
+    def _submit(
+        self, timeout: float, command: Raw = NOTHING, resumes: bool = False, despite_halt: bool = False
+    ) -> Answer:
         if threading.current_thread() is self._member.thread:
             raise RuntimeError("apply must not call its replica")
         with self._member.changed:
             number = next(self._numbers)
             self._open[number] = None
-            message = Message(self._client, number, next(iter(self._open)), command)
+            message = Message(self._client, number, next(iter(self._open)), command, despite_halt=despite_halt)
         try:
             return self._send(message, resumes, time.monotonic() + timeout)
         finally:
