@@ -12,6 +12,8 @@ ten at a time on two cores that were also compiling. That is several times more 
 | `a_reset_link_to_a_live_owner...` | 1 of 17 before, and 1 of 9 here | the product: back-off on a path that works | below |
 | `status_blames_the_disk...` | 2 of 3 whole runs | the product: `status` named the broken disk only while a peer happened to call that server silent. The test passed by catching such a moment | `status` takes the server's own word, and the test also demands that it lasts |
 | `a_resume_that_may_yet_take_effect...`, once it was durable | 5 of 9 | the test paused two members as soon as there was a view, and got `CLUSTERDOWN`. By reading, the owner had yet to take over, and had not begun the `RESUME` | the test makes one write first |
+| `a_server_that_is_restored_from_before_a_move...` | 5 of 200 | the test left `g.moving`, as above | it deletes that too: 0 of 200 |
+| `remove_fails_while_the_roster_that_a_group_moved_to...` | once | the test killed the new member before the retired one had heard of the last step, which `reload` does not wait for | the test waits for that note |
 
 ### The lost invitation
 
@@ -57,3 +59,28 @@ Tests that had passed, but whose scenes assume a lost state, got `destroy_states
 
 Two scripts draw a new seed in each run: `check.sh`, in each of its six parts, and `cache-like-redis.sh`. The simulator, the fuzz targets' replay,
 the on-sale and the comparisons beside Redis have fixed seeds, though real processes still differ in their timing.
+
+The simulator's fixed seeds are not stable across commits, though: any change to the protocol's timing deals all of them anew. That lane was run at three commits, and failed at each.
+
+| seeds | cause | outcome |
+| --- | --- | --- |
+| 377 without stops, at f741e8f9 | a new excuse for slow frames kept a member that had dropped the group | cured in 5eddd206 |
+| 11 and 17 with 16 members | under total order, deliveries wait for a paused sequencer | the check was narrowed in c2bfb5ef |
+| 129, durable and with the cache, at 10338122 | a member resumed while it was fetching a cut that it could not get. Asked to leave, it took 3 s, and once back it was still searching 2 s later | **not cured**, and it now passes by chance. No safety check failed. Such a member could stop in place at once, as one that awaits clearance does |
+
+## The count
+
+Whole runs, at eleven builds. The Rust lanes were crowded as above. The scripts had about their usual cores, beside a compiler or the simulator.
+
+| lane | runs | failed |
+| --- | --- | --- |
+| the cache's, once its tests had been adapted | 11 | 0 |
+| `operate` | 10 | 2, both `status_blames_the_disk...` before its cure |
+| `sidecar` | 19 | 0 |
+| the library's `sockets` | 15 | 1, the restored server before its cure |
+| the lab's `faults` | 8 | 0 |
+| parts of `check.sh`, each with a fresh seed | 11 | 0 |
+| `cache-like-redis.sh`, likewise | 8 | 0 |
+| `cache-checkout.sh` (both parts), `cache-fleet.sh`, `cache-onsale.sh`, `cache-refill.sh`, `lab.sh`, `large-packets.sh`, `sidecar-examples.sh` | 1 each | 0 |
+
+So few runs rule out only common failures: none in eleven is still likely at one in ten.
