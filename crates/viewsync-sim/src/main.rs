@@ -27,6 +27,8 @@ struct Arguments {
     /// Make the groups durable.
     #[arg(long, conflicts_with = "without_stops")]
     durable: bool,
+    // Gains: six times as many seeds test total order. Off because no group then begins without it. Turn it on
+    // after a change to `app/order.rs`. See journal/2027-01-08-total-order.md.
     /// Have every group begin with total order, instead of one in six.
     #[arg(long)]
     total_order: bool,

@@ -181,6 +181,9 @@ impl Group {
         }
     }
 
+    // Gains: checkpoints of a growing state took 32% of a busy cache's CPU time. Off until it is called, because
+    // only the application knows the size. Call it if most sends add to the state. See
+    // journal/2027-01-08-a-faster-group.md.
     /// Says about how large a snapshot would now be. A durable group then writes no checkpoint while its state only
     /// grows, since that would free nothing. Call it several times a second while the size changes.
     pub fn set_snapshot_bytes(&self, bytes: u64) {

@@ -52,6 +52,8 @@ pub struct Options {
     /// The kinds of fault, which take turns
     #[arg(long, value_enum, default_value = "kill,freeze", value_delimiter = ',')]
     pub harms: Vec<Harm>,
+    // Gains: shows how much of a latency is the machines' own. Off because it does not test the cache. Turn it
+    // on for a run beside the cache's, on the same machines. See journal/2027-01-08-the-peak-on-100-machines.md.
     /// Run bare servers in place of the cache, whose rounds begin at least this far apart for each member. Needs --faults 0
     #[arg(long, value_name = "MICROSECONDS")]
     pub floor: Option<u64>,
