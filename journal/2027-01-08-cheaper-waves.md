@@ -66,3 +66,23 @@ A lone sender, such as the cache's owner, keeps the tree, because packets are de
 - That frames were the cost. 15% fewer packets saved 1%.
 - That a root's wake-ups cost as much as a leaf's. 9% fewer wake-ups saved 3%.
 - That a build with `lto = "off"` would do for a profile. It also turns off inlining between a crate's own units, and shows `Ranks::first` as a function.
+
+## Against the limits
+
+The whole scenarios ran once each at 765d72af, which also has the relayed ballots. "Before" is from [the last entry](2027-01-08-any-member-as-root.md), on other days.
+Two later changes were not timed apart: a view keeps the last one's beat, where a light group had run 40 ms with none, and its senders ask for their shares at different moments.
+
+| scenario; host wait | figure | before | now | limit | the roofline |
+| --- | --- | --- | --- | --- | --- |
+| `hot-churn`; 3 s | p99, p99.9 | 3.4 to 3.9, 5.6 to 6.9 | **3.6, 5.5** | 3.22, 4 | the floor's p99 was 2.8, with no faults and no timer for each send |
+| | stall; cores | 13 to 19; 8.7 to 9.0 | **12.7; 8.77** | 10; 8.61 | the floor took 6.9 cores |
+| `hot-400k`; 30 s | p99.9; stall | 90 to 188, starved | **27.6; 54** | 12; 25 | 8.4 and 5 in 4 s with no faults, on a quiet host |
+| | cores; rejoin | 15, starved | **15.2**; 678 | 14; 2,000 | timer calls, which are mostly the lab's, and the lab's checks take about a tenth each, and copying a seventh |
+| `fleet-peak`; 43 s | p99, p99.9; stall | 26 to 40, 61 to 91; 129 to 183 | **19.7, 43; 85** | 15, 30; 60 | bare: 11.4, 12.5 |
+| | cores | 28 to 29 | **25.9** | 20 | bare: 10.7 to 11.0 |
+| `fleet-quarter`; 1 s | p99; cores | 33; 20, starved | 12.2; **13.7** | 15; 13 | bare: 9.0; 6.2 |
+| `fleet-idle`; 0.1 s | cores | 0.64 | 0.62 | 0.7 | |
+
+`small-hiccups` met its limits too. In shorter runs the slowest sends of `hot-400k` and `fleet-peak` clustered at the kills, stops and joins.
+`fleet-peak`'s 20 cores would take a profile-guided build, the sleeping root and whole waves together, by the estimates above.
+In one sitting the host withheld a fifth of the CPU. A send in `fleet-peak` then waited 0.8 s, **and a healthy member of a group of three was evicted** at that moment. No promise was broken.
