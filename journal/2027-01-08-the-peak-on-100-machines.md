@@ -59,3 +59,7 @@ Again no sale was lost or made twice. After 5 machines lost power, their events 
 Its buyers ask again every 1.3 s for a minute, so an outage of five seconds leaves some 100,000 requests a second. With no `deadline_ms` nothing is refused, and the queue stayed longer than their patience. It drained once the load had ended, and nobody went unanswered.
 
 At committed, a successor gave the owner 15 ms and the path's quickest round trip. These machines are often later than that. It now adds twice the one measure of lateness.
+
+## Third: does a deadline bring the busiest event back?
+
+On one machine the backlog drains with or without one, since the owner is faster there. So only these machines can say. The same run shows whether owners still change at committed, and what the new shapes of waves do.
