@@ -63,3 +63,28 @@ At committed, a successor gave the owner 15 ms and the path's quickest round tri
 ## Third: does a deadline bring the busiest event back?
 
 On one machine the backlog drains with or without one, since the owner is faster there. So only these machines can say. The same run shows whether owners still change at committed, and what the new shapes of waves do.
+
+The build was 2fdcd870, on a third set of machines.
+
+| run | p50 | p99 | p99.9 | servers' cores | |
+| --- | --- | --- | --- | --- | --- |
+| steady, 30 s | 30 | 198 | 292 | 35 | |
+| then a kill every 20 s, 45 s | 30 | 183 | 339 | 34 | **three healthy servers were evicted**, all of one machine at one moment |
+| then a roster edit | 34 | 221 | 358 | 37 | |
+| the same at committed: steady | 27 | 354 | 515 | 39 | still worse. The busiest group changed its owner 24 times |
+| with the kills | 27 | 382 | 636 | 39 | |
+| the floor, 40 s | 17 | 51 | 102 | 13 | |
+| the other seed, with a deadline of 200: steady | 34 | 360 | 630 | 33 | 17,286 attempts got `BUSY` with no fault |
+
+With the deadline, **every event sold within 3.1 s** after all the machines had lost power, and within 0.2 s after five had. No sale was lost or made twice, and every buyer was answered, the last after 43 s.
+
+The median has come down with each build, and the tail has not: it is now three times the floor's, where it was twice. Each set of machines differs, and each row is one run, so that may be chance.
+
+## What is left
+
+- **The busiest owner's machine is the bottleneck.** It was the busiest of the hundred each time that I knew which it was, at 83 to 89%. In the first run, which I looked into, the tunnels took five times what the owner did. In the second, that event had 58% of the reads that took over 128 ms.
+  So it wants fewer packets and bytes there. By reading, a decision carries the replies to reads and losing claims that come before a connection's last write, about 75 bytes each, to all 39 members. That is several times the sales themselves. The floor sends only the sales.
+- **A change of owner costs more than the stall that causes it**, on these machines. Lateness halved their number, and did not help the tail.
+- With no deadline, a whole outage leaves the busiest event overloaded for as long as its buyers keep asking.
+
+The three clusters cost 113 core-hours.

@@ -27,7 +27,8 @@ def _possible_gains(history: History, stay: Stay, after: Stay) -> set[tuple[int,
     before = max((seq for n, seq in history.last_delivered[member.name].items() if n < number), default=0)
     sends = [s for s in member.sends[before:] if not s.when("refused") and s.tied in (None, number)]
     runs = [sends]
-    for at in reversed(range(len(sends) if after.view[1] > number + 1 else 0)):
+    delivered = sum(view == stay.view for view in history.delivered_in[member.name].values())
+    for at in reversed(range(delivered, len(sends) if after.view[1] > number + 1 else 0)):
         if sends[at].tied is not None:
             if sends[at].commits or sends[at].when("stable"):
                 break

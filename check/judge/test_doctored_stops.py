@@ -133,6 +133,12 @@ class Doctored(Trial):
                 drop("a.1", 3.1)(record)
             self.assertEqual(judge_group(record)["resumed-views-lose-nothing"].broken, broken)
 
+    def test_a_tied_send_that_somebody_delivered_was_not_refused(self):
+        record = group_record()
+        both(resume_with(view=3, **state(2, 1 + 3)), change("a.1", 3, tied=1), drop("a.1", 3.1))(record)
+        add("b.1", deliver(3.2, 2))(record)
+        self.assertEqual(judge_group(record)["resumed-views-lose-nothing"].broken, 1)
+
     def test_the_audit_is_overruled_only_for_a_majority_that_saved(self):
         for doctor, still_broken in ((both(), 0), (drop("faults", 7.1), 1)):
             doctor(record := group_record())
