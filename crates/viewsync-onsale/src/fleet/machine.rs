@@ -65,6 +65,10 @@ impl<'a> Machine<'a> {
             Some(_) => ("viewsync-onsale", ["fleet", "floor", &server.to_string()]),
         };
         let mut command = Command::new(program(name)?);
+        if let nice @ 1.. = self.plan.options.nice {
+            command = Command::new("nice");
+            command.arg(format!("-n{nice}")).arg(program(name)?);
+        }
         command.args(words).current_dir(&self.dir);
         let child = command.stderr(self.append_to(&format!("logs/s{server}.log"))?).spawn();
         self.processes[server] = Some(child.with_context(|| format!("cannot run {name}"))?);

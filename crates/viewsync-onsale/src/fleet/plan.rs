@@ -69,6 +69,11 @@ pub struct Options {
     /// The groups' `answer_at` [default: the cache's]
     #[arg(long, value_parser = ["stable", "committed"])]
     pub answer_at: Option<String>,
+    /// Lower the servers' priority by this much, so that buyers on their machine keep up with an overload
+    // With 10 they are 0.2 s late, and not seconds. It is off because anything else on the machine then starves the
+    // servers. See journal/2027-01-08-the-fleets-peak.md.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..20))]
+    pub nice: u8,
     /// Chooses the rosters, the faults and the requests
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -205,7 +210,9 @@ impl Plan {
             let app = format!("app.prefix = 'e{group}:'{}", deadline.unwrap_or_default());
             let answer =
                 self.options.answer_at.as_ref().map(|it| format!(", app.answer_at = '{it}'"));
-            let app = app + &answer.unwrap_or_default();
+            // An overload sells more seats than the default has room for.
+            let room = self.options.overload.map_or("", |_| ", app.max_memory_mib = 16384");
+            let app = app + &answer.unwrap_or_default() + room;
             writeln!(text, "groups.g{group} = {{ roster = {names:?}, {app} }}")?;
         }
         Ok(text)
