@@ -55,11 +55,13 @@ A lone sender, such as the cache's owner, keeps the tree, because packets are de
 - **A profile-guided build by default.** A checked-in profile fits one compiler and one state of the source, and code that the training missed is optimised for size. [The recipe](2027-01-08-wake-ups.md#build-settings) stands.
 - Under `auto_init` a tokio timer is always pending, so each sleep starts a kernel timer. That costs 1.5%, but any real application has timers of its own.
 
-## Two repairs found on the way
+## Three repairs found on the way
 
 - **Senders posted to a paused root that they knew to be paused.** The last of the three shared roots was never shunned. That was the unexplained 48 ms of [the salvage](2027-01-08-what-a-silent-root-left.md).
   A sender now shuns any root that its own waves have failed to reach by two ways. Forgiving the first two roots in that case was tried first, and failed when they too were still marked as late.
 - **The salvage now works under safe delivery.** A root adds a silent member's unstable chunks to its own waves, which counts who holds them. Three planted mistakes cover the salvage and the followers' rest.
+- **A root spread 700 KB that was stable already** (seed 14 with 16 members). Their sender had turned to another root, and only senders hear an outcome, so the old posts filled thin paths for over 100 ms.
+  Roots and relays now leave out a large backlog that another root's waves have brought them, and a member that lacks it reports a gap.
 
 ## Wrong guesses
 
@@ -84,5 +86,6 @@ Two later changes were not timed apart: a view keeps the last one's beat, where 
 | `fleet-idle`; 0.1 s | cores | 0.64 | 0.62 | 0.7 | |
 
 `small-hiccups` met its limits too. In shorter runs the slowest sends of `hot-400k` and `fleet-peak` clustered at the kills, stops and joins.
+`fleet-quarter` has 2.8 ms of its p99 to spare, so 14 ms in place of the 12 should bring it under 13 cores. That passes the stories, and was not timed.
 `fleet-peak`'s 20 cores would take a profile-guided build, the sleeping root and whole waves together, by the estimates above.
 In one sitting the host withheld a fifth of the CPU. A send in `fleet-peak` then waited 0.8 s, **and a healthy member of a group of three was evicted** at that moment. No promise was broken.

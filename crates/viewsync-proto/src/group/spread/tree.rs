@@ -1,5 +1,7 @@
 //! One root's waves on their way down through this member, which may be that root, a relay or a leaf.
 
+use std::ops::Range;
+
 use tracing::debug;
 
 use super::cursor::{self, Cursor, FRAME_BYTES};
@@ -100,6 +102,14 @@ impl Tree {
     pub fn answered_by(&self, members: Ranks) -> u64 {
         let children = self.children.iter().filter(|it| members.contains(it.cursor.to));
         children.map(|it| it.answered).fold(self.header.stamp, u64::min)
+    }
+
+    /// Takes the children that had everything before these chunks to have them too. One that has not will say so.
+    pub fn skip(&mut self, runs: Vec<(Rank, Range<u64>)>) {
+        for (sender, run) in runs {
+            let cursors = self.children.iter_mut().map(|it| &mut it.cursor.sent[sender]);
+            cursors.filter(|sent| run.contains(sent)).for_each(|sent| *sent = run.end);
+        }
     }
 
     pub fn is_written(&self) -> bool {
