@@ -49,4 +49,11 @@ Neither is a bug in the rule. Both are its price.
 
 - The four cases of joins, links and large groups pass at 200f0c4c, on four cores. The group of 128 is whole, and takes 1.3 cores. Buyers keep 250 writes a second of 250 after a joiner's hiccup, and 895 MiB rejoin in 14.3 s at the first attempt.
 - Every limit of `stragglers` holds. `hot-silent` and `hiccups` ran on 32 vCPUs (2.1 s of waiting), with a stall of 255 ms and committed p99.9s of 5.4 and 11.5 ms. The other three ran on four cores.
-- `hot-impatient` had a stall of 71.9 ms against 60, in one run. Cut to 13 s, with the same faults, it had 55.0 and 56.8.
+- **`hot-impatient` misses its limit of 60 ms**, with 71.9 and 76.1 in two runs. In the second, the long pause cost 58.0 ms and the root that vanished 76.1. The timeout was 40 at both ballots.
+  The alarm came 19 ms after the pause, and about 34 ms into the root's stall. So something still restarts the wait for a silent root among 40 members, which was not found. Cut to 13 s, and before the new shapes of waves, the two cost 56.8 and 55.0.
+- `fast` holds on 32 vCPUs for `hot-churn`, and on a starved host for `slow-member`, `burst`, `max-3` and `max-40`. `fleet-idle` holds on four cores, where `max-3` fell short (3.1 million against 5.3) without LTO. `fleet-peak` was not run.
+
+## One stall of an application kept it out for ten seconds
+
+The independent tester paused a sidecar's client once, for about a second. In 8 pauses of 19 its member then stayed out for 10 s. The rest of the stall was counted against the few messages that followed, so the application seemed as slow as ever.
+[This patch](2027-01-08-silent-owners-one-stall.patch) counts only from the first message. With it, the tester's scene was whole within 78 ms after each of 17 pauses, and the stories pass. It came after the protocol was frozen, and is not applied.

@@ -54,6 +54,10 @@ One run, in which the vCPUs waited 1.4 s, had a p50 of 2.5 ms, a p99 of 3.6 and 
 So view changes no longer make the percentile. The other bursts were not traced. The host is the likely cause: a send is stable only when all 40 members have run, and 1.4 s of waiting is 25 times what those bursts add up to.
 The bare floor, with no faults, had a p99.9 of 3.1 and 3.4 ms in the same sitting. In an earlier sitting the vCPUs waited 77 and 137 s a run, and the p99.9 was 72 and 209 ms. Nothing can be read from that one but its critical paths.
 
+A second run, at c97c2f56 with the new shapes of waves, waited 1.2 s. It had a p99 of 3.7 ms, **a p99.9 of 7.7 and a stall of 29**, although its slowest new view took 8.1 ms. Its sends were not attributed. The floor's p99.9 was then 4.6.
+The host starved from then on. So the run with total order (239 s of waiting; p50 3.0 ms, p99.9 1.6 s, all in one burst at a rejoin) says nothing of the limit, and must be repeated.
+On the quiet host, `view-changes.toml` had a p50 and p99.9 of 3.2 and 9.7 ms with total order, against 2.6 and 9.5 without.
+
 ## What lost, and what is left
 
 - **Twice the patience in a view's first 20 ms**, since its first waves are large, gained nothing: 9.3 ms without it.
@@ -63,7 +67,7 @@ The bare floor, with no faults, had a p99.9 of 3.1 and 3.4 ms in the same sittin
 
 A kill now takes 1.4 ms to a ballot, 3.3 more to install, and 4.4 more for two and a half waves. Sends that were under way add 2 to the stall.
 
-**Wrong guess.** Relays were at first used only if every member's latest two pongs had been quick. On a busy host they never were, so the first sitting timed no relays at all. The fastest pong now decides, for each member.
+**Wrong guess.** Relays were at first used only if every member's latest two pongs had been quick. On a busy host they seldom were, so the first sitting timed hardly any relays. The fastest pong now decides, for each member.
 
 ## With durable members
 
@@ -75,3 +79,5 @@ These are runs of 6 s with no faults, on the starved host (33 s of waiting in 32
 | 80,000 msg/s | 100% busy, 1,076 MiB/s | 27.6 | 238 | 11.4 |
 | 20,000 msg/s | 99% busy, 253 MiB/s, 4,400 flushes a second | 12.3 | 62 | 9.1 |
 | 80,000 msg/s, with the logs on tmpfs | | 10.0 | 27 | 15.1 |
+
+There is still no figure from a quiet host. A run of 30 s with a kill, in which the vCPUs waited over 400 s, had a p50 of 1 s, and over 1% of its sends never became stable. A fair figure needs a disk for each member.
