@@ -89,3 +89,5 @@ Two later changes were not timed apart: a view keeps the last one's beat, where 
 `fleet-quarter` has 2.8 ms of its p99 to spare, so 14 ms in place of the 12 should bring it under 13 cores. That passes the stories, and was not timed.
 `fleet-peak`'s 20 cores would take a profile-guided build, the sleeping root and whole waves together, by the estimates above.
 In one sitting the host withheld a fifth of the CPU. A send in `fleet-peak` then waited 0.8 s, **and a healthy member of a group of three was evicted** at that moment. No promise was broken.
+
+[A beat of 14 ms](2027-01-08-cheaper-waves-beat-14.patch) may bring `fleet-quarter` under 13 cores. It passes the stories, and has not been timed, so it is not applied.

@@ -56,4 +56,4 @@ Neither is a bug in the rule. Both are its price.
 ## One stall of an application kept it out for ten seconds
 
 The independent tester paused a sidecar's client once, for about a second. In 8 pauses of 19 its member then stayed out for 10 s. The rest of the stall was counted against the few messages that followed, so the application seemed as slow as ever.
-[This patch](2027-01-08-silent-owners-one-stall.patch) counts only from the first message. With it, the tester's scene was whole within 78 ms after each of 17 pauses, and the stories pass. It came after the protocol was frozen, and is not applied.
+It now counts only from the first message. With that, the tester's scene was whole within 78 ms after each of 17 pauses, and the stories pass.

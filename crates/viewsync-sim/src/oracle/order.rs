@@ -13,6 +13,9 @@ use crate::violation::{Checked, require};
 pub(crate) struct Sequences {
     last: BTreeMap<ViewId, MessageId>,
     before: BTreeMap<MessageId, Option<MessageId>>,
+    /// The states that replays have extended a sequence from. One may have messages that were never judged, since
+    /// they were replayed in a life that ended before its next view.
+    starts: Vec<State>,
 }
 
 /// What an application has been replayed since its last view or reset. It is judged with the next view.
@@ -49,12 +52,17 @@ impl Sequences {
             return Ok(());
         }
         let Replayed { state_at_first: mut state, messages } = std::mem::take(replayed);
+        let (start, judged) = (state.clone(), self.before.len());
         for (of, message) in messages {
             state.insert(message);
-            if of.epoch == view.id.epoch || view.origin == Origin::NothingLost {
+            let was_passed_over = !self.before.contains_key(&message)
+                && self.starts.iter().any(|it| it.contains(message));
+            let keeps_order = of.epoch == view.id.epoch || view.origin == Origin::NothingLost;
+            if keeps_order && !was_passed_over {
                 self.follow(of, message, &state)?;
             }
         }
+        self.starts.extend((self.before.len() > judged).then_some(start));
         Ok(())
     }
 

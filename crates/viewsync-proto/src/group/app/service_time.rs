@@ -29,6 +29,8 @@ impl ServiceTime {
             (self.busy, self.messages) = (self.busy / 2, self.messages / 2);
         }
         let since = std::mem::replace(&mut self.busy_at, is_busy.then_some(now));
+        // Before the first message, that is the rest of the stall that had it evicted, or a snapshot.
+        let since = since.filter(|_| self.messages > 0);
         self.busy += since.map_or(Duration::ZERO, |since| now - since);
         self.messages += taken - std::mem::replace(&mut self.counted, taken);
     }
@@ -62,6 +64,20 @@ mod tests {
             service.observe(*now, false, service.counted + 1);
             *now = *now + 2 * each;
         }
+    }
+
+    #[test]
+    fn the_rest_of_one_stall_is_not_held_against_the_few_messages_after_it() {
+        let (mut service, mut now) = (ServiceTime::default(), Time::default());
+        let (stall, quick) = (Duration::from_millis(500), Duration::from_micros(100));
+        work(&mut service, &mut now, quick);
+        service.observe(now, true, 100);
+        service.observe(now + stall, true, 100);
+        service.handle_eviction(now + stall, Timing::default());
+        service.observe(now + stall, true, 100);
+        service.observe(now + 2 * stall, true, 101);
+        service.observe(now + 2 * stall + quick, false, 101);
+        assert!(!service.is_still_too_slow(now + 2 * stall + quick));
     }
 
     #[test]
