@@ -91,3 +91,15 @@ Two later changes were not timed apart: a view keeps the last one's beat, where 
 In one sitting the host withheld a fifth of the CPU. A send in `fleet-peak` then waited 0.8 s, **and a healthy member of a group of three was evicted** at that moment. No promise was broken.
 
 [A beat of 14 ms](2027-01-08-cheaper-waves-beat-14.patch) may bring `fleet-quarter` under 13 cores. It passes the stories, and has not been timed, so it is not applied.
+
+## `hot-churn` beside the first release
+
+9cd1684 and 41d99ec8 ran in turn, with `judge harder hot-churn`. Only the last run had a quiet host, and the old build had the busier one in each pair. So only the CPU can be compared.
+
+| | 9cd1684 | 41d99ec8 |
+| --- | --- | --- |
+| host wait, s | 689 / 402 / 64 | 305 / 256 / 0.5 |
+| p99 | 20.7 / 18.7 / 9.1 | 14.5 / 11.3 / 3.3 |
+| p99.9 | 30.2 / 29.4 / 18.4 | 45.1 / 22.0 / 4.5 |
+| longest stall | 48 / 46 / 39 | 56 / 32 / 8.9 |
+| cores | 11.1 / 10.2 / 9.9 | 7.4 / 8.0 / 8.0 |

@@ -14,3 +14,11 @@ From 48000000. Five failed.
 ## Planted mistakes
 
 With 6,000 seeds each, 125 ran, on two builds. Mistake 1, accepting before holding the data, was **missed**. Mistake 74 no longer compiled, and 210 no longer applied. Both were rewritten.
+
+## On c3368db7
+
+200,000 seeds from 49200000 were clean. Of 100,000 with `--total-order`, from 49000000, four failed, and none for its order. All four are untraced.
+49027029, 49053372 and 49063344 took over 5 s to recover. In 49005721 a new epoch was wrong about whether its settings were in doubt.
+
+CI failed once, in `tests/check.sh/1` with seed 52734405: a forced view took 7.3 s. Its servers reported being stalled for 54 to 65% of the time.
+Other fault tests were running on the machine in that minute, so starvation is the likely cause. That is not proved.
