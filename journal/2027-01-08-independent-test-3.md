@@ -45,6 +45,10 @@ But it also answers `OK` to its waiting buyer. That breaks the cache's first and
 `sleeper` shows it in 6 tries of 6, on c3368db7 and on 200f0c4c alike. With a durable group the answer was `INDOUBT`, in 3 of 3. A durable group that is forced, or has lost disks, was not tried.
 My first `sleeper` paused the owner before the claim came, and passed.
 
+**Cured afterwards, by an author of the code.** The ledger gives no reply that is from before a loss, so `sleeper` gets `INDOUBT` in 6 tries of 6. Its test is `a_sale_that_outlives_a_loss_is_not_confirmed_after_it`.
+The test that loads the sample snapshot had expected such a reply, and now expects none. Nobody independent has checked that change, and the promise check has not been repeated.
+Dropping those replies at the loss was tried first. It changed the bytes of the sample, and would not have covered a state that was saved earlier.
+
 By reading, the founder's replay of its own decision puts the replies in the ledger. The router sends the batch again in the new epoch, and `Ledger::fate` finds them before it looks at `covers_from`.
 A record from before a possible loss should count as forgotten. That cure is untried.
 

@@ -78,9 +78,14 @@ impl Ledger {
 
     /// What became of the batch's earlier attempts, once every decision that may have one has been applied.
     pub fn fate(&self, batch: &Batch) -> Fate<'_> {
-        let serial = self.serial_of_session.get(&batch.session);
-        match serial.map(|serial| &self.entries[serial].record) {
-            Some(Record { number, replies: Some(replies), .. }) if *number == batch.number => {
+        let entry = self.serial_of_session.get(&batch.session).map(|it| &self.entries[it]);
+        // A founder's last decisions may have reached nobody, and the lost members may have sold the same seats.
+        let precedes_a_loss =
+            entry.zip(self.covers_from).is_some_and(|(it, from)| it.view.epoch < from.epoch);
+        match entry.map(|it| &it.record) {
+            Some(Record { number, replies: Some(replies), .. })
+                if *number == batch.number && !precedes_a_loss =>
+            {
                 Fate::Happened(replies)
             }
             Some(record) if record.number >= batch.number => Fate::Forgotten,

@@ -28,7 +28,7 @@ fn the_sample_has_all_that_an_answer_rests_on() {
     group.restart_from(&[&group.snapshot(0)[..2], &SNAPSHOT.map(Bytes::from_static)].concat());
     assert_eq!(group.halts(), [true; 3]);
     assert_eq!(group.send_again(&mut Batch { session: 99, ..batch.clone() }), "Forgotten");
-    assert_eq!([group.send_again(&mut batch), group.resume()], ["+OK"; 2]);
+    assert_eq!([group.send_again(&mut batch), group.resume()], ["Forgotten", "+OK"]);
     assert_eq!(group.ask(run("GET seat; PTTL seat; GET n")), "$3 ann :60000 $-1");
 }
 

@@ -99,6 +99,16 @@ fn a_loss_halts_the_group_ends_every_watch_and_leaves_a_resent_batch_in_doubt() 
     assert_eq!([group.resume(), group.ask(exec)], ["+OK", "*-1"]);
 }
 
+#[test]
+fn a_sale_that_outlives_a_loss_is_not_confirmed_after_it() {
+    let mut group = Group::new();
+    let mut sale = group.batch([run("SET seat ann NX")]);
+    assert_eq!(group.send_again(&mut sale), "+OK");
+
+    group.lose_data();
+    assert_eq!(group.send_again(&mut sale), "Forgotten");
+}
+
 /// Every view of an epoch repeats how that began, so a group that has been resumed must remember its epoch.
 #[test]
 fn a_loaded_state_keeps_its_halt_and_its_era_unless_there_is_a_new_loss() {
