@@ -16,5 +16,5 @@ All of `tests/security` was played at version 4. Against servers of version 3, e
 
 ## Version 5
 
-[`REFILL`](2027-01-06-o-refill-names-its-halt.md) then changed the cache's messages within version 4. An independent tester upgraded a cache one server at a time across that change, and got `CLUSTERDOWN` while `status` said `ok`.
+[`REFILL`](bugs/2027-01-06-o-refill-names-its-halt.md) then changed the cache's messages within version 4. An independent tester upgraded a cache one server at a time across that change, and got `CLUSTERDOWN` while `status` said `ok`.
 The hello now says 5, so such builds turn each other away with a clear reason, and the upgrade needs a full stop.

@@ -2,9 +2,9 @@
 
 An independent reviewer looked again for a seat sold twice, a confirmed write lost, or a wrong answer. None was found in the cache itself. Three faults were found in the library beneath it, and fixed:
 
-- [Under `auto_init`, two overlapping roll calls started two primaries.](2027-01-05-n-two-rolls-start-two-primaries.md) This came of attacking c450666.
-- [`init` said "not started" of a group that it had started.](2027-01-05-n-init-fails-although-the-group-starts.md)
-- [A long run of early entries froze a member.](2027-01-05-n-early-terms-freeze-a-member.md) This came of attacking H15's fix.
+- [Under `auto_init`, two overlapping roll calls started two primaries.](bugs/2027-01-05-n-two-rolls-start-two-primaries.md) This came of attacking c450666.
+- [`init` said "not started" of a group that it had started.](bugs/2027-01-05-n-init-fails-although-the-group-starts.md)
+- [A long run of early entries froze a member.](bugs/2027-01-05-n-early-terms-freeze-a-member.md) This came of attacking H15's fix.
 
 ## What was read
 

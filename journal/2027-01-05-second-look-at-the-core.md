@@ -3,10 +3,10 @@
 An independent reviewer looked for survivors that disagree, a message that comes twice, out of order or in another view, `stable` or `committed` said too early, and a joiner whose state differs from the members'. **None was found.**
 Four lesser faults were, and are fixed, but for a remainder of the last:
 
-- [A server that was taken off the roster left its sends in doubt](2027-01-05-n-retiring-drops-sends.md).
-- [A long leave ended like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md), which could cost a group its majority.
-- [Three terms out of order still froze a member](2027-01-05-n-early-terms-freeze-a-member.md#attempts-to-break-it).
-- [A small window kept a learner out, or made a storm of views](2027-01-05-n-small-windows-keep-a-learner-out.md).
+- [A server that was taken off the roster left its sends in doubt](bugs/2027-01-05-n-retiring-drops-sends.md).
+- [A long leave ended like a crash](bugs/2027-01-05-n-long-leave-ends-like-a-crash.md), which could cost a group its majority.
+- [Three terms out of order still froze a member](bugs/2027-01-05-n-early-terms-freeze-a-member.md#attempts-to-break-it).
+- [A small window kept a learner out, or made a storm of views](bugs/2027-01-05-n-small-windows-keep-a-learner-out.md).
 
 ## What was read
 

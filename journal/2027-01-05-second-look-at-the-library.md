@@ -2,9 +2,9 @@
 
 An independent reviewer looked for lost data and wrong answers in the library's runtime, the sidecar's seats and channels, and the cache's commands and snapshots. Three faults were found, and fixed. The first two lost stable sends that a survivor had held:
 
-- [A new epoch stopped a survivor halfway through loading its snapshot.](2027-01-05-n-new-epoch-stops-a-load-halfway.md)
-- [A disk that hung for ten seconds cost a group its only state.](2027-01-05-n-slow-disk-drops-the-only-state.md)
-- [A client took a channel's empty snapshot for its group's state.](2027-01-05-n-client-takes-a-channels-snapshot.md)
+- [A new epoch stopped a survivor halfway through loading its snapshot.](bugs/2027-01-05-n-new-epoch-stops-a-load-halfway.md)
+- [A disk that hung for ten seconds cost a group its only state.](bugs/2027-01-05-n-slow-disk-drops-the-only-state.md)
+- [A client took a channel's empty snapshot for its group's state.](bugs/2027-01-05-n-client-takes-a-channels-snapshot.md)
 
 The simulator's checks missed the first two. Its disk has no limit on a read, and no seed or storm had shown the first.
 
@@ -27,7 +27,7 @@ and that a loss is never quiet. It also checked that **no process that stays up 
 | random faults, on builds from 4344f28 on | 314 | 1, which is the first fault above |
 | the same with cuts, after the fixes | 235 | 0 |
 | aimed at the choice of a founder, after the fixes | 74 | 0 |
-| aimed likewise, with two of [W4's](2027-01-05-w4-founder-overwrites-a-survivor.md#the-founders-rank-in-real-processes) mendings taken out | 20 | 4 |
+| aimed likewise, with two of [W4's](bugs/2027-01-05-w4-founder-overwrites-a-survivor.md#the-founders-rank-in-real-processes) mendings taken out | 20 | 4 |
 
 The first three rows had 26,012 views, 4,609 new epochs, 20,476 snapshots, 22,076 kills and 3.2 million stable sends. About 25 more runs ended because the driver restarted a server before its port was free.
 Another 22 with the mendings out showed nothing, and the faults were then aimed better. No run had any delay on its paths.

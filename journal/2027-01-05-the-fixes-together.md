@@ -20,14 +20,14 @@ The builds that were timed lack the last few fixes: `hot-churn` ran at 3637742, 
 | At 350,000 requests a second | 35 (6.2 to 99) | 73 (38 to 84) |
 | The p99.9 while a member with a million keys restarts | 4.3 (3.4 to 6.0) | 18 (12 to 19) |
 
-The cache missed 13, 14 and 13 of the limits that would put it level with other stores, where it had missed 0, 1 and 1. Twelve are the rows with a stalled member, as expected of [answering at `stable`](2027-01-05-w2-answer-at-stable.md).
+The cache missed 13, 14 and 13 of the limits that would put it level with other stores, where it had missed 0, 1 and 1. Twelve are the rows with a stalled member, as expected of [answering at `stable`](bugs/2027-01-05-w2-answer-at-stable.md).
 These runs do not separate that default from the other fixes.
 
 ## Availability and formats
 
-- [More recoveries wait for `force`](2027-01-05-w7-second-primary-without-an-order.md), among them any reboot of a whole group. `auto_init` is off unless every file sets it.
-- A cache's `init`, and some of its `force`s, [need `--absent`](2027-01-05-w9-two-groups-one-key.md) for every server that is down. Four of the reproductions of earlier faults give a bare order there, and so no longer hold as written. Each holds with the flag.
-- A founder is [given replays whatever the origin](2027-01-05-w4-founder-overwrites-a-survivor.md), where the documents used to promise none unless nothing was lost.
+- [More recoveries wait for `force`](bugs/2027-01-05-w7-second-primary-without-an-order.md), among them any reboot of a whole group. `auto_init` is off unless every file sets it.
+- A cache's `init`, and some of its `force`s, [need `--absent`](bugs/2027-01-05-w9-two-groups-one-key.md) for every server that is down. Four of the reproductions of earlier faults give a bare order there, and so no longer hold as written. Each holds with the flag.
+- A founder is [given replays whatever the origin](bugs/2027-01-05-w4-founder-overwrites-a-survivor.md), where the documents used to promise none unless nothing was lost.
 - This build [cannot share a group with 20d61ca](2027-01-05-one-version-for-two-protocols.md).
 
 ## The review's reproductions
@@ -50,7 +50,7 @@ On the final product code, the scenarios of the tiers `works` and `stragglers` h
 
 | seeds from | how many | excused | failed |
 | --- | --- | --- | --- |
-| 5,100,000,000 | 200,000 | 9 | One missed the five seconds, by a fault of [H11's fix](2027-01-05-h11-member-that-passes-no-data.md), which was then mended |
+| 5,100,000,000 | 200,000 | 9 | One missed the five seconds, by a fault of [H11's fix](bugs/2027-01-05-h11-member-that-passes-no-data.md), which was then mended |
 | 6,200,000,000 | 200,000 | 15 | One, by [an older fault](2027-01-05-old-answers-after-a-suspension.md) that is still open |
 
 About 220 of as many would have been excused before. After the second run the protocol changed once more, in how it tells a guest's distance from its load, and 5,000 seeds passed with that.

@@ -14,7 +14,7 @@ The run had 18 cores, and saturated them. The machine's load was 220 to 270, and
 | `slow-links` | 1 of 209 | [the machine's](#a-slow-link-in-a-starved-fleet) | nothing: the failure stands, and the judge is unchanged |
 | `recovery`, in a later run of `heavy` alone | 1 | [the judge's](#a-cut-that-left-a-group-whole) | replaced |
 
-The servers' logs showed one bug that no judge sees: [a cache server dialled itself](2027-01-05-n-server-dials-itself.md). It is fixed.
+The servers' logs showed one bug that no judge sees: [a cache server dialled itself](bugs/2027-01-05-n-server-dials-itself.md). It is fixed.
 
 ## A retired server's note names the old roster
 
@@ -23,7 +23,7 @@ An order must name whomever any note names, as the manual's row for `old_note` s
 
 ## Every application of a group was ended
 
-`lose_client` aimed at the group of eleven, and ended the clients of both servers of the group of two. That left no state, so the group waited for the `force` that `status` printed, which is [a recorded cost of W7's fix](2027-01-05-w7-second-primary-without-an-order.md).
+`lose_client` aimed at the group of eleven, and ended the clients of both servers of the group of two. That left no state, so the group waited for the `force` that `status` printed, which is [a recorded cost of W7's fix](bugs/2027-01-05-w7-second-primary-without-an-order.md).
 The driver counted only crashes of servers as a loss of state, and gave no order.
 
 ## One round of questions outlasted the half second

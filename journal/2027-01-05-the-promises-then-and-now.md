@@ -11,37 +11,37 @@ A promise that is not in these two tables is in the documents at least as strong
 
 | promise | what the documents now say | why |
 | --- | --- | --- |
-| L18, S10 | A founder is given replays whatever the origin. | Two survivors may each hold a sale that the other lacks: [W4](2027-01-05-w4-founder-overwrites-a-survivor.md#the-sentence-that-this-fix-takes-back). |
-| L33, O8, and so O16, O17 and S16 | A group waits for `force` after a reboot of all its servers or applications, and after losing its majority and a note. | Servers that a group has left look just the same: [W7](2027-01-05-w7-second-primary-without-an-order.md). |
-| L32 | Of two primaries that meet, at least one stops. Both do only if each names a server of the other. | Otherwise any outsider could stop a group: [S4](2027-01-05-s4-outsider-stops-a-group.md). |
-| The third assumption | A note that a later one of its epoch has replaced no longer counts as naming a server, so slightly more is assumed. | Such a note held up recovery for ever: [P10](2027-01-05-p10-replaced-note-holds-up-recovery.md). |
-| C16 | The same words, but `committed` is no longer the default. By default buyers wait for a stalled member. | [W2](2027-01-05-w2-answer-at-stable.md). |
-| C16 | At `committed`, an `OOM`, and a delete from a nearly full group, wait for every member. | [W14](2027-01-05-w14-oom-after-a-delete.md). |
-| C20 | A connection with little unanswered can get `BUSY` while the whole fleet is overloaded. That is a known issue: [an attempt to restore the promise](2027-01-05-h5-fleet-never-recovers.md#an-attempt-to-refuse-no-modest-connection) was undone. | Such connections are the whole load there: [H5](2027-01-05-h5-fleet-never-recovers.md). |
-| C13 | `RESUME` can answer `INDOUBT` too. | It used to answer `TRYAGAIN` after taking effect, which broke C6: [W13](2027-01-05-w13-resume-in-doubt.md). |
-| O2, O5, O9 | A cache's `init`, and some `force`s, need every silent server to be named. No cache group is given keys while most of the fleet is absent. | [W9](2027-01-05-w9-two-groups-one-key.md). |
-| C27 | Under `auto_init` the first server of the file calls every other while a group waits to start. | [W6](2027-01-05-w6-auto-init-starts-a-second-group.md). |
-| L27 | A member that is reached through a relay is accused only after a second, or 1.5 s if that relay has just failed. | Its silence may be [the relay's](2027-01-05-n-relay-that-loses-large-packets.md). |
-| L31 | On a long path, the answer that ends a minority may be up to 1.5 s old. | No fresher one can arrive: [H12](2027-01-05-h12-majority-on-a-slow-path.md). |
-| L38 | A server's own stalls put off an accusation by a second at most. | A throttled server never accused anybody: [H2](2027-01-05-h2-stalled-server-never-accuses.md). |
-| S4, S17 | A large `SEND` can answer `FULL`, and so can a `READ` with 4 MiB of replies behind it. | Both used to deadlock: [H6](2027-01-05-h6-client-port-deadlocks.md). |
-| S20 | A sidecar may hold 128 MiB of waiting payloads and 64 MiB of unread replies more. | [H6](2027-01-05-h6-client-port-deadlocks.md) and [H8](2027-01-05-h8-large-pipeline-deadlocks.md). |
-| S20 | A remote client whose full socket does not move for 30 s is closed. | It cannot be told from a dead one: [H7](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md#a-close-behind-a-full-socket). |
-| X12 | Replies to requests that the application has in hand are kept beyond 16 MiB for a peer. | The limit closed healthy connections: [P9](2027-01-05-p9-large-messages-close-a-connection.md). |
-| X9 | A chain may have at most three intermediates. | [S1](2027-01-05-s1-one-handshake-freezes-a-server.md). |
+| L18, S10 | A founder is given replays whatever the origin. | Two survivors may each hold a sale that the other lacks: [W4](bugs/2027-01-05-w4-founder-overwrites-a-survivor.md#the-sentence-that-this-fix-takes-back). |
+| L33, O8, and so O16, O17 and S16 | A group waits for `force` after a reboot of all its servers or applications, and after losing its majority and a note. | Servers that a group has left look just the same: [W7](bugs/2027-01-05-w7-second-primary-without-an-order.md). |
+| L32 | Of two primaries that meet, at least one stops. Both do only if each names a server of the other. | Otherwise any outsider could stop a group: [S4](bugs/2027-01-05-s4-outsider-stops-a-group.md). |
+| The third assumption | A note that a later one of its epoch has replaced no longer counts as naming a server, so slightly more is assumed. | Such a note held up recovery for ever: [P10](bugs/2027-01-05-p10-replaced-note-holds-up-recovery.md). |
+| C16 | The same words, but `committed` is no longer the default. By default buyers wait for a stalled member. | [W2](bugs/2027-01-05-w2-answer-at-stable.md). |
+| C16 | At `committed`, an `OOM`, and a delete from a nearly full group, wait for every member. | [W14](bugs/2027-01-05-w14-oom-after-a-delete.md). |
+| C20 | A connection with little unanswered can get `BUSY` while the whole fleet is overloaded. That is a known issue: [an attempt to restore the promise](bugs/2027-01-05-h5-fleet-never-recovers.md#an-attempt-to-refuse-no-modest-connection) was undone. | Such connections are the whole load there: [H5](bugs/2027-01-05-h5-fleet-never-recovers.md). |
+| C13 | `RESUME` can answer `INDOUBT` too. | It used to answer `TRYAGAIN` after taking effect, which broke C6: [W13](bugs/2027-01-05-w13-resume-in-doubt.md). |
+| O2, O5, O9 | A cache's `init`, and some `force`s, need every silent server to be named. No cache group is given keys while most of the fleet is absent. | [W9](bugs/2027-01-05-w9-two-groups-one-key.md). |
+| C27 | Under `auto_init` the first server of the file calls every other while a group waits to start. | [W6](bugs/2027-01-05-w6-auto-init-starts-a-second-group.md). |
+| L27 | A member that is reached through a relay is accused only after a second, or 1.5 s if that relay has just failed. | Its silence may be [the relay's](bugs/2027-01-05-n-relay-that-loses-large-packets.md). |
+| L31 | On a long path, the answer that ends a minority may be up to 1.5 s old. | No fresher one can arrive: [H12](bugs/2027-01-05-h12-majority-on-a-slow-path.md). |
+| L38 | A server's own stalls put off an accusation by a second at most. | A throttled server never accused anybody: [H2](bugs/2027-01-05-h2-stalled-server-never-accuses.md). |
+| S4, S17 | A large `SEND` can answer `FULL`, and so can a `READ` with 4 MiB of replies behind it. | Both used to deadlock: [H6](bugs/2027-01-05-h6-client-port-deadlocks.md). |
+| S20 | A sidecar may hold 128 MiB of waiting payloads and 64 MiB of unread replies more. | [H6](bugs/2027-01-05-h6-client-port-deadlocks.md) and [H8](bugs/2027-01-05-h8-large-pipeline-deadlocks.md). |
+| S20 | A remote client whose full socket does not move for 30 s is closed. | It cannot be told from a dead one: [H7](bugs/2027-01-05-h7-close-is-not-seen-while-a-command-waits.md#a-close-behind-a-full-socket). |
+| X12 | Replies to requests that the application has in hand are kept beyond 16 MiB for a peer. | The limit closed healthy connections: [P9](bugs/2027-01-05-p9-large-messages-close-a-connection.md). |
+| X9 | A chain may have at most three intermediates. | [S1](bugs/2027-01-05-s1-one-handshake-freezes-a-server.md). |
 
 **Because the old sentence was false**
 
 | promise | what the documents now say | why it is not made true |
 | --- | --- | --- |
-| C3 | At `committed`, a survivor of a crashed majority may lack an answered write. | The answer comes before that member has it. At the new default the promise holds: [W2](2027-01-05-w2-answer-at-stable.md). |
-| C2, C14 | A seat is sold once "but for the known issues". | What is left of [W7](2027-01-05-w7-second-primary-without-an-order.md) and [W9](2027-01-05-w9-two-groups-one-key.md#the-force-of-a-remembered-group) looks to every server that answers like a run that must recover. |
-| X9 | A member can forge the sender of a message in its group. | Only signatures would prevent it, and **they were not attempted**: [P15](2027-01-05-p15-forged-sender.md). |
-| L34 | A server that slept through a move, and whose old peers are gone, rejoins only once it has a file with the agreed roster. | Otherwise any outsider could pose as its group: [S4](2027-01-05-s4-outsider-stops-a-group.md#a-server-that-remembers-the-group-follows-no-caller). |
-| L35, C8 | A member that lies can fill a cache's store beyond its limit: by writes, up to the limit for each member, and by a forged view or a snapshot, without end. | A ceiling [lost confirmed writes, and was undone](2027-01-05-s7-peer-takes-memory.md#a-ceiling-for-the-store-which-was-undone). A safer one [now bounds writes](2027-01-05-s7-peer-takes-memory.md#a-ceiling-for-each-partition). |
-| X10 | Revoking a key takes new tokens and a rolling restart too, and a server that missed the edit talks to it until it has caught up. | Every server holds the tokens, and one that was away cannot know: [S3](2027-01-05-s3-revoked-key-still-obeyed.md). |
-| S13 | A closed connection whose command was still waiting gives up its seat after five to ten seconds. | It used to keep it. The client may have closed only its own side: [H7](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md). |
-| O14 | After a second SIGTERM, a note or a lookup gets one second. | It could take 26 s. The second is for a note that is being written: [P14](2027-01-05-p14-second-sigterm-waits-for-dns.md). |
+| C3 | At `committed`, a survivor of a crashed majority may lack an answered write. | The answer comes before that member has it. At the new default the promise holds: [W2](bugs/2027-01-05-w2-answer-at-stable.md). |
+| C2, C14 | A seat is sold once "but for the known issues". | What is left of [W7](bugs/2027-01-05-w7-second-primary-without-an-order.md) and [W9](bugs/2027-01-05-w9-two-groups-one-key.md#the-force-of-a-remembered-group) looks to every server that answers like a run that must recover. |
+| X9 | A member can forge the sender of a message in its group. | Only signatures would prevent it, and **they were not attempted**: [P15](bugs/2027-01-05-p15-forged-sender.md). |
+| L34 | A server that slept through a move, and whose old peers are gone, rejoins only once it has a file with the agreed roster. | Otherwise any outsider could pose as its group: [S4](bugs/2027-01-05-s4-outsider-stops-a-group.md#a-server-that-remembers-the-group-follows-no-caller). |
+| L35, C8 | A member that lies can fill a cache's store beyond its limit: by writes, up to the limit for each member, and by a forged view or a snapshot, without end. | A ceiling [lost confirmed writes, and was undone](bugs/2027-01-05-s7-peer-takes-memory.md#a-ceiling-for-the-store-which-was-undone). A safer one [now bounds writes](bugs/2027-01-05-s7-peer-takes-memory.md#a-ceiling-for-each-partition). |
+| X10 | Revoking a key takes new tokens and a rolling restart too, and a server that missed the edit talks to it until it has caught up. | Every server holds the tokens, and one that was away cannot know: [S3](bugs/2027-01-05-s3-revoked-key-still-obeyed.md). |
+| S13 | A closed connection whose command was still waiting gives up its seat after five to ten seconds. | It used to keep it. The client may have closed only its own side: [H7](bugs/2027-01-05-h7-close-is-not-seen-while-a-command-waits.md). |
+| O14 | After a second SIGTERM, a note or a lookup gets one second. | It could take 26 s. The second is for a note that is being written: [P14](bugs/2027-01-05-p14-second-sigterm-waits-for-dns.md). |
 
 ## Documents that were mended
 

@@ -6,11 +6,11 @@ Each bug has [a file of its own](README.md#bugs), and [the check of the promises
 ## What they cost
 
 - **Formats.** Feeds have two new kinds of item, standings have a new number and two new kinds of testimony, and there are two new messages about lagging. So this build cannot share a group with 78766f6 either, and [the version number had yet to be raised](2027-01-05-one-version-for-two-protocols.md).
-- **Rejoining.** An evicted member [holds its whole snapshot first](2027-01-05-w3-survivor-wipes-its-state.md). With 900 MiB it is back in 1 to 2 s, where it took 0.7.
-- **Orders.** `force` [needs `--absent`](2027-01-05-w9-two-groups-one-key.md) if half of the fleet is silent, and a new cache group must be in most files. Under `auto_init`, a rebooted group waits for `force` while any server is silent.
-- **Minorities.** One ends a round trip later, and [on long paths](2027-01-05-h12-majority-on-a-slow-path.md) it may end on an answer that is up to 1.5 s old.
-- **`BUSY`.** The cache's manual used to promise that a connection with little unanswered is never refused. [H5's fix](2027-01-05-h5-fleet-never-recovers.md) gives that up while the fleet is overloaded, since such connections are the whole load there.
-  One run in five of the check of the promises met that, in its scene of overload. It counts it as a broken promise, as it does [the replays of W4's fix](2027-01-05-w4-founder-overwrites-a-survivor.md).
+- **Rejoining.** An evicted member [holds its whole snapshot first](bugs/2027-01-05-w3-survivor-wipes-its-state.md). With 900 MiB it is back in 1 to 2 s, where it took 0.7.
+- **Orders.** `force` [needs `--absent`](bugs/2027-01-05-w9-two-groups-one-key.md) if half of the fleet is silent, and a new cache group must be in most files. Under `auto_init`, a rebooted group waits for `force` while any server is silent.
+- **Minorities.** One ends a round trip later, and [on long paths](bugs/2027-01-05-h12-majority-on-a-slow-path.md) it may end on an answer that is up to 1.5 s old.
+- **`BUSY`.** The cache's manual used to promise that a connection with little unanswered is never refused. [H5's fix](bugs/2027-01-05-h5-fleet-never-recovers.md) gives that up while the fleet is overloaded, since such connections are the whole load there.
+  One run in five of the check of the promises met that, in its scene of overload. It counts it as a broken promise, as it does [the replays of W4's fix](bugs/2027-01-05-w4-founder-overwrites-a-survivor.md).
 
 Three scenarios were timed in turn with 20d61ca, three times each, on an otherwise idle machine of 32 cores. Figures are the median and the range. Neither build evicted a healthy member in `hot-silent` or `patient`, and `hiccups` held every limit.
 
@@ -26,7 +26,7 @@ Three scenarios were timed in turn with 20d61ca, three times each, on an otherwi
 
 So in a busy group of 40 the fixes cost about 7% of the time to committed, and 15 ms of a rejoin. The tails differ by less than they vary from run to run.
 
-One fix was undone. A ceiling on the cache's store, against members that lie, [lost confirmed writes in honest use](2027-01-05-s7-peer-takes-memory.md).
+One fix was undone. A ceiling on the cache's store, against members that lie, [lost confirmed writes in honest use](bugs/2027-01-05-s7-peer-takes-memory.md).
 
 ## The cache on 600 servers
 
@@ -58,9 +58,9 @@ At b16228f the scenarios of the tier `works` held every limit, in one run. Those
 
 | seeds from | build | how many | excused | failed |
 | --- | --- | --- | --- | --- |
-| 8,100,000,000 | df3afa3 | 200,000 | 9 | Four: [a sale that an evicted member had applied was lost](2027-01-05-w4-founder-overwrites-a-survivor.md), [a recovery hung](2027-01-05-n-founder-that-a-survivor-does-not-name.md), [an eviction came late](2027-01-05-h3-hung-application-not-evicted.md), and [an oracle was wrong](2027-01-05-n-carry-on-against-a-note.md). All were mended |
+| 8,100,000,000 | df3afa3 | 200,000 | 9 | Four: [a sale that an evicted member had applied was lost](bugs/2027-01-05-w4-founder-overwrites-a-survivor.md), [a recovery hung](bugs/2027-01-05-n-founder-that-a-survivor-does-not-name.md), [an eviction came late](bugs/2027-01-05-h3-hung-application-not-evicted.md), and [an oracle was wrong](bugs/2027-01-05-n-carry-on-against-a-note.md). All were mended |
 | 8,200,000,000 | b16228f | 200,000 | 8 | None |
-| 8,300,000,000 | 4e1581d | 200,000 | 8 | One, which is [still open](2027-01-05-n-throttled-large-group-recovers-late.md) |
+| 8,300,000,000 | 4e1581d | 200,000 | 8 | One, which is [still open](bugs/2027-01-05-n-throttled-large-group-recovers-late.md) |
 
 80,000 fresh storms of `learner_storms.rs` at f112361 broke nothing.
 

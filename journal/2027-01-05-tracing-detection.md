@@ -35,8 +35,8 @@ The seed was run again for three minutes on two cores, with the same two bouts o
 One server of three was throttled in five ways, beside a second group with a timeout of 10, 20 or 50 ms. The default group dropped a member that had crashed within 0.7 s, one that had lost power within 1.8 s, and a hung application within 2.7 s.
 Without that second group the slowest were 0.2, 2.0 and 2.7 s. So stalls that are excused sooner hide nobody for longer than H2 allows.
 
-But the same runs showed that the throttled server was itself dropped from the default group. That was [a bug](2027-01-05-n-hasty-group-evicts-from-others.md), and is mended.
+But the same runs showed that the throttled server was itself dropped from the default group. That was [a bug](bugs/2027-01-05-n-hasty-group-evicts-from-others.md), and is mended.
 
 ## Any connection renews an installer's hope: true, and mended
 
-See [H2](2027-01-05-h2-stalled-server-never-accuses.md), and `installers_whose_connections_come_and_go_give_up_a_cut_that_nobody_holds`.
+See [H2](bugs/2027-01-05-h2-stalled-server-never-accuses.md), and `installers_whose_connections_come_and_go_give_up_a_cut_that_nobody_holds`.

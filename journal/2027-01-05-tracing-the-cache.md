@@ -2,12 +2,12 @@
 
 | suspicion | outcome | evidence |
 | --- | --- | --- |
-| A write that was given up on lands after the next write of its key | A bug, fixed as [W16](2027-01-05-w16-doubtful-write-overtakes.md) | |
+| A write that was given up on lands after the next write of its key | A bug, fixed as [W16](bugs/2027-01-05-w16-doubtful-write-overtakes.md) | |
 | `RESUME ... EPOCH` at an idle outsider goes by a stale route | **A bug, fixed** | below |
-| `Ledger::enter` forgets everything when it is full | A bug, fixed as [P4](2027-01-05-p4-ledger-forgets.md) | |
-| `Log::insert` searches a long backlog for each entry | A bug, [fixed](2027-01-05-n-early-terms-freeze-a-member.md) | |
+| `Ledger::enter` forgets everything when it is full | A bug, fixed as [P4](bugs/2027-01-05-p4-ledger-forgets.md) | |
+| `Log::insert` searches a long backlog for each entry | A bug, [fixed](bugs/2027-01-05-n-early-terms-freeze-a-member.md) | |
 | An owner whose application is only behind keeps its keys | **A bug, fixed** | below |
-| Large values in 150 groups close the members' connections | Gone since [P9](2027-01-05-p9-large-messages-close-a-connection.md) | Three servers, 18 pipelines of 120 KB values, twice for 17 s: 334,000 answers, no error, no view change, and no connection closed for its queue |
+| Large values in 150 groups close the members' connections | Gone since [P9](bugs/2027-01-05-p9-large-messages-close-a-connection.md) | Three servers, 18 pipelines of 120 KB values, twice for 17 s: 334,000 answers, no error, no view change, and no connection closed for its queue |
 | An installer that loses hope causes a loss with no crash | Not reproduced, and only read | A member accepts only once it holds the cut, so with no crash every majority has a holder to fetch from. A holder that passes no large packets was not tried |
 | Seed 306 of the random driver | The driver's own race, as the review found | Not run again |
 | `keys-move` broke once, with seed 66194059 | Not reproduced | below |
@@ -28,4 +28,4 @@ One that is merely busy keeps them, since each of its decisions clears it of sus
 ## `keys-move`
 
 With that seed and its budget of 1 MiB, 90 s of stragglers and brief pauses at `"committed"` held in all 26 cases. A seed does not fix the timing, and the failing run's logs were not at hand.
-Its report, one member stalled and requests at every other server held up, is what [a stall inside a takeover](2027-01-05-p8-one-slow-member-delays-others.md) gives. So is a full share of so small a budget, which the manual excepts. Which it was is not known.
+Its report, one member stalled and requests at every other server held up, is what [a stall inside a takeover](bugs/2027-01-05-p8-one-slow-member-delays-others.md) gives. So is a full share of so small a budget, which the manual excepts. Which it was is not known.

@@ -42,7 +42,7 @@ The other costs of the fixes since 2ed9d90 are these. [The earlier ones](2027-01
 - **Refills.** A file begins with `REFILL`, and must if groups share a prefix. `RESUME` refuses a stray word.
 - **Orders.** `force` needs `--absent` for the silent servers of any roster that no `reload` has settled. `remove` exits with 3 while any server is silent. A server does not start on a directory that it cannot list.
 - **Stops.** Beside a silent member a server takes over 20 s to stop, and a cache 26 s. At worst a cache takes about 75 s.
-- **Halts.** Two fixes that end double sales after a false order brought [a needless stop](2027-01-06-o-sleeper-stops-a-healthy-group.md) and [a needless halt](2027-01-06-o-note-of-another-cluster.md). Both fixes are kept.
+- **Halts.** Two fixes that end double sales after a false order brought [a needless stop](bugs/2027-01-06-o-sleeper-stops-a-healthy-group.md) and [a needless halt](bugs/2027-01-06-o-note-of-another-cluster.md). Both fixes are kept.
 - **Memory.** A cache member may keep up to 256 MiB of recent replies for each group, and 320 KiB more for each client.
 
 ## Tests that changed
@@ -56,8 +56,8 @@ Independent testers read each changed test. Two tests of the cache's kept replie
 
 | commit | first seed | seeds | failed | excused |
 | --- | --- | --- | --- | --- |
-| b6d3982 | 10200000000 | 100,000 | 5, one of safety. [All are fixed](2027-01-06-o-seeds-after-the-fixes-for-leavers.md) | 3 |
-| aabb5c5 | 10400000000 | 400,000 | 6. [Two are fixed](2027-01-06-o-two-faults-in-a-leavers-wait.md), and [four are open](2027-01-06-o-four-slow-recoveries.md) | 10 |
+| b6d3982 | 10200000000 | 100,000 | 5, one of safety. [All are fixed](bugs/2027-01-06-o-seeds-after-the-fixes-for-leavers.md) | 3 |
+| aabb5c5 | 10400000000 | 400,000 | 6. [Two are fixed](bugs/2027-01-06-o-two-faults-in-a-leavers-wait.md), and [four are open](bugs/2027-01-06-o-four-slow-recoveries.md) | 10 |
 | c560f2f | 10600000000 | 50,000 | 10600023515 | 3 |
 | e3c3787, the final protocol | 10700000000 | 150,000 | 10700117643 | 7 |
 | 12e5e22, with one change that was then undone | 10800000000 | 100,000 | 10800049046, 10800051506 and 10800065886 | 3 |

@@ -88,7 +88,7 @@ When it first waited for the servers to be ready, which took 3.2 s, they stayed 
 
 **`revoked-key.py` was out of date.** It encodes a batch by hand, and 5abaa2f added a field to batches. With that field added, and the thief writing as a buyer, the promise held in one run.
 
-The refusals and the wait are held by the tests of [W9](2027-01-05-w9-two-groups-one-key.md) and of [readiness](2027-01-06-n-ready-though-out-of-its-group.md). `a_group_that_waits_for_init_leaves_servers_ready_but_a_lost_disk_does_not` demands what routine 6 does.
+The refusals and the wait are held by the tests of [W9](bugs/2027-01-05-w9-two-groups-one-key.md) and of [readiness](bugs/2027-01-06-n-ready-though-out-of-its-group.md). `a_group_that_waits_for_init_leaves_servers_ready_but_a_lost_disk_does_not` demands what routine 6 does.
 
 ## The promises at 7d59187
 
@@ -108,7 +108,7 @@ A `reload` of a group that has never started still exits with 0, three times of 
 **The simulator's operator at 5cba7db** was read, and not run. It is at least as strict as before, with one exception, which its author notes. A server's stake is now judged by the note on its disk and not by the one in its memory, so a server without a state whose older, written note still lists it could get a file that it was refused before.
 Every other change can only withhold a file, and no random draw, limit or deadline changed.
 
-Both faults of `reload` [have since been fixed](2027-01-06-n-reload-succeeds-when-all-fall-silent.md#two-more-ways).
+Both faults of `reload` [have since been fixed](bugs/2027-01-06-n-reload-succeeds-when-all-fall-silent.md#two-more-ways).
 
 ## The promises at 2ed9d90
 

@@ -13,5 +13,5 @@ Other tests, and the driver in `check/`, gained the `REFILL` or `EPOCH` that the
 
 ## `Owners`
 
-Its default was committed, at which [two crashes of three lost confirmed sales](2027-01-05-w2-answer-at-stable.md). The cache had already changed, but `examples/seats.rs` and anything built from it had not.
+Its default was committed, at which [two crashes of three lost confirmed sales](bugs/2027-01-05-w2-answer-at-stable.md). The cache had already changed, but `examples/seats.rs` and anything built from it had not.
 The default of `Stage` is now stable, and the cache takes its own from there. Four tests of takeovers had relied on the default, and now say committed.

@@ -49,64 +49,64 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
 
 A review of 20d61ca reproduced these, and gave them their ids. Each file says how the bug showed, its cause, its fix and test, what the fix cost, and who tried to break it.
 
-- **Lost data and wrong answers:** [W1 joiner undoes writes](2027-01-05-w1-joiner-undoes-writes.md), [W2 answer at stable](2027-01-05-w2-answer-at-stable.md), [W3 survivor wipes its state](2027-01-05-w3-survivor-wipes-its-state.md),
-  [W4 founder overwrites a survivor](2027-01-05-w4-founder-overwrites-a-survivor.md), [W5 one wrong file empties the state](2027-01-05-w5-one-wrong-file-empties-the-state.md), [W6 auto init starts a second group](2027-01-05-w6-auto-init-starts-a-second-group.md),
-  [W7 second primary without an order](2027-01-05-w7-second-primary-without-an-order.md), [W8 cure for two primaries](2027-01-05-w8-cure-for-two-primaries.md), [W9 two groups one key](2027-01-05-w9-two-groups-one-key.md),
-  [W10 false orders](2027-01-05-w10-false-orders.md), [W11 best state discarded](2027-01-05-w11-best-state-discarded.md), [W12 late snapshot after a restart](2027-01-05-w12-late-snapshot-after-a-restart.md),
-  [W13 resume in doubt](2027-01-05-w13-resume-in-doubt.md), [W14 oom after a delete](2027-01-05-w14-oom-after-a-delete.md), [W15 channel repeats itself](2027-01-05-w15-channel-repeats-itself.md),
-  [W16 doubtful write overtakes](2027-01-05-w16-doubtful-write-overtakes.md)
-- **Security:** [S1 one handshake freezes a server](2027-01-05-s1-one-handshake-freezes-a-server.md), [S2 blank lines get a server evicted](2027-01-05-s2-blank-lines-get-a-server-evicted.md), [S3 revoked key still obeyed](2027-01-05-s3-revoked-key-still-obeyed.md),
-  [S4 outsider stops a group](2027-01-05-s4-outsider-stops-a-group.md), [S5 reload leaves a port open](2027-01-05-s5-reload-leaves-a-port-open.md), [S6 nonsense ends servers](2027-01-05-s6-nonsense-ends-servers.md),
-  [S7 peer takes memory](2027-01-05-s7-peer-takes-memory.md), [S8 stranger closes operators connections](2027-01-05-s8-stranger-closes-operators-connections.md)
-- **Hangs and crashes:** [H1 dead server looks healthy](2027-01-05-h1-dead-server-looks-healthy.md), [H2 stalled server never accuses](2027-01-05-h2-stalled-server-never-accuses.md), [H3 hung application not evicted](2027-01-05-h3-hung-application-not-evicted.md),
-  [H4 outsider relay keeps group down](2027-01-05-h4-outsider-relay-keeps-group-down.md), [H5 fleet never recovers](2027-01-05-h5-fleet-never-recovers.md), [H6 client port deadlocks](2027-01-05-h6-client-port-deadlocks.md),
-  [H7 close is not seen while a command waits](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md), [H8 large pipeline deadlocks](2027-01-05-h8-large-pipeline-deadlocks.md), [H9 removed group hides its successor](2027-01-05-h9-removed-group-hides-its-successor.md),
-  [H10 stale dns answer](2027-01-05-h10-stale-dns-answer.md), [H11 member that passes no data](2027-01-05-h11-member-that-passes-no-data.md), [H12 majority on a slow path](2027-01-05-h12-majority-on-a-slow-path.md),
-  [H13 too many cut off](2027-01-05-h13-too-many-cut-off.md), [H14 joiner with a small budget](2027-01-05-h14-joiner-with-a-small-budget.md), [H15 busy owners freeze](2027-01-05-h15-busy-owners-freeze.md),
-  [H16 probation overflow](2027-01-05-h16-probation-overflow.md), [H16 reloads end servers](2027-01-05-h16-reloads-end-servers.md)
-- **Other promises:** [P1 installer taken for silent](2027-01-05-p1-installer-taken-for-silent.md), [P2 long cut](2027-01-05-p2-long-cut.md), [P2 stalled handshakes](2027-01-05-p2-stalled-handshakes.md),
-  [P3 unsent write in doubt](2027-01-05-p3-unsent-write-in-doubt.md), [P4 ledger forgets](2027-01-05-p4-ledger-forgets.md), [P5 late errors](2027-01-05-p5-late-errors.md),
-  [P6 edit to one server halts](2027-01-05-p6-edit-to-one-server-halts.md), [P6 one crash halts a group of three](2027-01-05-p6-one-crash-halts-a-group-of-three.md), [P7 never rejoins under load](2027-01-05-p7-never-rejoins-under-load.md),
-  [P7 relay between regions](2027-01-05-p7-relay-between-regions.md), [P8 one slow member delays others](2027-01-05-p8-one-slow-member-delays-others.md), [P9 large messages close a connection](2027-01-05-p9-large-messages-close-a-connection.md),
-  [P10 replaced note holds up recovery](2027-01-05-p10-replaced-note-holds-up-recovery.md), [P11 changing the authority](2027-01-05-p11-changing-the-authority.md), [P12 offered chunks](2027-01-05-p12-offered-chunks.md),
-  [P12 two views overshoot](2027-01-05-p12-two-views-overshoot.md), [P13 path fails at a flush](2027-01-05-p13-path-fails-at-a-flush.md), [P14 leave refuses sends](2027-01-05-p14-leave-refuses-sends.md),
-  [P14 second sigterm waits for dns](2027-01-05-p14-second-sigterm-waits-for-dns.md), [P15 forged sender](2027-01-05-p15-forged-sender.md), [P16 slow path after congestion](2027-01-05-p16-slow-path-after-congestion.md)
+- **Lost data and wrong answers:** [W1 joiner undoes writes](bugs/2027-01-05-w1-joiner-undoes-writes.md), [W2 answer at stable](bugs/2027-01-05-w2-answer-at-stable.md), [W3 survivor wipes its state](bugs/2027-01-05-w3-survivor-wipes-its-state.md),
+  [W4 founder overwrites a survivor](bugs/2027-01-05-w4-founder-overwrites-a-survivor.md), [W5 one wrong file empties the state](bugs/2027-01-05-w5-one-wrong-file-empties-the-state.md), [W6 auto init starts a second group](bugs/2027-01-05-w6-auto-init-starts-a-second-group.md),
+  [W7 second primary without an order](bugs/2027-01-05-w7-second-primary-without-an-order.md), [W8 cure for two primaries](bugs/2027-01-05-w8-cure-for-two-primaries.md), [W9 two groups one key](bugs/2027-01-05-w9-two-groups-one-key.md),
+  [W10 false orders](bugs/2027-01-05-w10-false-orders.md), [W11 best state discarded](bugs/2027-01-05-w11-best-state-discarded.md), [W12 late snapshot after a restart](bugs/2027-01-05-w12-late-snapshot-after-a-restart.md),
+  [W13 resume in doubt](bugs/2027-01-05-w13-resume-in-doubt.md), [W14 oom after a delete](bugs/2027-01-05-w14-oom-after-a-delete.md), [W15 channel repeats itself](bugs/2027-01-05-w15-channel-repeats-itself.md),
+  [W16 doubtful write overtakes](bugs/2027-01-05-w16-doubtful-write-overtakes.md)
+- **Security:** [S1 one handshake freezes a server](bugs/2027-01-05-s1-one-handshake-freezes-a-server.md), [S2 blank lines get a server evicted](bugs/2027-01-05-s2-blank-lines-get-a-server-evicted.md), [S3 revoked key still obeyed](bugs/2027-01-05-s3-revoked-key-still-obeyed.md),
+  [S4 outsider stops a group](bugs/2027-01-05-s4-outsider-stops-a-group.md), [S5 reload leaves a port open](bugs/2027-01-05-s5-reload-leaves-a-port-open.md), [S6 nonsense ends servers](bugs/2027-01-05-s6-nonsense-ends-servers.md),
+  [S7 peer takes memory](bugs/2027-01-05-s7-peer-takes-memory.md), [S8 stranger closes operators connections](bugs/2027-01-05-s8-stranger-closes-operators-connections.md)
+- **Hangs and crashes:** [H1 dead server looks healthy](bugs/2027-01-05-h1-dead-server-looks-healthy.md), [H2 stalled server never accuses](bugs/2027-01-05-h2-stalled-server-never-accuses.md), [H3 hung application not evicted](bugs/2027-01-05-h3-hung-application-not-evicted.md),
+  [H4 outsider relay keeps group down](bugs/2027-01-05-h4-outsider-relay-keeps-group-down.md), [H5 fleet never recovers](bugs/2027-01-05-h5-fleet-never-recovers.md), [H6 client port deadlocks](bugs/2027-01-05-h6-client-port-deadlocks.md),
+  [H7 close is not seen while a command waits](bugs/2027-01-05-h7-close-is-not-seen-while-a-command-waits.md), [H8 large pipeline deadlocks](bugs/2027-01-05-h8-large-pipeline-deadlocks.md), [H9 removed group hides its successor](bugs/2027-01-05-h9-removed-group-hides-its-successor.md),
+  [H10 stale dns answer](bugs/2027-01-05-h10-stale-dns-answer.md), [H11 member that passes no data](bugs/2027-01-05-h11-member-that-passes-no-data.md), [H12 majority on a slow path](bugs/2027-01-05-h12-majority-on-a-slow-path.md),
+  [H13 too many cut off](bugs/2027-01-05-h13-too-many-cut-off.md), [H14 joiner with a small budget](bugs/2027-01-05-h14-joiner-with-a-small-budget.md), [H15 busy owners freeze](bugs/2027-01-05-h15-busy-owners-freeze.md),
+  [H16 probation overflow](bugs/2027-01-05-h16-probation-overflow.md), [H16 reloads end servers](bugs/2027-01-05-h16-reloads-end-servers.md)
+- **Other promises:** [P1 installer taken for silent](bugs/2027-01-05-p1-installer-taken-for-silent.md), [P2 long cut](bugs/2027-01-05-p2-long-cut.md), [P2 stalled handshakes](bugs/2027-01-05-p2-stalled-handshakes.md),
+  [P3 unsent write in doubt](bugs/2027-01-05-p3-unsent-write-in-doubt.md), [P4 ledger forgets](bugs/2027-01-05-p4-ledger-forgets.md), [P5 late errors](bugs/2027-01-05-p5-late-errors.md),
+  [P6 edit to one server halts](bugs/2027-01-05-p6-edit-to-one-server-halts.md), [P6 one crash halts a group of three](bugs/2027-01-05-p6-one-crash-halts-a-group-of-three.md), [P7 never rejoins under load](bugs/2027-01-05-p7-never-rejoins-under-load.md),
+  [P7 relay between regions](bugs/2027-01-05-p7-relay-between-regions.md), [P8 one slow member delays others](bugs/2027-01-05-p8-one-slow-member-delays-others.md), [P9 large messages close a connection](bugs/2027-01-05-p9-large-messages-close-a-connection.md),
+  [P10 replaced note holds up recovery](bugs/2027-01-05-p10-replaced-note-holds-up-recovery.md), [P11 changing the authority](bugs/2027-01-05-p11-changing-the-authority.md), [P12 offered chunks](bugs/2027-01-05-p12-offered-chunks.md),
+  [P12 two views overshoot](bugs/2027-01-05-p12-two-views-overshoot.md), [P13 path fails at a flush](bugs/2027-01-05-p13-path-fails-at-a-flush.md), [P14 leave refuses sends](bugs/2027-01-05-p14-leave-refuses-sends.md),
+  [P14 second sigterm waits for dns](bugs/2027-01-05-p14-second-sigterm-waits-for-dns.md), [P15 forged sender](bugs/2027-01-05-p15-forged-sender.md), [P16 slow path after congestion](bugs/2027-01-05-p16-slow-path-after-congestion.md)
 - **Across them:** [what the fixes cost, and how they were checked together](2027-01-05-the-fixes-together.md), [the check of every promise](2027-01-05-promise-check.md),
   [mending the outside check](2027-01-05-mending-the-outside-check.md), [two protocols under one version number](2027-01-05-one-version-for-two-protocols.md),
-  [the `force` that `status` prints](2027-01-05-o2-force-as-printed.md), [small faults in recovery](2027-01-05-small-faults-in-recovery.md), [hoarders and other readers](2027-01-05-hoarders-harm-other-readers.md), [old answers after a suspension](2027-01-05-old-answers-after-a-suspension.md)
-- **Found later, with no id:** [carry on against a note](2027-01-05-n-carry-on-against-a-note.md), [client takes a channels snapshot](2027-01-05-n-client-takes-a-channels-snapshot.md), [coordinator behind lossy paths](2027-01-05-n-coordinator-behind-lossy-paths.md),
-  [decision from a joiner ignored](2027-01-05-n-decision-from-a-joiner-ignored.md), [early terms freeze a member](2027-01-05-n-early-terms-freeze-a-member.md), [founder a view behind](2027-01-05-n-founder-a-view-behind.md),
-  [founder over its budget](2027-01-05-n-founder-over-its-budget.md), [founder that a survivor does not name](2027-01-05-n-founder-that-a-survivor-does-not-name.md), [hasty group evicts from others](2027-01-05-n-hasty-group-evicts-from-others.md),
-  [hung donor](2027-01-05-n-hung-donor.md), [init fails although the group starts](2027-01-05-n-init-fails-although-the-group-starts.md), [long leave ends like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md),
-  [made up names](2027-01-05-n-made-up-names.md), [new epoch stops a load halfway](2027-01-05-n-new-epoch-stops-a-load-halfway.md), [one state taken for two histories](2027-01-05-n-one-state-taken-for-two-histories.md),
-  [oracle missed a short stop of the clock](2027-01-05-n-oracle-missed-a-short-stop-of-the-clock.md), [outsider hides a split](2027-01-05-n-outsider-hides-a-split.md), [predictable relay passes](2027-01-05-n-predictable-relay-passes.md),
-  [relay that loses large packets](2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](2027-01-05-n-retiring-drops-sends.md), [roll call outlives a run](2027-01-05-n-roll-call-outlives-a-run.md),
-  [server dials itself](2027-01-05-n-server-dials-itself.md), [share in a snapshot](2027-01-05-n-share-in-a-snapshot.md), [slow disk drops the only state](2027-01-05-n-slow-disk-drops-the-only-state.md),
-  [small windows keep a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md), [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md),
-  [starved group gets no view](2027-01-05-n-starved-group-gets-no-view.md), [starved sale](2027-01-05-n-starved-sale.md), [throttled large group recovers late](2027-01-05-n-throttled-large-group-recovers-late.md),
-  [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
-- **Found by independent testers of the real programs, or while mending those:** [reload succeeds when all fall silent](2027-01-06-n-reload-succeeds-when-all-fall-silent.md),
-  [abandoned refill](2027-01-06-n-abandoned-refill.md), [backlog takes the snapshots room](2027-01-06-n-backlog-takes-the-snapshots-room.md), [channel gap with no word](2027-01-06-n-channel-gap-with-no-word.md),
-  [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [late end of a pipeline](2027-01-06-o-late-end-of-a-pipeline.md), [leaver holds keys up](2027-01-06-o-leaver-holds-keys-up.md), [refill names its halt](2027-01-06-o-refill-names-its-halt.md), [clogged path at a flush](2027-01-06-n-clogged-path-at-a-flush.md), [discarding an unmet side](2027-01-06-n-discarding-an-unmet-side.md),
-  [distant from the start](2027-01-06-n-distant-from-the-start.md), [doubtful write behind a read](2027-01-06-n-doubtful-write-behind-a-read.md), [force passes over a loading learner](2027-01-06-n-force-passes-over-a-loading-learner.md),
-  [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [inline escapes](2027-01-06-n-inline-escapes.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
-  [leavers go too soon](2027-01-06-o-leavers-go-too-soon.md),
-  [learners with equal counts](2027-01-06-n-learners-with-equal-counts.md), [leave evicts the third](2027-01-06-n-leave-evicts-the-third.md), [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md),
-  [mark of another server](2027-01-06-n-mark-of-another-server.md), [needless halts in a move](2027-01-06-n-needless-halts-in-a-move.md), [one loading group locks clients out](2027-01-06-n-one-loading-group-locks-clients-out.md),
-  [damaged list overwritten](2027-01-06-o-damaged-list-overwritten.md), [force overlooks a roster that was put back](2027-01-06-o-force-overlooks-a-roster-that-was-put-back.md),
-  [halted group keeps expired keys](2027-01-06-o-halted-group-keeps-expired-keys.md), [ready for a moment while halted](2027-01-06-o-ready-for-a-moment-while-halted.md), [resume with half a guard](2027-01-06-o-resume-with-half-a-guard.md),
-  [channel read after left](2027-01-06-o-channel-read-after-left.md), [recent replies forgotten](2027-01-06-o-recent-replies-forgotten.md), [stuck cache group takes the memory](2027-01-06-o-stuck-cache-group-takes-the-memory.md),
-  [ready though one member misses it](2027-01-06-o-ready-though-one-member-misses-it.md), [reload beside a second primary](2027-01-06-o-reload-beside-a-second-primary.md),
-  [orders ignore earlier files](2027-01-06-n-orders-ignore-earlier-files.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md), [refill of a shared prefix](2027-01-06-n-refill-of-a-shared-prefix.md),
-  [refused part ends a snapshot](2027-01-06-n-refused-part-ends-a-snapshot.md), [reload and departing notes](2027-01-06-n-reload-and-departing-notes.md), [retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md),
-  [several partial black holes](2027-01-06-n-several-partial-black-holes.md), [slow applications under churn](2027-01-06-n-slow-applications-under-churn.md), [spill has no checksum](2027-01-06-n-spill-has-no-checksum.md),
-  [tests that had been loosened](2027-01-06-n-tests-that-had-been-loosened.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md), [write waits twice](2027-01-06-n-write-waits-twice.md),
-  [reconnecting tool](2027-01-06-o-reconnecting-tool.md), [the wait before a leave](2027-01-06-o-the-wait-before-a-leave.md),
-  [refill without a password](2027-01-06-o-refill-without-a-password.md), [remove overlooks a silent roster](2027-01-06-o-remove-overlooks-a-silent-roster.md), [remove cannot be repeated](2027-01-06-o-remove-cannot-be-repeated.md),
-  [leaver refuses force](2027-01-06-o-leaver-refuses-force.md), [stopping one of the last holders](2027-01-06-o-stopping-one-of-the-last-holders.md), [resume after a lost refill line](2027-01-06-o-resume-after-a-lost-refill-line.md), [unreadable directory looks new](2027-01-06-o-unreadable-directory-looks-new.md), [cache deletes a file named probe](2027-01-06-o-cache-deletes-a-file-named-probe.md),
-  [side with no majority](2027-01-06-o-side-with-no-majority.md), [side that ended unmet](2027-01-06-o-side-that-ended-unmet.md),
-  [last answer of a dead founder](2027-01-06-o-last-answer-of-a-dead-founder.md), [paused servers woken by the kernel](2027-01-06-o-paused-servers-woken-by-the-kernel.md),
-  [sleeper stops a healthy group](2027-01-06-o-sleeper-stops-a-healthy-group.md), [leaver in a minority](2027-01-06-o-leaver-in-a-minority.md), [seeds after the fixes for leavers](2027-01-06-o-seeds-after-the-fixes-for-leavers.md), [note of another cluster](2027-01-06-o-note-of-another-cluster.md), [two faults in a leaver's wait](2027-01-06-o-two-faults-in-a-leavers-wait.md), [four slow recoveries](2027-01-06-o-four-slow-recoveries.md)
+  [the `force` that `status` prints](bugs/2027-01-05-o2-force-as-printed.md), [small faults in recovery](2027-01-05-small-faults-in-recovery.md), [hoarders and other readers](2027-01-05-hoarders-harm-other-readers.md), [old answers after a suspension](2027-01-05-old-answers-after-a-suspension.md)
+- **Found later, with no id:** [carry on against a note](bugs/2027-01-05-n-carry-on-against-a-note.md), [client takes a channels snapshot](bugs/2027-01-05-n-client-takes-a-channels-snapshot.md), [coordinator behind lossy paths](bugs/2027-01-05-n-coordinator-behind-lossy-paths.md),
+  [decision from a joiner ignored](bugs/2027-01-05-n-decision-from-a-joiner-ignored.md), [early terms freeze a member](bugs/2027-01-05-n-early-terms-freeze-a-member.md), [founder a view behind](bugs/2027-01-05-n-founder-a-view-behind.md),
+  [founder over its budget](bugs/2027-01-05-n-founder-over-its-budget.md), [founder that a survivor does not name](bugs/2027-01-05-n-founder-that-a-survivor-does-not-name.md), [hasty group evicts from others](bugs/2027-01-05-n-hasty-group-evicts-from-others.md),
+  [hung donor](bugs/2027-01-05-n-hung-donor.md), [init fails although the group starts](bugs/2027-01-05-n-init-fails-although-the-group-starts.md), [long leave ends like a crash](bugs/2027-01-05-n-long-leave-ends-like-a-crash.md),
+  [made up names](bugs/2027-01-05-n-made-up-names.md), [new epoch stops a load halfway](bugs/2027-01-05-n-new-epoch-stops-a-load-halfway.md), [one state taken for two histories](bugs/2027-01-05-n-one-state-taken-for-two-histories.md),
+  [oracle missed a short stop of the clock](bugs/2027-01-05-n-oracle-missed-a-short-stop-of-the-clock.md), [outsider hides a split](bugs/2027-01-05-n-outsider-hides-a-split.md), [predictable relay passes](bugs/2027-01-05-n-predictable-relay-passes.md),
+  [relay that loses large packets](bugs/2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](bugs/2027-01-05-n-retiring-drops-sends.md), [roll call outlives a run](bugs/2027-01-05-n-roll-call-outlives-a-run.md),
+  [server dials itself](bugs/2027-01-05-n-server-dials-itself.md), [share in a snapshot](bugs/2027-01-05-n-share-in-a-snapshot.md), [slow disk drops the only state](bugs/2027-01-05-n-slow-disk-drops-the-only-state.md),
+  [small windows keep a learner out](bugs/2027-01-05-n-small-windows-keep-a-learner-out.md), [snapshot of another epoch](bugs/2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](bugs/2027-01-05-n-snapshot-without-logs.md),
+  [starved group gets no view](bugs/2027-01-05-n-starved-group-gets-no-view.md), [starved sale](bugs/2027-01-05-n-starved-sale.md), [throttled large group recovers late](bugs/2027-01-05-n-throttled-large-group-recovers-late.md),
+  [two rolls start two primaries](bugs/2027-01-05-n-two-rolls-start-two-primaries.md)
+- **Found by independent testers of the real programs, or while mending those:** [reload succeeds when all fall silent](bugs/2027-01-06-n-reload-succeeds-when-all-fall-silent.md),
+  [abandoned refill](bugs/2027-01-06-n-abandoned-refill.md), [backlog takes the snapshots room](bugs/2027-01-06-n-backlog-takes-the-snapshots-room.md), [channel gap with no word](bugs/2027-01-06-n-channel-gap-with-no-word.md),
+  [clients resend pipelines](bugs/2027-01-06-n-clients-resend-pipelines.md), [late end of a pipeline](bugs/2027-01-06-o-late-end-of-a-pipeline.md), [leaver holds keys up](bugs/2027-01-06-o-leaver-holds-keys-up.md), [refill names its halt](bugs/2027-01-06-o-refill-names-its-halt.md), [clogged path at a flush](bugs/2027-01-06-n-clogged-path-at-a-flush.md), [discarding an unmet side](bugs/2027-01-06-n-discarding-an-unmet-side.md),
+  [distant from the start](bugs/2027-01-06-n-distant-from-the-start.md), [doubtful write behind a read](bugs/2027-01-06-n-doubtful-write-behind-a-read.md), [force passes over a loading learner](bugs/2027-01-06-n-force-passes-over-a-loading-learner.md),
+  [former groups outgrow the dry run](bugs/2027-01-06-n-former-groups-outgrow-the-dry-run.md), [inline escapes](bugs/2027-01-06-n-inline-escapes.md), [known groups unwritten](bugs/2027-01-06-n-known-groups-unwritten.md),
+  [leavers go too soon](bugs/2027-01-06-o-leavers-go-too-soon.md),
+  [learners with equal counts](bugs/2027-01-06-n-learners-with-equal-counts.md), [leave evicts the third](bugs/2027-01-06-n-leave-evicts-the-third.md), [leavers kept ahead of a laggard](bugs/2027-01-06-n-leavers-kept-ahead-of-a-laggard.md),
+  [mark of another server](bugs/2027-01-06-n-mark-of-another-server.md), [needless halts in a move](bugs/2027-01-06-n-needless-halts-in-a-move.md), [one loading group locks clients out](bugs/2027-01-06-n-one-loading-group-locks-clients-out.md),
+  [damaged list overwritten](bugs/2027-01-06-o-damaged-list-overwritten.md), [force overlooks a roster that was put back](bugs/2027-01-06-o-force-overlooks-a-roster-that-was-put-back.md),
+  [halted group keeps expired keys](bugs/2027-01-06-o-halted-group-keeps-expired-keys.md), [ready for a moment while halted](bugs/2027-01-06-o-ready-for-a-moment-while-halted.md), [resume with half a guard](bugs/2027-01-06-o-resume-with-half-a-guard.md),
+  [channel read after left](bugs/2027-01-06-o-channel-read-after-left.md), [recent replies forgotten](bugs/2027-01-06-o-recent-replies-forgotten.md), [stuck cache group takes the memory](bugs/2027-01-06-o-stuck-cache-group-takes-the-memory.md),
+  [ready though one member misses it](bugs/2027-01-06-o-ready-though-one-member-misses-it.md), [reload beside a second primary](bugs/2027-01-06-o-reload-beside-a-second-primary.md),
+  [orders ignore earlier files](bugs/2027-01-06-n-orders-ignore-earlier-files.md), [ready though out of its group](bugs/2027-01-06-n-ready-though-out-of-its-group.md), [refill of a shared prefix](bugs/2027-01-06-n-refill-of-a-shared-prefix.md),
+  [refused part ends a snapshot](bugs/2027-01-06-n-refused-part-ends-a-snapshot.md), [reload and departing notes](bugs/2027-01-06-n-reload-and-departing-notes.md), [retired server drops the cut](bugs/2027-01-06-n-retired-server-drops-the-cut.md),
+  [several partial black holes](bugs/2027-01-06-n-several-partial-black-holes.md), [slow applications under churn](bugs/2027-01-06-n-slow-applications-under-churn.md), [spill has no checksum](bugs/2027-01-06-n-spill-has-no-checksum.md),
+  [tests that had been loosened](bugs/2027-01-06-n-tests-that-had-been-loosened.md), [true forces look like two primaries](bugs/2027-01-06-n-true-forces-look-like-two-primaries.md), [write waits twice](bugs/2027-01-06-n-write-waits-twice.md),
+  [reconnecting tool](bugs/2027-01-06-o-reconnecting-tool.md), [the wait before a leave](bugs/2027-01-06-o-the-wait-before-a-leave.md),
+  [refill without a password](bugs/2027-01-06-o-refill-without-a-password.md), [remove overlooks a silent roster](bugs/2027-01-06-o-remove-overlooks-a-silent-roster.md), [remove cannot be repeated](bugs/2027-01-06-o-remove-cannot-be-repeated.md),
+  [leaver refuses force](bugs/2027-01-06-o-leaver-refuses-force.md), [stopping one of the last holders](bugs/2027-01-06-o-stopping-one-of-the-last-holders.md), [resume after a lost refill line](bugs/2027-01-06-o-resume-after-a-lost-refill-line.md), [unreadable directory looks new](bugs/2027-01-06-o-unreadable-directory-looks-new.md), [cache deletes a file named probe](bugs/2027-01-06-o-cache-deletes-a-file-named-probe.md),
+  [side with no majority](bugs/2027-01-06-o-side-with-no-majority.md), [side that ended unmet](bugs/2027-01-06-o-side-that-ended-unmet.md),
+  [last answer of a dead founder](bugs/2027-01-06-o-last-answer-of-a-dead-founder.md), [paused servers woken by the kernel](bugs/2027-01-06-o-paused-servers-woken-by-the-kernel.md),
+  [sleeper stops a healthy group](bugs/2027-01-06-o-sleeper-stops-a-healthy-group.md), [leaver in a minority](bugs/2027-01-06-o-leaver-in-a-minority.md), [seeds after the fixes for leavers](bugs/2027-01-06-o-seeds-after-the-fixes-for-leavers.md), [note of another cluster](bugs/2027-01-06-o-note-of-another-cluster.md), [two faults in a leaver's wait](bugs/2027-01-06-o-two-faults-in-a-leavers-wait.md), [four slow recoveries](bugs/2027-01-06-o-four-slow-recoveries.md)
 - **Later checks:** [second look at the library](2027-01-05-second-look-at-the-library.md), [the full check after the fixes](2027-01-05-the-full-check-after-the-fixes.md), [the promises then and now](2027-01-05-the-promises-then-and-now.md),
   [testers](2027-01-06-testers.md), [the last look](2027-01-06-the-last-look.md), [the promises checked again](2027-01-06-the-promises-checked-again.md)
 - **Looking again, and suspicions traced:** [second look at the cache](2027-01-05-second-look-at-the-cache.md), [second look at the core](2027-01-05-second-look-at-the-core.md), [tracing detection](2027-01-05-tracing-detection.md),

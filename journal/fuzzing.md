@@ -59,7 +59,7 @@ Each had ten minutes of one processor, twice: before the second set of fixes, an
 **What they reach** was checked, since "nothing" says little otherwise. With a line printed at each of these places, the 5,368 inputs of the corpus of `outsiders` made 59,510 seeks, 38,204 offers, 1,928 splices and 130,089 direct messages,
 and had 39,397 frames screened out as an outsider's. There were four gaps, and all are now closed:
 
-- The cache's test altered only updates, records and questions. With every kind of message and snapshot part, and with routes, it found [a crash](2027-01-05-n-share-in-a-snapshot.md) within a second.
+- The cache's test altered only updates, records and questions. With every kind of message and snapshot part, and with routes, it found [a crash](bugs/2027-01-05-n-share-in-a-snapshot.md) within a second.
   It also kept one replica for good, whose ledger admitted no batch once it had seen 65,536 origins, so long runs tested little.
 - The test of `Owners` sent none of the notes that members send to each other directly.
 - Direct messages reached the protocol, but never the library's channels and open requests. They now have a seeded test of their own.

@@ -85,7 +85,7 @@ struct Args {
     brief: bool,
     // Gains: shows a write that a joiner has undone, which hot keys hide: it found 11 lost sales
     // in 630,851. Off because it replaces the usual workload and faults. Turn it on after a change
-    // to joins or snapshots. See journal/2027-01-05-w1-joiner-undoes-writes.md.
+    // to joins or snapshots. See journal/bugs/2027-01-05-w1-joiner-undoes-writes.md.
     /// Write each key twice and then leave it alone, while servers restart beside a donor that is behind
     #[arg(long, conflicts_with = "brief")]
     cold: bool,

@@ -19,7 +19,7 @@ pub struct GroupSettings {
     // each second, the p99 was 1.3 to 1.4 ms, against 117 ms at `"stable"` with the other fixes of
     // that time. Off because two crashes of three then lost 123 to 162 confirmed sales that the
     // survivor lacked. Turn it on only if such sales can be put back from elsewhere. See
-    // journal/2027-01-05-w2-answer-at-stable.md and journal/2027-01-05-the-fixes-together.md.
+    // journal/bugs/2027-01-05-w2-answer-at-stable.md and journal/2027-01-05-the-fixes-together.md.
     /// How far a write spreads before it is answered.
     pub answer_at: Stage,
     /// A request that has waited this long is refused with `BUSY`. With 0, none is.

@@ -33,7 +33,7 @@ pub struct Args {
     absent: Vec<Name>,
     // Gains: runs with no terminal. Off because a false order starts a second primary. Turn it on
     // only in a script that has made sure that the named servers are gone. Nothing was measured.
-    // See journal/2027-01-05-w10-false-orders.md.
+    // See journal/bugs/2027-01-05-w10-false-orders.md.
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,

@@ -25,7 +25,7 @@ pub(super) struct FleetFile {
     // Gains: groups start with no `init`. The time that saves an operator was not measured. Off
     // because a group that has lost every disk then starts empty, as if it were new, and a cache
     // sells its seats again. Turn it on for development, or where the state may be lost. See
-    // journal/2027-01-05-w6-auto-init-starts-a-second-group.md.
+    // journal/bugs/2027-01-05-w6-auto-init-starts-a-second-group.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub auto_init: bool,
     #[serde(default, skip_serializing_if = "is_default")]

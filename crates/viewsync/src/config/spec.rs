@@ -50,7 +50,7 @@ pub enum Plaintext {
 // Gains: only holders of a token can use the port. What that costs was not measured. Each is off
 // because the fleet must make its own secret. Turn it on for any port off the loopback address,
 // which is otherwise refused, and on a machine that others share. See
-// journal/2027-01-05-s5-reload-leaves-a-port-open.md.
+// journal/bugs/2027-01-05-s5-reload-leaves-a-port-open.md.
 /// Where the tokens of clients and operators are kept: `[auth]` in a fleet file.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

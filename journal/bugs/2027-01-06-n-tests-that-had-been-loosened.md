@@ -13,7 +13,7 @@ The simulator has no TLS, so its dials take a round trip less, which is the like
 
 ## The driver
 
-cd40fe8 [mended real faults of the driver](2027-01-05-the-full-check-after-the-fixes.md), but three of its changes allowed more than they had to.
+cd40fe8 [mended real faults of the driver](../2027-01-05-the-full-check-after-the-fixes.md), but three of its changes allowed more than they had to.
 
 | what | it had come to allow | now | test |
 | --- | --- | --- | --- |

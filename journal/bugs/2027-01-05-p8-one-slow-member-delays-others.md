@@ -9,7 +9,7 @@ It goes by pings and not by commits, since those would have the view try the hub
 The cost is that such a view stays on the rows, at about five times the frames, and that the hub's children ping their neighbours once a second. Finding the hub takes up to 1.4 s after it becomes slow, and 300 ms in each new view. A hub that is under 4 ms away is left alone. No format changed.
 
 **A stall inside a takeover.** A cache member that stalls between its fence and its opening has already stopped the partition's healthy owner, and those keys waited until it woke or was evicted.
-The fenced owner now pings its successor, and if that is silent and the witness is not, [skips its term](../docs/protocol.md#owning-keys).
+The fenced owner now pings its successor, and if that is silent and the witness is not, [skips its term](../../docs/protocol.md#owning-keys).
 It opens the term after that just behind its last *settled* decision. Every opening of the skipped term lies beyond that, so no log has to keep what an opening has dropped, and decisions in flight do not matter.
 
 The model came first. It holds with skips for three members and three takeovers, for four or five members and two, with four decisions, and with a refusal. Each of the five new rules gives a counterexample when it is taken out:

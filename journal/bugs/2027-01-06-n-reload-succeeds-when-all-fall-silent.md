@@ -13,7 +13,7 @@ An operator who then stopped the old servers lost the group's data.
 
 ## Two more ways
 
-Another independent tester found that the fix held for its own cases, and that `reload` could still exit with 0 too early, [five times of five each](2027-01-06-the-promises-checked-again.md#the-promises-at-7d59187).
+Another independent tester found that the fix held for its own cases, and that `reload` could still exit with 0 too early, [five times of five each](../2027-01-06-the-promises-checked-again.md#the-promises-at-7d59187).
 
 - **No server answered the dry run, and all then took the file.** The command followed no group. It now exits with 3 if a server that took the file had missed the dry run, unless others knew every group (`a_server_that_missed_the_dry_run_counts_unless_others_knew_every_group`).
 - **A second `reload` took a group that had moved and then stopped for done**, whatever the notes said. It now needs word from every server that it has seen to remember the group (`a_group_that_has_moved_and_stopped_is_done_only_once_its_notes_are_saved`).

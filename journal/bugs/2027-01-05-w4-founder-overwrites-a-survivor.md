@@ -202,7 +202,7 @@ These were only read, and no fault was found:
 
 ### The founder's rank in real processes
 
-A fifth independent reviewer aimed [real servers](2027-01-05-second-look-at-the-library.md) at three of the mendings above. One member was cut off, the application of another hung, views went by, and all the rest were killed.
+A fifth independent reviewer aimed [real servers](../2027-01-05-second-look-at-the-library.md) at three of the mendings above. One member was cut off, the application of another hung, views went by, and all the rest were killed.
 The hung one was a member that was then evicted, a joiner, or one of an epoch's first members with a late `Reset`. In 74 runs of four such rounds each, no survivor lost a committed send that it had applied.
 
 With the whole view's rank and the joiner's keeping of its cut both taken out, 4 of 20 runs lost some: three by the evicted member, and one by the joiner. The mending for a late `Reset` was not taken out by itself, so those rounds are not known to reach it.

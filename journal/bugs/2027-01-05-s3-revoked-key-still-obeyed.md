@@ -27,4 +27,4 @@ An independent reviewer reran the review's reproduction, whose three ways all fa
 The move finished, and none of 28,982 sales was lost. The deleted server's key was turned away at every server: after the move, after the absent member had returned with a note that still named it and had caught up,
 and at once after each of two restarts. A restart with an old *file* was not run. That file lists the server, so it is let in there.
 
-A second reviewer found that the tokens on a stolen server outlived the manual's steps: a connection at the client port that was already open went on writing after both had been changed. The steps now [end with a restart](2027-01-05-tracing-security.md).
+A second reviewer found that the tokens on a stolen server outlived the manual's steps: a connection at the client port that was already open went on writing after both had been changed. The steps now [end with a restart](../2027-01-05-tracing-security.md).

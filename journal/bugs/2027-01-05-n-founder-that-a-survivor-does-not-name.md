@@ -10,7 +10,7 @@ The reverse hung too, with no order involved: a founder ignored the chunks that 
 
 **Tests.** The stories `a_founder_fetches_from_a_survivor_whose_rosters_do_not_name_it` and `a_founder_fetches_from_a_learner_that_its_rosters_do_not_name` fail without the fix. The seed recovers in 200 ms.
 
-**The cost.** A server on no roster that lies its way into a recovery can now read or supply the last view's chunks there. That is within what [the security document](../docs/security.md#servers-on-no-roster) already says of a server that can reach no primary.
+**The cost.** A server on no roster that lies its way into a recovery can now read or supply the last view's chunks there. That is within what [the security document](../../docs/security.md#servers-on-no-roster) already says of a server that can reach no primary.
 Nothing changes for one that can. Since then, [a survivor that has a state no longer votes for such a founder](2027-01-05-s4-outsider-stops-a-group.md#a-server-with-a-state-votes-for-no-caller).
 
 ## Attempts to break it

@@ -19,7 +19,7 @@ readable settings again. A share of 2^24 parts or more is unreadable. A rescue i
 
 They had never reached relays, direct messages, outsiders, the cache's messages or the records of `Owners`. The target `outsiders` now covers the first three, and seeded tests in the two crates cover the rest.
 The test of `Owners` found that a donor's log with an `applied` near 2^64 overflowed, which panics in a build with overflow checks. Such logs are no longer taken up: `a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up`.
-After that, 200,000 seeds of each found nothing. [Longer runs](fuzzing.md) have followed.
+After that, 200,000 seeds of each found nothing. [Longer runs](../fuzzing.md) have followed.
 
 ## Tests that changed
 

@@ -14,5 +14,5 @@
 So the servers can carry the sale, and the group was whole again within 1.6 s of each fault. But each fault leaves a backlog of over a second, its buyers ask again every second, and the storm grows to some 50,000 attempts a second.
 Nine in ten of the failures were timeouts, and not `BUSY`: with a quarter of a core, the servers cannot even refuse that many in time. No run sold a seat twice or lost a sale.
 
-**Why it is open.** No fix was tried this time. [Several other ways of shedding](cache-shedding.md) were, and were no better. What is left is to make a refusal cheaper, or for buyers to back off, as the manual asks them to.
+**Why it is open.** No fix was tried this time. [Several other ways of shedding](../cache-shedding.md) were, and were no better. What is left is to make a refusal cheaper, or for buyers to back off, as the manual asks them to.
 `tests/known-issues/owners/a-starved-sale-leaves-buyers-unanswered.py` is the expected failure.

@@ -82,7 +82,7 @@ And an operator who cannot mend the disk can only restart the server, which open
 
 Take a server with a state, no disk, and a snapshot to learn that is larger than its budget. Its group runs, and nothing else fails.
 
-1. [An evicted server rejoins by itself](../docs/promises.md#what-is-not-promised), so in this run it ends with the new state. `a_survivor_with_no_room_for_the_whole_snapshot_rejoins_all_the_same` demands that.
+1. [An evicted server rejoins by itself](../../docs/promises.md#what-is-not-promised), so in this run it ends with the new state. `a_survivor_with_no_room_for_the_whole_snapshot_rejoins_all_the_same` demands that.
 2. An application holds one state, and takes a snapshot only after a `Reset`. By promise 6, less than the whole snapshot is at the server when it takes that `Reset`. So there is a moment at which the server has neither state, nor the bytes to make one.
 3. Let every donor crash at that moment. Until then the two runs are the same, so the server does the same in both, and in the second the data is gone.
 

@@ -25,4 +25,4 @@ An independent reviewer ran real sidecars, and the fix held.
 The review's reproduction passes, and both tests fail when the sidecar goes by its file again.
 
 A second independent reviewer attacked it from the other side, and found that [a client could take a channel's empty snapshot](2027-01-05-n-client-takes-a-channels-snapshot.md). That is fixed, and the review's reproduction still passes.
-The cache's use of agreed settings held through 257 edits and moves of real servers, in which each `OOM` was [checked against the limit](2027-01-05-second-look-at-the-library.md#the-cache-against-an-exact-model). All of their files were the same.
+The cache's use of agreed settings held through 257 edits and moves of real servers, in which each `OOM` was [checked against the limit](../2027-01-05-second-look-at-the-library.md#the-cache-against-an-exact-model). All of their files were the same.

@@ -19,7 +19,7 @@ And (3) `init` started a second primary although the first one's servers kept ca
 
 **Tests.** The stories in `false_orders.rs`; `a_caller_that_force_called_gone_is_trouble_although_no_file_has_it`; `a_server_with_another_authority_holds_up_an_order_until_it_is_excused` and `a_server_of_another_version_holds_up_an_order`.
 
-[`spec/orders.pml`](../spec/orders.pml) models the first fix, with several epochs running at once. After one false order, neither a server that it called gone nor the forced side overwrites the other, and true orders stop nothing.
+[`spec/orders.pml`](../../spec/orders.pml) models the first fix, with several epochs running at once. After one false order, neither a server that it called gone nor the forced side overwrites the other, and true orders stop nothing.
 
 **Cost.**
 

@@ -48,7 +48,7 @@ The test is about a retired server that has only its note, so an independent rev
 ## Attempts to break it
 
 An independent reviewer reran both of the review's reproductions, which pass, and forced a group onto a holder whose own file had retired it, after it had slept through the move. That held, and is now the story
-`force_keeps_the_state_of_a_holder_whose_own_file_has_retired_it`. The Spin searches that were rerun are in [spec/README.md](../spec/README.md).
+`force_keeps_the_state_of_a_holder_whose_own_file_has_retired_it`. The Spin searches that were rerun are in [spec/README.md](../../spec/README.md).
 The limit of 16 epochs was only read: an epoch that falls off the list makes recovery wait for an operator, and cannot make it choose a state.
 
 The tests that changed are as strict as before. One case of `force_keeps_a_better_state_off_the_roster_if_every_file_lists_its_server` was deleted and not reversed, but `force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused` covers it.

@@ -1,7 +1,7 @@
 # A group with a short timeout cost its server a place in other groups
 
 **How it showed.** Three servers were in two groups, one with the default `evict_after_ms` and one with 50. One server was stopped for 60 ms of every 70. The default group dropped it as lagging, which it does not do by itself.
-It was found while [tracing a suspicion](2027-01-05-tracing-detection.md).
+It was found while [tracing a suspicion](../2027-01-05-tracing-detection.md).
 
 **The cause.** A server judged whether it hardly runs once for all of its groups, and by the beat of the least patient.
 
