@@ -1,6 +1,7 @@
 //! The other end of the operator port: asking many servers at once.
 
 mod dry_run;
+pub(crate) mod start_vetoes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,11 +24,11 @@ use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, explain_handshake, met_plaintext};
 use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
+use self::start_vetoes::foreseen_vetoes;
 use crate::census::Census;
 use crate::error::Error;
 use crate::reload::Reloaded;
 use crate::requests::{Founding, Inquiry, Layout, Own, Removal, Report, Sought};
-use crate::start_vetoes::foreseen_vetoes;
 use crate::survey::Survey;
 
 /// Few enough to fit a limit of 1,024 open files. Within that, a twelfth of a fleet can be dead for the

@@ -41,7 +41,6 @@ mod requests;
 mod runtime;
 mod service;
 mod signals;
-mod start_vetoes;
 mod statuses;
 mod survey;
 mod usage;
@@ -50,6 +49,9 @@ mod words;
 
 pub use application::Application;
 pub use census::Census;
+pub use client::start_vetoes::{
+    SECOND_LOOK_AFTER, start_vetoes, veto_for_silence, vetoes_of_plans,
+};
 pub use client::{Client, RequestError, Stream};
 pub use dev::DevArgs;
 pub use error::Error;
@@ -67,11 +69,11 @@ pub use owned::OwnedGroups;
 pub use ports::free_ports;
 pub use prometheus_client;
 pub use racks::critical_rack;
-pub use reload::{Preview, Reloaded};
+pub use reload::Reloaded;
+pub use requests::Preview;
 pub use runtime::run_to_exit;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
-pub use start_vetoes::{SECOND_LOOK_AFTER, start_vetoes, veto_for_silence, vetoes_of_plans};
 pub use statuses::Statuses;
 pub use survey::Survey;
 pub use usage::{GroupUsage, Requests, Usage};

@@ -1,6 +1,5 @@
 //! Reading a running server's fleet file again.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,7 +16,7 @@ use crate::application::Application;
 use crate::census::Census;
 use crate::error::Error;
 use crate::files::{self, Secrets};
-use crate::requests::Verdict;
+use crate::requests::{Preview, Verdict};
 
 /// What came of a reload that was not refused.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,19 +44,6 @@ impl Reloaded {
         let ours = fingerprint(fleet);
         move |it| it.fingerprint == ours
     }
-}
-
-/// What a server would make of a fleet file that its application does not refuse.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Preview {
-    /// Why the server itself would refuse to reload it, if it would.
-    pub refusal: Option<String>,
-    /// What it would ask of each group that it knows or would be in, with whatever its
-    /// application adds.
-    pub configurations: BTreeMap<Name, Configuration>,
-    /// The groups that its application would not let an operator start, and why. Of many servers with the
-    /// same program and file, only the first few say.
-    pub start_vetoes: BTreeMap<Name, String>,
 }
 
 /// FNV-1a, because unlike the standard library's hash it is the same in every build.

@@ -8,7 +8,6 @@ use viewsync::{Configuration, Fleet, Name, PastRosters, Plan, Server, ServerStat
 
 use crate::application::Application;
 use crate::census::Census;
-use crate::reload::Preview;
 use crate::vitals::Vitals;
 
 /// The answer to `GET /status`.
@@ -137,4 +136,17 @@ pub(crate) struct DryRun {
     pub fleet: String,
     /// Without it the server judges by its own groups alone.
     pub census: Option<Census>,
+}
+
+/// What a server would make of a fleet file that its application does not refuse.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Preview {
+    /// Why the server itself would refuse to reload it, if it would.
+    pub refusal: Option<String>,
+    /// What it would ask of each group that it knows or would be in, with whatever its
+    /// application adds.
+    pub configurations: BTreeMap<Name, Configuration>,
+    /// The groups that its application would not let an operator start, and why. Of many servers with the
+    /// same program and file, only the first few say.
+    pub start_vetoes: BTreeMap<Name, String>,
 }

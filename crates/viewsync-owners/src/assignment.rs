@@ -205,3 +205,12 @@ pub fn likely_owner<'a>(
     let seed = xxh3_64(group.as_bytes());
     servers.into_iter().max_by_key(|server| xxh3_64_with_seed(server.as_bytes(), seed))
 }
+
+/// A member's place in a view.
+#[derive(Clone, Copy)]
+pub(super) struct Seat {
+    pub me: usize,
+    pub members: usize,
+    pub first_home: usize,
+    pub settle_at: Stage,
+}

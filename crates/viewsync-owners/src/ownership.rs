@@ -11,13 +11,13 @@ use viewsync_proto::{
     MAX_MESSAGE_BYTES, Member, Name, Refusal, SendError, Time, Uncommitted, View, ViewId,
 };
 
-use crate::assignment::{Assignment, Policy, Term};
+use crate::assignment::{Assignment, Policy, Seat, Term};
 use crate::audit::{self, Audit};
 use crate::decision::{Apply, Decision};
 use crate::log::Log;
 use crate::logs::Logs;
 use crate::network::Network;
-use crate::partition::{Partition, Seat};
+use crate::partition::Partition;
 use crate::wire::{Header, Members, Note};
 
 /// The most that a decision may hold, if it spans messages. Beside a full log, it fits what a member may keep.

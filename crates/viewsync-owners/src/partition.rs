@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_proto::{SendError, Time};
 
-use crate::assignment::{Panel, Stage, Term};
+use crate::assignment::{Panel, Seat, Term};
 use crate::decision::{Apply, Decision};
 use crate::log::Log;
 use crate::network::Receipt;
@@ -20,15 +20,6 @@ use crate::wire::{Header, Kind, Note, Outlet, Place};
 
 /// How soon a broadcast that found no room, or was refused, is tried again.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
-
-/// A member's place in a view.
-#[derive(Clone, Copy)]
-pub(super) struct Seat {
-    pub me: usize,
-    pub members: usize,
-    pub first_home: usize,
-    pub settle_at: Stage,
-}
 
 pub(super) struct Partition {
     seat: Seat,

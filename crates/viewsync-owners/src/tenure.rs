@@ -7,11 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_proto::{Refusal, SendError, Time, Uncommitted};
 
-use crate::assignment::{Panel, Stage, Term};
+use crate::assignment::{Panel, Seat, Stage, Term};
 use crate::decision::{Apply, Decision};
 use crate::log::Log;
 use crate::network::Receipt;
-use crate::partition::Seat;
 use crate::wire::{Header, Kind, MAX_DECISION_BYTES, Note, Outlet, Place};
 
 /// An owner that has sent nothing for this long sends an empty decision, if the others have yet to hear

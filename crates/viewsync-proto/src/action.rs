@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 
-use crate::configuration::{MAX_APP_BYTES, Note};
+use crate::configuration::{MAX_APP_BYTES, MAX_MEMBERS};
 use crate::name::Name;
+use crate::note::Note;
 use crate::settings::MAX_MESSAGE_BYTES;
 use crate::storage::FileRequest;
-use crate::view::MAX_MEMBERS;
 
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident,)*) => {$(

@@ -1,7 +1,6 @@
-//! What a group agrees on besides its members, and what a server remembers of that.
+//! What a group agrees on besides its members.
 
 use std::fmt;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::Format;
 use crate::name::Name;
-use crate::settings::{Delivery, MessageOrder};
 use crate::timing;
-use crate::view::{MAX_MEMBERS, View, ViewId};
+
+/// The most servers that a roster, and so a view, can hold.
+pub const MAX_MEMBERS: usize = 128;
 
 /// The most bytes that an application can keep in a [`Configuration`]. They travel with every view.
 pub const MAX_APP_BYTES: usize = 4 << 10;
@@ -122,93 +122,72 @@ impl fmt::Debug for Identity {
     }
 }
 
-/// What a server keeps on disk about a group while it runs.
-///
-/// A note may be lost or out of date, so it never counts as a vote. It rules out a first start, an
-/// older roster, and a claim that an earlier epoch was the last.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(map)]
-pub struct Note {
-    /// Which group this is.
-    #[n(0)]
-    pub identity: Identity,
-    /// A view that is known to have been decided.
-    #[n(1)]
-    pub as_of: ViewId,
-    /// That view's configuration.
-    #[cbor(n(2), with = "crate::tagged::arc")]
-    pub configuration: Arc<Configuration>,
-}
-
-impl Note {
-    /// What a server in this view would remember.
-    pub fn of(view: &View) -> Note {
-        Note { identity: view.identity, as_of: view.id, configuration: view.configuration.clone() }
-    }
-
-    /// Whether it tells of a later moment in the life of the same group.
-    pub fn supersedes(&self, other: &Note) -> bool {
-        self.identity == other.identity && self.as_of > other.as_of
-    }
-}
-
-/// What a server's disk holds of a group.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+/// When a group's messages are handed to the application.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
 #[serde(rename_all = "snake_case")]
-pub enum SavedNote {
-    /// Nothing. The server is *blank*.
+#[cbor(index_only)]
+pub enum Delivery {
+    /// As soon as they arrive. A member that is about to crash or be cut off may see a message that
+    /// the survivors never will.
     #[default]
     #[n(0)]
-    Blank,
-    /// Something that cannot be read. It says only that the group has run.
+    OnReceipt,
+    // Gains: no member delivers a message that the survivors never will. Off because it about
+    // doubles the time to delivery (0.14 to 0.36 ms at the median, for three members at 80,000 a
+    // second), and a sender that waits for stable gains nothing. Turn it on if receivers act on a
+    // message in ways that cannot be undone. See journal/safe-delivery.md.
+    /// Only once the survivors are certain to deliver them too. Costs one more round trip.
     #[n(1)]
-    Illegible,
-    /// A note.
-    #[n(2)]
-    Legible(#[n(0)] Note),
-    /// A note, beside the record of a move that this server had asked for before it restarted. The move may
-    /// have happened, and the power have failed before a later note reached the disk.
-    #[n(3)]
-    Moving {
-        /// The latest that it has.
-        #[n(0)]
-        note: Note,
-        /// The servers that it had asked to add. Until it has been a member again, it names them too.
-        #[n(1)]
-        newcomers: Vec<Name>,
-    },
+    Safe,
 }
 
-impl SavedNote {
-    /// The note, if there is one that can be read.
-    pub fn legible(&self) -> Option<&Note> {
-        match self {
-            SavedNote::Legible(note) | SavedNote::Moving { note, .. } => Some(note),
-            SavedNote::Blank | SavedNote::Illegible => None,
-        }
-    }
-
-    /// The servers that the group may have moved to, although the note does not say so.
-    pub fn newcomers(&self) -> &[Name] {
-        if let SavedNote::Moving { newcomers, .. } = self { newcomers } else { &[] }
-    }
-
-    /// Whether there is no sign that the group has ever run.
-    pub fn is_blank(&self) -> bool {
-        *self == SavedNote::Blank
-    }
+/// The order in which members deliver a view's messages.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[serde(rename_all = "snake_case")]
+#[cbor(index_only)]
+pub enum MessageOrder {
+    /// Each sender's are in the order sent. Members may interleave the senders differently.
+    #[default]
+    #[n(0)]
+    Sender,
+    // Gains: any member can settle a race by itself, since the first claim is the same everywhere. Off
+    // because each delivery waits one more round, and none is made while the first member in rank is
+    // stalled. Turn it on if messages of different senders conflict. See journal/2027-01-08-total-order.md.
+    /// The same at every member, even one that is about to be dropped. It implies [`Delivery::Safe`].
+    #[n(1)]
+    Total,
 }
 
-impl From<Option<Note>> for SavedNote {
-    fn from(note: Option<Note>) -> SavedNote {
-        note.map_or(SavedNote::Blank, SavedNote::Legible)
+impl MessageOrder {
+    pub(crate) fn is_by_sender(&self) -> bool {
+        *self == MessageOrder::Sender
     }
-}
-
-/// What a server knows of a group without having joined it.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Records {
-    pub note: SavedNote,
-    /// What its file asks for, if it names the group.
-    pub wanted: Option<Arc<Configuration>>,
 }

@@ -6,7 +6,7 @@ use std::ops::{BitAnd, BitOr, Sub};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::view::MAX_MEMBERS;
+use crate::configuration::MAX_MEMBERS;
 
 /// A member's place in its view's list.
 pub(crate) type Rank = usize;

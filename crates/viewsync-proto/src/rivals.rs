@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::configuration::{Configuration, Records};
+use crate::configuration::Configuration;
+use crate::note::Records;
 use crate::wire::Rivals;
 
 /// Whether a group with the first configuration may not start beside another group with the second.

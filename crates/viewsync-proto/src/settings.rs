@@ -4,11 +4,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
-use crate::configuration::{Configuration, SavedNote};
+use crate::configuration::Configuration;
 use crate::name::Name;
+use crate::note::SavedNote;
 
 /// The largest message, and the largest part of a snapshot.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
@@ -113,76 +112,6 @@ impl Settings {
     /// A chunk takes no more messages once it is this large.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.group_budget_bytes / 1024).min(64 << 10)
-    }
-}
-
-/// When a group's messages are handed to the application.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    Encode,
-    Decode,
-)]
-#[serde(rename_all = "snake_case")]
-#[cbor(index_only)]
-pub enum Delivery {
-    /// As soon as they arrive. A member that is about to crash or be cut off may see a message that
-    /// the survivors never will.
-    #[default]
-    #[n(0)]
-    OnReceipt,
-    // Gains: no member delivers a message that the survivors never will. Off because it about
-    // doubles the time to delivery (0.14 to 0.36 ms at the median, for three members at 80,000 a
-    // second), and a sender that waits for stable gains nothing. Turn it on if receivers act on a
-    // message in ways that cannot be undone. See journal/safe-delivery.md.
-    /// Only once the survivors are certain to deliver them too. Costs one more round trip.
-    #[n(1)]
-    Safe,
-}
-
-/// The order in which members deliver a view's messages.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    Encode,
-    Decode,
-)]
-#[serde(rename_all = "snake_case")]
-#[cbor(index_only)]
-pub enum MessageOrder {
-    /// Each sender's are in the order sent. Members may interleave the senders differently.
-    #[default]
-    #[n(0)]
-    Sender,
-    // Gains: any member can settle a race by itself, since the first claim is the same everywhere. Off
-    // because each delivery waits one more round, and none is made while the first member in rank is
-    // stalled. Turn it on if messages of different senders conflict. See journal/2027-01-08-total-order.md.
-    /// The same at every member, even one that is about to be dropped. It implies [`Delivery::Safe`].
-    #[n(1)]
-    Total,
-}
-
-impl MessageOrder {
-    pub(crate) fn is_by_sender(&self) -> bool {
-        *self == MessageOrder::Sender
     }
 }
 

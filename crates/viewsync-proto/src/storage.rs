@@ -2,10 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::configuration::Note;
 use crate::format::Format;
-use crate::group::{Head, Record};
-use crate::name::Name;
+use crate::note::Note;
 use crate::view::Member;
 
 /// One step on a group's saved file, which is a sequence of records of about 300 KiB at most.
@@ -83,28 +81,5 @@ impl BadRecord {
             return Err(BadRecord::OfLaterBuild(why));
         }
         Ok(())
-    }
-}
-
-/// What a node needs to know of a log at its start. Finding that is slow, and needs no node.
-#[derive(Debug, Clone)]
-pub struct LogSummary(pub(crate) Head);
-
-impl LogSummary {
-    /// `first` is the checkpoint's first record, and `appended` are all those after the checkpoint's mark.
-    /// A log whose checkpoint has no record holds nothing.
-    pub fn of(
-        server: &Name,
-        first: &[u8],
-        appended: impl IntoIterator<Item = impl AsRef<[u8]>>,
-    ) -> Result<LogSummary, BadRecord> {
-        let mut head = Head::parse(first, server)?;
-        for record in appended {
-            head.follow(&Record::parse(record.as_ref())?);
-        }
-        let is_sound = head.view.is_well_formed();
-        is_sound
-            .then_some(LogSummary(head))
-            .ok_or_else(|| BadRecord::Useless("its view is impossible".into()))
     }
 }

@@ -556,7 +556,7 @@ impl Timing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::view::MAX_MEMBERS;
+    use crate::configuration::MAX_MEMBERS;
 
     /// Promise 5: once crashes stop and a majority can talk, a view is installed within this long.
     const PROMISED: Duration = Duration::from_secs(5);

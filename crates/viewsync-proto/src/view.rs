@@ -1,18 +1,17 @@
 //! Members, epochs and views: the story that a group agrees on.
 
+mod forced;
+
 use std::fmt;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::configuration::{Configuration, Identity};
-use crate::forced::Forced;
+pub(crate) use self::forced::Forced;
+use crate::configuration::{Configuration, Identity, MAX_MEMBERS};
 use crate::name::Name;
 use crate::ranks::Ranks;
-
-/// The most servers that a roster, and so a view, can hold.
-pub const MAX_MEMBERS: usize = 128;
 
 /// One unbroken stay of a server in a group.
 ///

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use viewsync_owners::Term;
-use viewsync_proto::{Epoch, ViewId};
+use viewsync_proto::ViewId;
 
-use crate::era::{EraAge, EraId};
+use crate::era::{EraAge, Operator};
 
 /// Requests from one router, for a group's owner.
 ///
@@ -85,19 +85,6 @@ pub struct Caller {
     /// Marks its changes, if it is not to be told of them.
     #[n(2)]
     pub author: Option<u64>,
-}
-
-/// Which halt an operator's writes are meant for.
-#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
-#[cbor(map)]
-pub struct Operator {
-    #[n(0)]
-    pub(crate) refill: Option<Epoch>,
-    #[n(1)]
-    pub(crate) era: EraId,
-    /// The connection was opened before that era began.
-    #[n(2)]
-    pub(crate) is_outdated: bool,
 }
 
 /// What became of one attempt at a batch.

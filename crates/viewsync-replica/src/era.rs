@@ -12,7 +12,18 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Epoch, Time};
 
-use crate::batch::Operator;
+/// Which halt an operator's writes are meant for.
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct Operator {
+    #[n(0)]
+    pub(crate) refill: Option<Epoch>,
+    #[n(1)]
+    pub(crate) era: EraId,
+    /// The connection was opened before that era began.
+    #[n(2)]
+    pub(crate) is_outdated: bool,
+}
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]

@@ -8,8 +8,9 @@ use bytes::BytesMut;
 use tokio::io::AsyncWrite;
 use tokio::sync::mpsc;
 
-use crate::intake::{Lease, REPLY_BYTES, if_ready};
+use crate::intake::{Lease, REPLY_BYTES};
 use crate::limits::BUFFER_BYTES;
+use crate::reserve::if_ready;
 use crate::session::Reply;
 use crate::spool::Spool;
 use crate::value::{Protocol, Value};

@@ -1,11 +1,12 @@
 //! Memory that is set aside for a connection which others wait for, so that it never waits for them.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-use crate::intake::{acquire, if_ready};
 use crate::limits::Limits;
 
 /// What a connection borrows from in place of the shared memory: see
@@ -58,4 +59,20 @@ impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.0.waiting.send_modify(|waiting| *waiting -= 1);
     }
+}
+
+/// Polls once. It uses the task's own waker, since a socket may remember only the latest.
+pub(crate) async fn if_ready<T>(future: impl Future<Output = T>) -> Option<T> {
+    let mut future = pin!(future);
+    match poll_fn(|cx| Poll::Ready(future.as_mut().poll(cx))).await {
+        Poll::Ready(output) => Some(output),
+        Poll::Pending => None,
+    }
+}
+
+pub(crate) async fn acquire(from: Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
+    if let Ok(permit) = from.clone().try_acquire_many_owned(bytes as u32) {
+        return permit;
+    }
+    from.acquire_many_owned(bytes as u32).await.expect("the semaphores are never closed")
 }

@@ -13,9 +13,9 @@ use bytes::BytesMut;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::intake::if_ready;
 use crate::limits::BUFFER_BYTES;
 use crate::line::Line;
+use crate::reserve::if_ready;
 use crate::unread::{Account, Charge};
 
 /// A client that takes nothing for this long is not reading.

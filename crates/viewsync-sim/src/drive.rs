@@ -1,5 +1,7 @@
 //! One group's saved file at one server: the real store, on a disk in memory.
 
+mod log;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -9,8 +11,8 @@ use tracing::debug;
 use viewsync_proto::FileRequest;
 use viewsync_store::{Found, Image, MemoryDir, Records, SavedFile, Saving};
 
+use self::log::{Log, LogFiles};
 use crate::dice::Dice;
-use crate::log::{Log, LogFiles};
 
 /// How a running server's disk treats its saved files.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -17,7 +17,6 @@ mod exodus;
 mod expectations;
 mod hunt;
 mod layout;
-mod log;
 mod marks;
 mod nemesis;
 mod network;

@@ -12,20 +12,13 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use viewsync_proto::{Member, View};
 
-use crate::channel::{AskError, Channel, Inbox, Request};
-use crate::group::Group;
+use crate::channel::{Channel, Inbox, Request};
+use crate::error::AskError;
+use crate::group::{Group, Seen};
 
 /// A request that certainly did not arrive is made again after this long, and then ever less often.
 const FIRST_RETRY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY: Duration = Duration::from_millis(200);
-
-/// What the application has last been told of its group.
-#[derive(Debug, Default)]
-pub(crate) struct Seen {
-    pub view: Option<Arc<View>>,
-    /// `None` once it has been excluded.
-    pub me: Option<Member>,
-}
 
 /// Why a member has not replied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

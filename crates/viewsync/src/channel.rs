@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use viewsync_proto::{ConnectionId, Envelope, MAX_MESSAGE_BYTES, Name, Reach};
 
+use crate::error::AskError;
 use crate::state::{Arrival, Hold, Placed};
 
 /// How often a request that is waiting has its connection tested, and how soon at first.
@@ -48,20 +49,6 @@ pub struct Request {
     pub payload: Bytes,
     server: Hold,
     reply_to: Option<(Option<ConnectionId>, u64)>,
-}
-
-/// Why a request has no reply.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum AskError {
-    /// The other application has not seen the request and never will, so it is safe to ask again.
-    #[error("the request could not be delivered")]
-    NotDelivered,
-    /// It may have acted on the request, or may yet. The connection broke or fell silent, or it gave no reply.
-    #[error("the request may or may not have been carried out")]
-    NoReply,
-    /// The request is larger than [`MAX_MESSAGE_BYTES`].
-    #[error("the request is too large")]
-    TooLarge,
 }
 
 impl Channel {

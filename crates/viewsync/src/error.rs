@@ -1,4 +1,4 @@
-//! Why a server could not start, join or reload, or carry out an order.
+//! Why a server could not start, join or reload, carry out an order, or get a reply.
 
 use std::io;
 use std::net::SocketAddr;
@@ -141,4 +141,18 @@ fn waiting_for(waits: &[Wait]) -> String {
     };
     let reasons: Vec<_> = waits.iter().map(reason).collect();
     if reasons.is_empty() { String::new() } else { format!(": {}", reasons.join(", ")) }
+}
+
+/// Why a request has no reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum AskError {
+    /// The other application has not seen the request and never will, so it is safe to ask again.
+    #[error("the request could not be delivered")]
+    NotDelivered,
+    /// It may have acted on the request, or may yet. The connection broke or fell silent, or it gave no reply.
+    #[error("the request may or may not have been carried out")]
+    NoReply,
+    /// The request is larger than [`MAX_MESSAGE_BYTES`].
+    #[error("the request is too large")]
+    TooLarge,
 }

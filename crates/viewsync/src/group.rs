@@ -6,11 +6,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::watch;
 use tokio::task::coop;
-use viewsync_proto::{GroupId, Name, Outcome, Refusal, SendError, ViewId};
+use viewsync_proto::{GroupId, Member, Name, Outcome, Refusal, SendError, View, ViewId};
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
-use crate::calls::Seen;
 use crate::pace;
 use crate::receipt::{Barrier, Receipt};
 use crate::state::{Hold, Signals, State};
@@ -38,6 +37,14 @@ pub(crate) struct Inner {
     turnstile: tokio::sync::Mutex<()>,
     queued: AtomicUsize,
     acknowledged: AtomicU64,
+}
+
+/// What the application has last been told of its group.
+#[derive(Debug, Default)]
+pub(crate) struct Seen {
+    pub view: Option<Arc<View>>,
+    /// `None` once it has been excluded.
+    pub me: Option<Member>,
 }
 
 /// A place in a group's events, from [`Events::read_ahead`](crate::Events::read_ahead).

@@ -11,8 +11,7 @@ use viewsync::Name;
 
 use super::{Client, RequestError, to_body};
 use crate::census::Census;
-use crate::reload::Preview;
-use crate::requests::{DryRun, Verdict};
+use crate::requests::{DryRun, Preview, Verdict};
 
 /// How many servers of one kind are sent the whole file.
 const JUDGES: usize = 8;

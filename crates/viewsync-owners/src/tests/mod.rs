@@ -16,9 +16,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_proto::{Refusal, SendError, Time, Uncommitted, View, ViewId};
 
-use crate::assignment::Panel;
+use crate::assignment::{Panel, Seat};
 use crate::log::Log;
-use crate::partition::{Partition, Seat};
+use crate::partition::Partition;
 use crate::wire::{HEADER_BYTES, Header, Kind, Note, Outlet, Place};
 use crate::{Apply, Assignment, Decision, Policy, Stage, Term};
 

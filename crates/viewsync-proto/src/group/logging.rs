@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tracing::{debug, warn};
 
-use super::saved::{Head, Kind, Position, Record, Saver};
+use super::saved::Saver;
+use super::store::{Head, Kind, Position, Record};
 use super::stream::Logged;
 use super::{Context, Group, Role};
 use crate::action::{SnapshotError, SnapshotId};

@@ -9,14 +9,15 @@ use tracing::{error, info, warn};
 
 use super::flush::Repair;
 use super::installer::Installer;
-use super::join::Learnt;
 use super::membership::Membership;
 use super::recovery::Salvage;
-use super::saved::{Clearance, Head, Loaded, Loader, Place};
+use super::saved::{Clearance, Loaded, Loader, Place};
 use super::seeker::Seeker;
+use super::store::Head;
+use super::tail::Learnt;
 use super::{Context, Group, Role};
-use crate::configuration::Note;
 use crate::name::Name;
+use crate::note::Note;
 use crate::storage::ResumeQuestion;
 use crate::view::{Member, View};
 use crate::wire::{Saved, Stage, Standing};

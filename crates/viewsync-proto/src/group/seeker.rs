@@ -5,11 +5,11 @@ use std::sync::Arc;
 use super::context::Context;
 use super::join::Learner;
 use super::recovery::Survey;
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, MAX_MEMBERS};
 use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
-use crate::view::{MAX_MEMBERS, Member, View};
+use crate::view::{Member, View};
 use crate::wire::{Stage, Standing};
 
 #[derive(Default)]

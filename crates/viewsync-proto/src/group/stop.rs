@@ -5,7 +5,8 @@
 use bytes::Bytes;
 use tracing::{info, warn};
 
-use super::saved::{Head, Kind, Record, Saver};
+use super::saved::Saver;
+use super::store::{Head, Kind, Record};
 use super::{Context, Group, Role};
 use crate::action::{SnapshotError, SnapshotId};
 use crate::storage::Unsaved;

@@ -5,12 +5,24 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::recovery::Span;
+use crate::configuration::MAX_MEMBERS;
 use crate::name::Name;
-use crate::view::{Epoch, MAX_MEMBERS, View};
+use crate::view::{Epoch, View};
 
 /// A standing keeps no more than so many [`Backed`] epochs apart.
 const MOST_BACKINGS: usize = 4;
+
+/// The chunks that a learner has of one sender.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Span {
+    /// The last that it no longer keeps, so that no founder can fetch it.
+    #[n(0)]
+    pub discarded: u64,
+    /// The last that it has.
+    #[n(1)]
+    pub held: u64,
+}
 
 /// The newest view that a server holds chunks of.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, Encode, Decode)]

@@ -1,18 +1,30 @@
 //! One connection: its input, as commands that start in order.
 
+mod backlog;
+mod dispatch;
+mod listening;
+pub mod memory;
+mod orders;
+mod outbox;
+mod overload;
+pub mod own;
+mod scatter;
+pub mod sentinel;
+mod transaction;
+
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes, BytesMut};
 use viewsync_proto::Time;
 use viewsync_resp::{CUT_SHORT, Handshake, Request as Parsed, RequestParser, Value, split_command};
 
-use super::backlog::{Backlog, Kind, Request};
-use super::listening::Listening;
-use super::memory::Usage;
-use super::orders::Orders;
-use super::outbox::Outbox;
-use super::overload::Lag;
-use super::transaction::Transaction;
+use self::backlog::{Backlog, Kind, Request};
+use self::listening::Listening;
+use self::memory::Usage;
+use self::orders::Orders;
+use self::outbox::Outbox;
+use self::overload::Lag;
+use self::transaction::Transaction;
 use crate::feed::Feeds;
 use crate::limits::{REQUEST_BYTES, SPARE_BYTES};
 use crate::net::{GroupId, Net};

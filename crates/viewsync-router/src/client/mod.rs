@@ -1,25 +1,14 @@
 //! Connections: their commands, their replies in order, and the memory that they share.
 
-mod backlog;
 mod connection;
-mod dispatch;
-mod listening;
-mod memory;
-mod orders;
-mod outbox;
-mod overload;
-mod own;
-mod scatter;
-mod sentinel;
-mod transaction;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use connection::memory::{Memory, PASS_LASTS, Usage};
+pub use connection::own::specs;
+pub use connection::sentinel::switch_master;
 use connection::{Connection, Context, Stage};
-use memory::{Memory, PASS_LASTS, Usage};
-pub use own::specs;
-pub use sentinel::switch_master;
 use viewsync_proto::Time;
 use viewsync_replica::{Run, RunReplies};
 use viewsync_resp::{Flow, Handshake};

@@ -17,9 +17,7 @@ use viewsync_resp::{Reply, Value};
 use super::replies;
 use super::request::Batch;
 use super::seat::Seats;
-
-/// The only part of a sidecar's snapshot, which no client must take for a state.
-pub const NO_STATE: &[u8] = b"\0viewsync-channel-has-no-state\0";
+use super::snapshots::NO_STATE;
 
 /// What an event in the backlog takes beside its payload.
 const EVENT_OVERHEAD_BYTES: usize = 256;

@@ -8,9 +8,11 @@ use bytes::Bytes;
 use viewsync::{MAX_MEMBERS, MAX_MESSAGE_BYTES, SnapshotWriter};
 use viewsync_resp::Value;
 
-use super::channel::NO_STATE;
 use super::replies;
 use super::request::SnapshotStep;
+
+/// The only part of a sidecar's snapshot, which no client must take for a state.
+pub const NO_STATE: &[u8] = b"\0viewsync-channel-has-no-state\0";
 
 /// Never reused, so that a late part or reply cannot be taken for a later member's. A client can outlive
 /// this process, so ids begin at a random number. They stay below 2^53, which JavaScript can hold.

@@ -13,10 +13,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use viewsync::{Event, Events, Mark, Outcome, Receipt, Requests, SendError};
 use viewsync_resp::{Reply, Reserve, Value};
 
-use super::channel::{NO_STATE, is_channel};
+use super::channel::is_channel;
 use super::replies;
 use super::request::{Batch, Message};
 use super::seat::{Claim, Membership, Seats};
+use super::snapshots::NO_STATE;
 
 const MAX_UNACKNOWLEDGED: usize = 1 << 16;
 const MAX_TICKETS: usize = 1 << 14;

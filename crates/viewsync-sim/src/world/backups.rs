@@ -2,7 +2,7 @@
 
 use viewsync_proto::SavedNote;
 
-use super::state::{Seat, World, group_name};
+use super::{Seat, World, group_name};
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::drive::Files;

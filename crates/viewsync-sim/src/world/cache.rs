@@ -2,7 +2,7 @@
 
 use viewsync_proto::Time;
 
-use super::state::{Process, World, group_name};
+use super::{Process, World, group_name};
 use crate::agenda::SECOND;
 use crate::app::{App, Surroundings};
 use crate::cache::{CacheServer, GROUP, History};

@@ -2,7 +2,7 @@
 
 use viewsync_proto::{Configuration, Name, Note, SavedNote, View};
 
-use super::state::{World, group_name};
+use super::{World, group_name};
 use crate::disk::Disk;
 
 /// What one server has of one group, and what it has had and lost.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use viewsync_proto::{Epoch, Name, Note, View};
 
-use super::state::World;
+use super::World;
 use crate::marks::{server_name, tell};
 use crate::violation::{Checked, broken, require};
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use viewsync_proto::Name;
 
-use super::state::{Task, World, group_name};
+use super::{Task, World, group_name};
 use crate::drive::Health;
 use crate::marks;
 

@@ -2,7 +2,7 @@
 
 use viewsync_proto::{Member, Phase, View};
 
-use super::state::World;
+use super::World;
 use crate::agenda::{MS, Micros};
 use crate::marks::{Mark, server_name};
 use crate::violation::{Checked, require};

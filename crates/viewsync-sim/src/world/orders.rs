@@ -3,7 +3,7 @@
 
 use viewsync_proto::{Answers, Obstacle, Order, Plan, Standing};
 
-use super::state::{Process, World, group_name};
+use super::{Process, World, group_name};
 
 impl World {
     /// What every running server says of a group.

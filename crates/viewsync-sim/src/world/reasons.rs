@@ -2,7 +2,7 @@
 
 use viewsync_proto::{GroupStatus, Phase};
 
-use super::state::{Task, World};
+use super::{Task, World};
 use crate::agenda::{MS, Micros, SECOND};
 use crate::marks::{server_name, tell};
 use crate::violation::{Checked, require};

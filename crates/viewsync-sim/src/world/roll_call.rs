@@ -2,7 +2,7 @@
 
 use viewsync_proto::FirstStart;
 
-use super::state::World;
+use super::World;
 
 impl World {
     /// How this server's file lets a group start.

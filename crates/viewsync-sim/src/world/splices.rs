@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use viewsync_proto::{Closed, ConnectionId, Pass};
 
-use super::state::World;
+use super::World;
 use crate::marks::{self, detail};
 use crate::network::{Arrival, Socket};
 

@@ -3,7 +3,7 @@
 use viewsync_proto::{FileRequest, Name, Unsaved};
 
 use super::backups::Rollback;
-use super::state::{Task, World, group_name};
+use super::{Task, World, group_name};
 use crate::disk::Disk;
 use crate::drive::{Health, Target};
 use crate::marks::{self, server_name};

@@ -15,7 +15,7 @@ use super::lock;
 use super::meter::Meter;
 use super::reading::Reading;
 use super::sizes::{SEGMENT_BYTES, Sizes};
-use super::worker::Store;
+use crate::state::Store;
 
 /// Its locks are taken in the order of their fields. Only the first two are held while the disk works.
 #[derive(Debug)]

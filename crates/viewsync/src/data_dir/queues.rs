@@ -15,18 +15,12 @@ use viewsync_proto::{FileRequest, Name};
 use viewsync_store::SavedFile;
 
 use super::log::GroupLog;
-use super::worker::{Outcome, Store, Worker};
-use crate::state::{Shared, State};
+use super::worker::{Outcome, Worker};
+use crate::state::{DiskJob, Shared, State, Store};
 
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 /// So that an idle group's figures are fresh.
 const TEND_EVERY: Duration = Duration::from_secs(5);
-
-/// What the node asks of the disk.
-pub(crate) enum DiskJob {
-    Request(Store, FileRequest),
-    Append { records: Vec<Bytes>, is_marked: bool },
-}
 
 /// With whoever waits for it, if that is not the node.
 type Request = (Store, FileRequest, Option<oneshot::Sender<Outcome>>);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use viewsync_proto::FileRequest;
 
 use super::meter::Load;
-use super::worker::Store;
+use crate::state::Store;
 
 pub(super) struct Reading {
     store: Store,

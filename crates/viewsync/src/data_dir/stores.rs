@@ -14,9 +14,9 @@ use viewsync_store::{Dir, Found, RealDir, SavedFile};
 use super::lock;
 use super::log::GroupLog;
 use super::meter::DiskStatus;
-use super::queues::{DiskJob, Queues};
+use super::queues::Queues;
 use crate::error::Error;
-use crate::state::Shared;
+use crate::state::{DiskJob, Shared};
 
 const NO_NOTE: &str = "the group's note has been deleted";
 const NOT_STARTED: &str = "nothing stops a server before it has started";

@@ -11,16 +11,10 @@ use viewsync_store::{SavedFile, Saving};
 use super::lock;
 use super::log::GroupLog;
 use super::reading::Reading;
+use crate::state::Store;
 
 /// What was read, if anything.
 pub(super) type Outcome = io::Result<Vec<Bytes>>;
-
-/// Which of a group's two stores a request is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Store {
-    Saved,
-    Log,
-}
 
 pub(super) struct Worker {
     group: Name,

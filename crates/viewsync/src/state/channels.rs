@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use viewsync_proto::{ConnectionId, Direct, Envelope, Name, Reach, Time};
 
 use super::State;
-use crate::channel::AskError;
+use crate::error::AskError;
 
 /// What may wait for an application that does not read a channel. Beyond it, messages are declined.
 const INBOX_BYTES: usize = 32 << 20;

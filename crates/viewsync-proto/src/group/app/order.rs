@@ -10,9 +10,9 @@
 //! those can still fetch it. And it is followed only once it is committed, and so in every cut.
 
 use crate::chunk::Chunk;
+use crate::configuration::MessageOrder;
 use crate::group::stream::Streams;
 use crate::ranks::Rank;
-use crate::settings::MessageOrder;
 use crate::view::View;
 
 const SEQUENCER: Rank = 0;

@@ -78,7 +78,7 @@ impl Branches {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::view::MAX_MEMBERS;
+    use crate::configuration::MAX_MEMBERS;
 
     #[test]
     fn each_member_gets_a_request_once_and_no_one_branch_is_needed_for_a_majority() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::repair::serve_fetch;
 use crate::chunk::{self, MAX_CHUNK_BYTES};
 use crate::group::context::Context;
-use crate::group::saved::Record;
+use crate::group::store::Record;
 use crate::group::stream::Streams;
 use crate::name::Name;
 use crate::time::Time;

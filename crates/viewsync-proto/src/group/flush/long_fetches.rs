@@ -5,12 +5,13 @@
 //! request as leave to send more. One that is no longer asked soon stops.
 
 use super::repair::send_frame;
+use crate::configuration::MAX_MEMBERS;
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::link::Lane;
 use crate::name::Name;
 use crate::time::Time;
-use crate::view::{MAX_MEMBERS, View, ViewId};
+use crate::view::{View, ViewId};
 use crate::wire::{FRAME_TARGET_BYTES, Want};
 
 /// Each request is answered with twice as many frames as the last, up to this.

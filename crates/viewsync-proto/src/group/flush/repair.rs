@@ -5,13 +5,14 @@ use std::sync::Arc;
 use tracing::debug;
 
 use crate::chunk::{self, MAX_CHUNK_BYTES};
+use crate::configuration::MAX_MEMBERS;
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::link::Lane;
 use crate::name::Name;
 use crate::ranks::Rank;
 use crate::time::Time;
-use crate::view::{MAX_MEMBERS, View};
+use crate::view::View;
 use crate::wire::{
     FRAME_TARGET_BYTES, Frame, InView, Malformed, Message, Piece, Pieces, Proposal, Want,
 };

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use minicbor::Encode;
 
 use crate::chunk::Chunk;
+use crate::configuration::MAX_MEMBERS;
 use crate::ranks::Rank;
 use crate::settings::MAX_MESSAGE_BYTES;
 use crate::tagged;
-use crate::view::{MAX_MEMBERS, View};
+use crate::view::View;
 use crate::wire::{Malformed, Proposal};
 
 // Lower tags are the ranks of senders.

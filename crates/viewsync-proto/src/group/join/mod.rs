@@ -11,7 +11,6 @@ mod item;
 mod learner;
 mod recipient;
 mod stash;
-mod tail;
 mod throttle;
 mod trail;
 
@@ -19,4 +18,3 @@ pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
 pub(crate) use learner::{Learner, Lesson, Stores};
 pub(crate) use stash::Stash;
-pub(crate) use tail::{Foothold, Learnt, Tails};

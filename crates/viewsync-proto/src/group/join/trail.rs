@@ -9,11 +9,11 @@ use tracing::debug;
 
 use super::item::{Encoded, Item};
 use crate::chunk::cost_of;
+use crate::configuration::MessageOrder;
 use crate::group::app::order;
 use crate::group::context::Context;
 use crate::group::flush::ClosedView;
 use crate::group::stream::Streams;
-use crate::settings::MessageOrder;
 use crate::status::Change;
 use crate::time::Time;
 use crate::timing::TRAIL_LASTS;

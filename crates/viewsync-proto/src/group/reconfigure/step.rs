@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, MAX_MEMBERS};
 use crate::name::Name;
 use crate::ranks::{Rank, Ranks};
-use crate::view::{MAX_MEMBERS, Member, View};
+use crate::view::{Member, View};
 
 /// A move that the members of one view have approved.
 #[derive(Debug, Clone)]
@@ -100,8 +100,8 @@ fn staying(view: &View, target: &Configuration) -> Ranks {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::forced::Forced;
     use crate::format::Format;
+    use crate::view::Forced;
     use crate::view::tests::{configuration, view_of};
 
     /// Each member's wish is a roster, or empty if it is content.

@@ -12,16 +12,16 @@ use std::sync::Arc;
 
 use tracing::debug;
 
+use crate::configuration::Delivery;
 use crate::event::Messages;
 use crate::group::app::{Inbox, Unread, order};
 use crate::group::context::Context;
 use crate::group::flush::{ClosedView, serve_fetch, take_fetched};
-use crate::group::join::{Foothold, Learnt};
-use crate::group::saved::{Record, RemainsMarks};
+use crate::group::store::{Record, RemainsMarks};
 use crate::group::stream::Streams;
+use crate::group::tail::{Foothold, Learnt};
 use crate::name::Name;
 use crate::ranks::Rank;
-use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::{Origin, View, ViewId};
 use crate::wire::{Ballot, Holdings, InView, Malformed, Pieces, Reach, Span, Want};

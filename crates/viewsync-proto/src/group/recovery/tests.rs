@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use super::{Answers, Cause, Order, Plan};
-use crate::configuration::{Identity, Note, SavedNote};
+use crate::configuration::{Identity, MAX_MEMBERS};
 use crate::name::Name;
+use crate::note::{Note, SavedNote};
 use crate::view::tests::{configuration, view_of};
-use crate::view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};
+use crate::view::{Epoch, Member, Origin, View, ViewId};
 use crate::wire::{Extent, HeldState, Place, Span, Split, Standing, StateMark, Testimony, Witness};
 
 fn name(server: &str) -> Name {

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use super::answers::Answers;
-use crate::configuration::Note;
 use crate::name::Name;
+use crate::note::Note;
 use crate::view::View;
 use crate::wire::{Reach, Standing};
 

@@ -10,10 +10,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::configuration::SavedNote;
 use crate::group::context::Context;
 use crate::group::recovery::Survey;
 use crate::name::Name;
+use crate::note::SavedNote;
 use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::timing::{ROLL_WAIT, SAMPLE_WAIT};

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use super::record::{Head, Record, StreamMarks, Votes};
 use crate::chunk::Chunk;
 use crate::event::{Event, Messages};
 use crate::group::app::{Inbox, order};
 use crate::group::context::Context;
 use crate::group::flush::ClosedView;
 use crate::group::recovery::{Remains, Salvage};
+use crate::group::store::{Head, Record, StreamMarks, Votes};
 use crate::group::stream::Streams;
 use crate::ranks::Rank;
 use crate::storage::BadRecord;

@@ -2,13 +2,11 @@
 
 use bytes::Bytes;
 
-use super::file::Kind;
-use super::log::Position;
-use super::record::{Head, Record};
 use crate::action::{SnapshotError, SnapshotId};
 use crate::chunk::cost_of;
 use crate::group::app::Inbox;
 use crate::group::context::Context;
+use crate::group::store::{Head, Kind, Position, Record};
 use crate::settings::MAX_MESSAGE_BYTES;
 use crate::storage::Unsaved;
 use crate::time::Time;

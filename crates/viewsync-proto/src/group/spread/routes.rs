@@ -202,7 +202,7 @@ impl Routes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::view::MAX_MEMBERS;
+    use crate::configuration::MAX_MEMBERS;
 
     #[test]
     fn a_wave_reaches_everyone_once_and_no_branch_stands_between_the_root_and_a_majority() {

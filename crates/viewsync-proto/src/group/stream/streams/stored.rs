@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Streams;
-use crate::group::saved::{Record, StreamMarks};
+use crate::group::store::{Record, StreamMarks};
 use crate::ranks::Rank;
 use crate::view::View;
 use crate::wire::Span;

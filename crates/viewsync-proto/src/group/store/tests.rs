@@ -5,12 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::*;
-use crate::forced::Forced;
 use crate::format::Format;
 use crate::group::rig::{A, B, Rig, chunk, name};
 use crate::status::Change;
 use crate::storage::BadRecord;
-use crate::view::{Epoch, View};
+use crate::view::{Epoch, Forced, View};
 use crate::wire::{Backed, Backings, Ballot, Extent, HeldState, Proposal, Span, Split, StateMark};
 
 const EPOCH: Epoch = Epoch { round: 7, nonce: 8 };

@@ -11,7 +11,7 @@ use viewsync_replica::{Operator, refusal, request};
 use viewsync_resp::{Handshake, Value};
 
 use super::backlog::Kind;
-use super::connection::{Connection, Context, Outcome, Words, fail};
+use super::{Connection, Context, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
 
 const NOT_THE_OPERATOR: &str = "NOPERM a refill is for the user `operator`, and redis-cli \

@@ -1,4 +1,18 @@
-//! What the world consists of, and what can be seen of it from outside.
+//! The simulated fleet: what it consists of, and what can be seen of it from outside.
+
+mod backups;
+mod cache;
+mod controls;
+mod driver;
+mod files;
+mod founding;
+mod logs;
+mod majority;
+mod orders;
+mod reasons;
+mod roll_call;
+mod splices;
+mod stops;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -6,12 +20,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use viewsync_proto::{Action, ConnectionId, Epoch, GroupStatus, Name, Node, Outcome, Time, View};
 
-use super::backups::{Backup, Rollback};
-use super::files::Records;
-use super::founding::Participants;
-use super::majority::MajorityWatch;
-use super::splices::Splices;
-use super::stops::Stopping;
+use self::backups::{Backup, Rollback};
+use self::files::Records;
+use self::founding::Participants;
+use self::majority::MajorityWatch;
+use self::splices::Splices;
+use self::stops::Stopping;
 use crate::agenda::{Agenda, Micros};
 use crate::app::App;
 use crate::cache::{CacheServer, History};
@@ -26,29 +40,29 @@ use crate::state::MessageId;
 /// A fleet of servers that run the real protocol, the network between them, and the oracles that
 /// watch. Whatever moves it on returns the first broken promise.
 pub struct World {
-    pub(super) layout: Layout,
-    pub(super) dice: Dice,
-    pub(super) disk_dice: Dice,
-    pub(super) agenda: Agenda<Task>,
-    pub(super) network: Network,
-    pub(super) servers: Vec<Server>,
-    pub(super) oracles: Vec<Oracle>,
-    pub(super) cache_history: History,
+    layout: Layout,
+    dice: Dice,
+    disk_dice: Dice,
+    agenda: Agenda<Task>,
+    network: Network,
+    servers: Vec<Server>,
+    oracles: Vec<Oracle>,
+    cache_history: History,
     /// By socket: what its process knows of it.
-    pub(super) handles: Vec<Option<Handle>>,
-    pub(super) splices: Splices,
-    pub(super) load: Option<Load>,
+    handles: Vec<Option<Handle>>,
+    splices: Splices,
+    load: Option<Load>,
     /// Tells the current load's bursts from those of an earlier one.
-    pub(super) load_number: u64,
-    pub(super) unreported: VecDeque<(usize, Mark)>,
-    pub(super) reached: BTreeMap<Mark, u64>,
+    load_number: u64,
+    unreported: VecDeque<(usize, Mark)>,
+    reached: BTreeMap<Mark, u64>,
     /// By founder's ballot and group: what those who answered it knew.
-    pub(super) participants: BTreeMap<(String, usize), Participants>,
-    pub(super) steps: u64,
-    pub(super) changes: u64,
+    participants: BTreeMap<(String, usize), Participants>,
+    steps: u64,
+    changes: u64,
 }
 
-pub(super) enum Task {
+enum Task {
     Turn {
         server: usize,
     },
@@ -81,7 +95,7 @@ pub(super) enum Task {
     },
 }
 
-pub(super) struct Server {
+struct Server {
     pub name: Name,
     pub process: Option<Process>,
     pub seats: Vec<Seat>,
@@ -95,7 +109,7 @@ pub(super) struct Server {
 }
 
 /// What outlives a server's processes, for one group.
-pub(super) struct Seat {
+struct Seat {
     pub records: Records,
     pub drive: Drive,
     /// When the drive takes its next step.
@@ -131,7 +145,7 @@ impl Seat {
     }
 }
 
-pub(super) struct Process {
+struct Process {
     pub node: Node,
     pub stopping: Option<Stopping>,
     /// How far its clock is from the world's.
@@ -151,7 +165,7 @@ pub(super) struct Process {
     pub spins: u32,
 }
 
-pub(super) struct Handle {
+struct Handle {
     pub connection: ConnectionId,
     /// The protocol has announced something to transmit.
     pub wanted: bool,
@@ -164,11 +178,11 @@ impl Process {
     }
 }
 
-pub(super) fn name(text: &str) -> Name {
+fn name(text: &str) -> Name {
     text.parse().expect("the simulator makes up only valid names")
 }
 
-pub(super) fn group_name(group: usize) -> Name {
+fn group_name(group: usize) -> Name {
     name(&format!("g{group}"))
 }
 
@@ -247,7 +261,7 @@ impl World {
         found.expect("the protocol knows only the names that it was given")
     }
 
-    pub(super) fn group_named(&self, name: &Name) -> usize {
+    fn group_named(&self, name: &Name) -> usize {
         self.groups().find(|it| group_name(*it) == *name).expect("it was joined")
     }
 

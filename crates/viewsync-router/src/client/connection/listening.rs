@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use viewsync_engine::{Command, matches_pattern};
 use viewsync_resp::{Protocol, Value, encode_command};
 
-use super::connection::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
+use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
 use crate::ClientId;
 use crate::feed::{Feeds, INVALIDATIONS, Kind, Origin, Push, Seen, Tracker};
 use crate::limits::{TOPIC_BYTES, UNREAD_PUSH_BYTES};
@@ -295,7 +295,7 @@ impl Connection {
     }
 
     /// Follows each reply that is out of date already with its invalidation.
-    pub(super) fn judge_reads(&mut self, feeds: &mut Feeds) {
+    pub fn judge_reads(&mut self, feeds: &mut Feeds) {
         for (mut keys, seen) in std::mem::take(&mut self.listening.answered_reads) {
             keys.retain(|key| feeds.tracking.note_reply(self.id(), key, seen));
             if !keys.is_empty() {
@@ -363,7 +363,7 @@ impl Connection {
 
 /// What is sent unasked.
 impl Connection {
-    pub(super) fn receive_push(&mut self, push: Push) {
+    pub fn receive_push(&mut self, push: Push) {
         let is_far_behind = self.outbox.writable_bytes + self.outbox.held_bytes > UNREAD_PUSH_BYTES;
         match (push, self.listening.tracking.as_ref().map(|it| it.redirect)) {
             _ if self.stage >= Stage::Finishing => {}
@@ -379,7 +379,7 @@ impl Connection {
         }
     }
 
-    pub(super) fn invalidate(&mut self, keys: &[Bytes]) {
+    pub fn invalidate(&mut self, keys: &[Bytes]) {
         let keys = if keys.is_empty() {
             Value::Null
         } else {

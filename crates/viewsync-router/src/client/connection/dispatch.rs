@@ -6,7 +6,7 @@ use viewsync_replica::request;
 use viewsync_resp::Step;
 
 use super::backlog::Kind;
-use super::connection::{Connection, Context, Halt, Outcome, Stage, Words, fail};
+use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
 use crate::net::GroupId;
 use crate::timing::PATIENCE;
 

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 pub use viewsync::SECOND_LOOK_AFTER;
 use viewsync::{Name, Order, Plan, ServerStatus};
 
+use super::{Client, RequestError};
 use crate::census::Census;
-use crate::client::{Client, RequestError};
-use crate::reload::Preview;
+use crate::requests::Preview;
 use crate::survey::Survey;
 use crate::words::{as_argument, few};
 

@@ -8,7 +8,7 @@ use viewsync_proto::Time;
 use viewsync_replica::{Caller, Run, RunReplies};
 use viewsync_resp::Protocol;
 
-use super::connection::Connection;
+use super::Connection;
 use crate::Stats;
 use crate::net::{GroupId, Net};
 
@@ -65,12 +65,7 @@ impl Backlog {
 
 impl Connection {
     /// Also says whether any of them writes. They stay in the backlog until they are answered.
-    pub(super) fn take_run(
-        &mut self,
-        net: &Net,
-        id: GroupId,
-        most_bytes: usize,
-    ) -> Option<(Run, bool)> {
+    pub fn take_run(&mut self, net: &Net, id: GroupId, most_bytes: usize) -> Option<(Run, bool)> {
         let backlog = self.backlogs.get_mut(&id)?;
         let (mut count, mut bytes, mut has_writes) = (0, 0, false);
         for request in &backlog.requests {
@@ -92,7 +87,7 @@ impl Connection {
     }
 
     /// Returns the size of the requests that were answered.
-    pub(super) fn answer(
+    pub fn answer(
         &mut self,
         net: &Net,
         stats: &mut Stats,
@@ -111,14 +106,14 @@ impl Connection {
     }
 
     /// Its run is no longer in a batch. Returns whether it has more to send.
-    pub(super) fn unsend(&mut self, id: GroupId) -> bool {
+    pub fn unsend(&mut self, id: GroupId) -> bool {
         let Some(backlog) = self.backlogs.get_mut(&id) else { return false };
         backlog.sent = None;
         !backlog.requests.is_empty() || self.backlogs.remove(&id).is_none()
     }
 
     /// Fails what has waited too long. Returns whether anything is left of its run or, if it has none, at all.
-    pub(super) fn expire(&mut self, net: &Net, stats: &mut Stats, id: GroupId) -> bool {
+    pub fn expire(&mut self, net: &Net, stats: &mut Stats, id: GroupId) -> bool {
         let is_due = |it: &Request| net.clock.running - it.arrived >= net.groups[id].patience();
         while self.backlogs.get(&id).and_then(|it| it.requests.front()).is_some_and(is_due) {
             self.fail_first(net, stats, id);
@@ -130,7 +125,7 @@ impl Connection {
     }
 
     /// Nobody will ever know what became of its run. One that only reads can be sent again.
-    pub(super) fn abandon(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
+    pub fn abandon(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
         let Some(backlog) = self.backlogs.get(&id) else { return };
         let (_, left) = backlog.sent.unwrap_or_default();
         let last_write = backlog.requests.range(..left).rposition(|it| it.writes);

@@ -10,7 +10,7 @@ use tracing::debug;
 
 use crate::chunk::{Chunk, cost_of};
 use crate::group::flush::ClosedView;
-use crate::group::saved::{Record, StreamMarks};
+use crate::group::store::{Record, StreamMarks};
 use crate::group::stream::Streams;
 use crate::ranks::Rank;
 use crate::view::{View, ViewId};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::connection::Connection;
+use super::Connection;
 use crate::ClientId;
 use crate::limits::*;
 

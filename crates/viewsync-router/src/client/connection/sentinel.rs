@@ -3,7 +3,7 @@
 use viewsync_proto::Name;
 use viewsync_resp::Value;
 
-use super::connection::{Connection, Context, Halt, Outcome, Words, fail};
+use super::{Connection, Context, Halt, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
 use crate::timing::LOOKUP_WAIT;
 

@@ -8,8 +8,8 @@ use viewsync_replica::{Watch, request};
 use viewsync_resp::{Protocol, Value, encode_command, split_command};
 
 use super::backlog::Kind;
-use super::connection::{Connection, Context, Halt, Outcome, Words, fail};
 use super::dispatch::Span;
+use super::{Connection, Context, Halt, Outcome, Words, fail};
 use crate::limits::REQUEST_BYTES;
 use crate::net::GroupId;
 

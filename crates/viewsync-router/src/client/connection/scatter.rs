@@ -4,7 +4,7 @@ use viewsync_engine::{CURSOR_BITS, Command, MAX_REPLY_BYTES};
 use viewsync_replica::request;
 
 use super::backlog::{Kind, Request};
-use super::connection::{Connection, Context, Outcome, Words, fail, number};
+use super::{Connection, Context, Outcome, Words, fail, number};
 use crate::net::GroupId;
 
 const TOO_LARGE: &[u8] = b"-ERR reply is larger than 16 MiB\r\n";

@@ -10,7 +10,7 @@ use std::time::Duration;
 use viewsync_proto::Time;
 
 use super::backlog::Backlog;
-use super::connection::{Connection, Context};
+use super::{Connection, Context};
 use crate::Stats;
 use crate::limits::{MODEST_BYTES, WINDOW_BYTES};
 use crate::net::{GroupId, Net};
@@ -67,7 +67,7 @@ impl Connection {
     }
 
     /// Applies it to the requests that are about to be sent.
-    pub(super) fn shed(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
+    pub fn shed(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
         let late_before = self.late_before(net, id);
         while self.unanswered_bytes >= MODEST_BYTES
             && let Some(oldest) = self.backlogs.get(&id).and_then(|it| it.requests.front())

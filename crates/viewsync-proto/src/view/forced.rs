@@ -9,8 +9,9 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use super::{Epoch, Member, View};
+use crate::configuration::MAX_MEMBERS;
 use crate::name::Name;
-use crate::view::{Epoch, MAX_MEMBERS, Member, View};
 
 /// Older orders are forgotten. An absent server that is still on the roster is named again by each later one.
 const MOST_ORDERS: usize = 8;

@@ -7,8 +7,8 @@ use viewsync_engine::{COMMANDS, matches_pattern};
 use viewsync_replica::{Route, Stage};
 use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
 
-use super::connection::{Connection, Context, Outcome, Words, fail, number};
 use super::listening::describe_topics;
+use super::{Connection, Context, Outcome, Words, fail, number};
 use crate::feed::{EventFilter, Feeds, Kind};
 use crate::net::Net;
 
