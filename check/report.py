@@ -1,11 +1,11 @@
-"""Verdicts as text, and as the figures in docs/promises.md."""
+"""Verdicts as text, and as the figures in check/RESULTS.md."""
 
 import re
 from pathlib import Path
 
 from .judge.verdict import Verdict
 
-PROMISES = Path("docs/promises.md")
+PROMISES = Path("check/RESULTS.md")
 RESULTS = Path("docs/results/outside-check.txt")
 LAST_RUN = re.compile(r"^\*\*The last run\*\*.*$", re.MULTILINE)
 ROW = re.compile(r"^(\|[^|\n]*\|( `[^|\n]*)\|)[^|\n]*\|$", re.MULTILINE)  # | promise | `judges` | figures |

@@ -29,7 +29,7 @@ This was the hard part. If a, b and c hand a group to x, y and z, and then come 
 | --- | --- |
 | Sync the note at a majority before a change, and demand a majority of notes | Every promise would rest on disks, and a restored snapshot would still break it. Two of three servers that come back empty would need an operator, though the third has all the data. |
 | Have an operator acknowledge each removal of a silent server | It turns the commonest edit, replacing a dead machine, into two commands, and the acknowledgement is itself kept on those disks. |
-| Form anew only by [the half rule](../docs/protocol.md#forming-anew), and otherwise wait for `force` | It is safe with no assumption. But two reboots in a group of three would page somebody, and a habit of `force` is the greater danger. |
+| Form anew only by [the half rule](../docs/protocol.md#recovery), and otherwise wait for `force` | It is safe with no assumption. But two reboots in a group of three would page somebody, and a habit of `force` is the greater danger. |
 | **Let notes and files both say whom to wait for** | Chosen. A change leaves two independent records, and either one stops the old roster. |
 
 What remains is that both records can be lost at once. The old servers then see exactly what they would see after a reboot, so no protocol can tell the difference. It is [the one assumption](../docs/promises.md#what-they-assume)

@@ -20,7 +20,7 @@ random tail of what was on its way, so a dead coordinator's decision usually arr
 We chose the second. A theme is an outline of one hard case, such as rival coordinators, in three to six steps. The seed chooses the
 servers, the timing, one of a few moves at each step, and whether a cut delays or loses, and often adds steps of its own. The first
 option remains as the quarter of hunts that are improvised. Drawing only themes that fit the size of the view, with more weight on the
-joiners' theme, raised the fourth column to 14 of 6,000. [The table of mistakes](../docs/testing.md#deliberate-mistakes) has the full counts.
+joiners' theme, raised the fourth column to 14 of 6,000. [The table of mistakes](../docs/testing.md#planted-bugs) has the full counts.
 
 **The limit of this.** The themes were written with the planted mistakes in view. So the counts show that the simulator reaches these
 cases often, and not that it would find a mistake of a new kind as easily. Option 1's row is the better guide to that.

@@ -94,7 +94,7 @@ A reviewer who wrote none of these changes read each against what it replaced.
 | --- | --- |
 | `slow-links` | **Looser, and justified.** The measure is the same. It excuses only a case in which the kernel showed starvation and both ends had relayed, where the old verdict said nothing about the link. The short form has no limit on how many it leaves out, so only a full run is as strict |
 | `refused-for-cause` | The old judge was wrong. The allowance is the one that `refusals` already had, and needs a kill that the driver made |
-| `known-errors` | **It was looser than the product needs, and is now tighter.** A server that is stalled in a healthy fleet no longer refuses, but the judge let it, since its own clients always wait. If the driver was stalling it, the other servers' clients must now mostly have waited 8 ms too. In 19 stalls their medians were 1.3 to 4 ms, and nothing was refused. The rest is the real cost of H5, which [its entry](bugs/2027-01-05-h5-fleet-never-recovers.md) and [the manual](../docs/cache.md#overload) both record |
+| `known-errors` | **It was looser than the product needs, and is now tighter.** A server that is stalled in a healthy fleet no longer refuses, but the judge let it, since its own clients always wait. If the driver was stalling it, the other servers' clients must now mostly have waited 8 ms too. In 19 stalls their medians were 1.3 to 4 ms, and nothing was refused. The rest is the real cost of H5, which [its entry](bugs/2027-01-05-h5-fleet-never-recovers.md) and [the manual](../docs/cache-clients.md#overload) both record |
 | `connections-last` | As strict. A cache's clients are never restarted, so no connection's name is used twice, and none that was open before a kill can outlive it |
 | `file_names_the_dead` | As strict. It names the dead server only if a note on disk does, which the driver reads for itself |
 | The three that were tightened | Each is stricter: it adds a condition to an excuse, or demands the exact roster |

@@ -17,7 +17,7 @@ costs a beat. The acceptor's mistake is unsafe, but needs a higher ballot to arr
 
 ## Counts
 
-Mutants that do not compile are left out, and one that hangs the tests counts as caught. The command is in [docs/testing.md](../docs/testing.md#mechanical-mutants).
+Mutants that do not compile are left out, and one that hangs the tests counts as caught. The command is in [docs/testing.md](../crates/viewsync-sim/README.md#mutation-testing).
 
 | code | mutants of | tests | survive |
 | --- | --- | --- | --- |

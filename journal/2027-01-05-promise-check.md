@@ -69,7 +69,7 @@ The promises that the check holds in part or not at all are in [the audit of the
 **C20 no longer holds as it was listed.** Since the fix for H5, a server in an overloaded fleet can answer `BUSY` on a connection with little unanswered, for a group that it is not in.
 [The project's own check showed that](2027-01-05-judges-and-chance.md#busy-on-a-modest-connection), and run 11 was the first of these to meet it.
 Its scene `overload` put all 14 cache servers on one processor with 12 busy loops for 4.5 s. After 3 s one server logged that the fleet was overloaded, and no other did. The six cases that the check printed were all at that server, for a group that it was not in.
-That is what [the manual](../docs/cache.md#overload) now describes, and a cost of [that fix](bugs/2027-01-05-h5-fleet-never-recovers.md). No answer was wrong, and every group was serving as soon as the load had ended.
+That is what [the manual](../docs/cache-clients.md#overload) now describes, and a cost of [that fix](bugs/2027-01-05-h5-fleet-never-recovers.md). No answer was wrong, and every group was serving as soon as the load had ended.
 
 ## W1's reproduction, at length
 

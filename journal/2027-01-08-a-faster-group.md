@@ -35,7 +35,7 @@ The 9.2 s is also a warning: **every restart that has been timed found its files
 
 ## As it stands
 
-A full release build on the quiet machine, with under 0.6 s of waiting for the host. [The manual](../docs/cache.md#what-one-group-can-carry) has the ceilings. These are the runs behind them, as thousands a second and the p99.
+A full release build on the quiet machine, with under 0.6 s of waiting for the host. [The manual](../docs/cache-performance.md) has the ceilings. These are the runs behind them, as thousands a second and the p99.
 
 | | |
 | --- | --- |

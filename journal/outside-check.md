@@ -159,7 +159,7 @@ A judge has been blamed wrongly twice above, so the run stands as failed, and th
 
 **Aiming at it found a second cause, which is in the servers.** With those two bouts played in turn, one failure was the same backlog. In the other there was none: a grid of 14 answered in about 30 ms
 for 3.2 s after s04's links were slowed. Then, presumably on a new layout, four members' sends began to take 0.3 to 1.5 s. The ends logged that they had lost touch at 4.5 s, and s04 was dropped at 6.0 s, though the
-same servers had said so for their other group at 1.7 s. So a group seems to time a slow link only from when it uses it, which [the protocol](../docs/protocol.md#who-starts-a-view-change) does not say. It cost time
+same servers had said so for their other group at 1.7 s. So a group seems to time a slow link only from when it uses it, which [the protocol](../docs/protocol.md#failure-detection-and-links) does not say. It cost time
 and no answer. Draining would not cure it.
 
 **The drain was rejected by its reviewer, and the servers were fixed** (d2948b1). The backlog was real, but the first failure also had the second cause: the safe group never called the link slow,

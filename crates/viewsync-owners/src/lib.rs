@@ -1,7 +1,7 @@
 //! One owner for each key of a group, as a state machine with no I/O and no clock.
 //!
 //! Applications use it as `viewsync::owners`, which explains the idea. The seat cache's replica and the
-//! simulator drive an [`Ownership`] directly. `docs/protocol.md` has the argument for its safety.
+//! simulator drive an [`Ownership`] directly. The crate's `README.md` has the argument for its safety.
 
 mod assignment;
 mod audit;

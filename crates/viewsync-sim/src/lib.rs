@@ -3,7 +3,7 @@
 //! A [`World`] runs the real [`viewsync_proto::Node`] on every server, over a network that behaves
 //! like TCP, under an application whose every step is checked against the promises. Scripted tests
 //! drive a world by hand; [`run`] lets a seed do it, and a [`Campaign`] runs many seeds.
-//! `docs/testing.md` lists the faults and the checks.
+//! `README.md` lists the faults and the checks.
 
 mod agenda;
 mod app;

@@ -5,7 +5,7 @@ use std::fmt;
 /// A broken promise.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Violation {
-    /// The property's name, as listed in `docs/testing.md`.
+    /// The property's name, as listed in `README.md`.
     pub promise: &'static str,
     /// Who did what.
     pub detail: String,

@@ -1,5 +1,5 @@
 //! Histories: everything that the applications saw, in a form that an outside checker can judge.
-//! docs/lab.md describes the lines.
+//! The crate's README.md describes the lines.
 
 use std::fmt::Arguments;
 use std::fs::{self, File};

@@ -1,6 +1,6 @@
 //! Sees all that the applications of one group see, and checks each promise as soon as it can break.
 //!
-//! The properties bear the names that `docs/testing.md` gives them. Those that one application can
+//! The properties bear the names that `README.md` gives them. Those that one application can
 //! check alone are in `app.rs` and `refusals.rs`.
 
 mod committed;
