@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use nix::time::ClockId;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 /// A moment, in microseconds of Unix time, or a length of time.
@@ -44,12 +44,9 @@ impl Clock {
     }
 
     pub fn now(self) -> Micros {
-        read(ClockId::CLOCK_MONOTONIC).expect("there is a monotonic clock") + self.boot
+        let time = clock_gettime(ClockId::Monotonic);
+        time.tv_sec * SECOND + time.tv_nsec / 1_000 + self.boot
     }
-}
-
-pub fn read(clock: ClockId) -> nix::Result<Micros> {
-    clock.now().map(|time| time.tv_sec() * SECOND + time.tv_nsec() / 1_000)
 }
 
 /// When a run's traffic flows, and which part of that is measured.

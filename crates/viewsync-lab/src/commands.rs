@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use nix::sys::statvfs::statvfs;
+use rustix::fs::statvfs;
 use tempfile::TempDir;
 
 use crate::account::Timings;
@@ -368,8 +368,7 @@ fn log_filter(default: &str) -> String {
 
 /// A folder for records, in memory if there is room: a server must never wait for a disk.
 fn scratch_folder() -> Result<TempDir> {
-    let is_roomy =
-        statvfs("/dev/shm").is_ok_and(|disk| disk.blocks_available() * disk.block_size() > 2 << 30);
+    let is_roomy = statvfs("/dev/shm").is_ok_and(|disk| disk.f_bavail * disk.f_bsize > 2 << 30);
     let in_memory =
         is_roomy.then(|| TempDir::with_prefix_in("viewsync-lab-", "/dev/shm").ok()).flatten();
     Ok(in_memory.map_or_else(|| TempDir::with_prefix("viewsync-lab-"), Ok)?)

@@ -2,12 +2,11 @@
 
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
+use viewsync_harness::{Signal, Wait, signal, status_field};
 
 const LAB: &str = env!("CARGO_BIN_EXE_viewsync-lab");
 
@@ -122,27 +121,18 @@ fn a_closed_loop_drains() {
 }
 
 fn wait_for(what: &str, mut holds: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < Duration::from_secs(60), "still waiting for {what}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    let wait = Wait { limit: Duration::from_secs(60), pause: Duration::from_millis(20) };
+    wait.until(what, || holds().then_some(()));
 }
 
-fn children_of(lab: &Child) -> Vec<i32> {
-    let is_child = |pid: &i32| stat(*pid).is_some_and(|fields| fields[1] == lab.id().to_string());
+fn children_of(lab: &Child) -> Vec<u32> {
+    let is_child = |pid: &u32| status_field(*pid, "PPid") == Some(lab.id().to_string());
     let names = Path::new("/proc").read_dir().unwrap().flatten().map(|entry| entry.file_name());
     names.filter_map(|name| name.to_str()?.parse().ok()).filter(is_child).collect()
 }
 
-/// A process's state, its parent, and so on.
-fn stat(pid: i32) -> Option<Vec<String>> {
-    let line = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    Some(line.rsplit_once(')')?.1.split_whitespace().map(String::from).collect())
-}
-
-fn is_paused(pid: &i32) -> bool {
-    stat(*pid).is_some_and(|fields| fields[0] == "T")
+fn is_paused(pid: &u32) -> bool {
+    status_field(*pid, "State").is_some_and(|state| state.starts_with('T'))
 }
 
 #[test]
@@ -155,7 +145,9 @@ fn no_server_outlives_a_killed_lab_even_if_paused() {
     lab.kill().unwrap();
     lab.wait().unwrap();
     wait_for("the servers to end", || {
-        servers.iter().all(|&pid| stat(pid).is_none_or(|fields| fields[0] == "Z"))
+        servers
+            .iter()
+            .all(|&pid| status_field(pid, "State").is_none_or(|state| state.starts_with('Z')))
     });
 }
 
@@ -165,7 +157,7 @@ fn a_crash_that_no_fault_caused_fails_the_run() {
     let lab = lab(&folder, "run", "").stdout(Stdio::piped()).spawn().unwrap();
     wait_for("the pause", || children_of(&lab).iter().any(is_paused));
     let victim = children_of(&lab).into_iter().find(|pid| !is_paused(pid)).unwrap();
-    kill(Pid::from_raw(victim), Signal::SIGKILL).unwrap();
+    signal(victim, Signal::KILL).unwrap();
     let output = lab.wait_with_output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("no-crash"));

@@ -1,13 +1,14 @@
 //! Six server processes of the system under test, one to a host.
 
 use std::fmt::Write;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use tokio::process::Child;
+use anyhow::{bail, ensure};
 use tokio::time::{Instant, sleep};
+use viewsync_harness::{Process, Signal, append_to};
 
 use crate::front_end::{FrontEnd, PORT};
 use crate::network::{self, HOSTS, address};
@@ -41,7 +42,7 @@ pub struct Cluster {
     system: System,
     cache_program: PathBuf,
     dir: PathBuf,
-    processes: Vec<Child>,
+    processes: Vec<Process>,
     probe: FrontEnd,
 }
 
@@ -73,10 +74,9 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn spawn(&self, host: usize) -> anyhow::Result<Child> {
+    fn spawn(&self, host: usize) -> anyhow::Result<Process> {
         let name = format!("s{host}");
-        let log =
-            File::options().create(true).append(true).open(self.dir.join(format!("{name}.log")))?;
+        let log = append_to(self.dir.join(format!("{name}.log")))?;
         fs::create_dir_all(self.dir.join(&name))?;
         let mut command = network::on_host(host);
         match self.system {
@@ -89,21 +89,33 @@ impl Cluster {
             ]),
             System::Redis => command.args(["redis-server", "redis.conf", "--dir", &name]),
         };
-        Ok(command.current_dir(&self.dir).stdout(log.try_clone()?).stderr(log).spawn()?)
+        command.current_dir(&self.dir).stdout(log.try_clone()?).stderr(log);
+        Ok(Process::spawn(command.as_std_mut())?)
     }
 
     pub async fn kill(&mut self, host: usize) -> anyhow::Result<()> {
         self.check_alive()?;
-        Ok(self.processes[host].kill().await?)
+        self.processes[host].kill()?;
+        self.exit_status(host).await.map(drop)
     }
 
     pub async fn kill_all(&mut self) -> anyhow::Result<()> {
         self.check_alive()?;
-        self.processes.iter_mut().try_for_each(Child::start_kill)?;
-        for process in &mut self.processes {
-            process.wait().await?;
+        self.processes.iter_mut().try_for_each(|process| process.kill())?;
+        for host in 0..HOSTS {
+            self.exit_status(host).await?;
         }
         Ok(())
+    }
+
+    /// Polls, so as not to hold up the load on this thread.
+    async fn exit_status(&mut self, host: usize) -> anyhow::Result<ExitStatus> {
+        loop {
+            if let Some(status) = self.processes[host].try_wait()? {
+                return Ok(status);
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     pub fn restart(&mut self, host: usize) -> anyhow::Result<()> {
@@ -112,8 +124,8 @@ impl Cluster {
     }
 
     pub async fn stop(&mut self, host: usize) -> anyhow::Result<()> {
-        self.signal(host, "TERM").await?;
-        let status = self.processes[host].wait().await?;
+        self.signal(host, Signal::TERM)?;
+        let status = self.exit_status(host).await?;
         ensure!(status.success(), "s{host} stopped with {status}");
         Ok(())
     }
@@ -123,9 +135,9 @@ impl Cluster {
         self.restart(host)
     }
 
-    pub async fn signal(&self, host: usize, signal: &str) -> anyhow::Result<()> {
-        let pid = self.processes[host].id().context("the server has ended")?;
-        network::shell(&format!("kill -{signal} {pid}")).await
+    pub fn signal(&mut self, host: usize, signal: Signal) -> anyhow::Result<()> {
+        ensure!(self.processes[host].try_wait()?.is_none(), "s{host} has ended");
+        Ok(self.processes[host].signal(signal)?)
     }
 
     /// The servers that decide who gets a seat.

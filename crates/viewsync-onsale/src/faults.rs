@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::time::{Instant, sleep};
+use viewsync_harness::Signal;
 
 use crate::cluster::Cluster;
 use crate::network::{self, HOSTS};
@@ -99,12 +100,12 @@ pub async fn inflict(
         let at = began.elapsed().as_secs_f64();
         match fault {
             Fault::Kill | Fault::Rejoin => cluster.kill(victim).await?,
-            Fault::Pause => cluster.signal(victim, "STOP").await?,
+            Fault::Pause => cluster.signal(victim, Signal::STOP)?,
             Fault::Deafen => network::cut(&others, &[victim]).await?,
             Fault::Mute => network::cut(&[victim], &others).await?,
             Fault::Cut => network::split(&[victim], &others).await?,
             Fault::Strand => {
-                cluster.signal(victim, "STOP").await?;
+                cluster.signal(victim, Signal::STOP)?;
                 network::split(&[victim], &others).await?;
             }
         }
@@ -112,15 +113,15 @@ pub async fn inflict(
         match fault {
             Fault::Kill => cluster.restart(victim)?,
             Fault::Rejoin => {
-                cluster.signal(donor, "STOP").await?;
+                cluster.signal(donor, Signal::STOP)?;
                 cluster.restart(victim)?;
                 sleep(DONOR_PAUSED_FOR).await;
-                cluster.signal(donor, "CONT").await?;
+                cluster.signal(donor, Signal::CONT)?;
             }
-            Fault::Pause => cluster.signal(victim, "CONT").await?,
+            Fault::Pause => cluster.signal(victim, Signal::CONT)?,
             Fault::Cut | Fault::Deafen | Fault::Mute => network::heal().await?,
             Fault::Strand => {
-                cluster.signal(victim, "CONT").await?;
+                cluster.signal(victim, Signal::CONT)?;
                 sleep(stranded_for).await;
                 network::heal().await?;
             }

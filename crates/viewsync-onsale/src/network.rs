@@ -3,10 +3,9 @@
 //! The hosts hang on one bridge. Clients run beside the bridge and are never cut off: a server that
 //! has lost its peers but still has its clients is the dangerous kind.
 
-use std::os::unix::process::CommandExt;
-
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use tokio::process::Command;
+use viewsync_harness::network;
 
 pub const HOSTS: usize = 6;
 
@@ -17,18 +16,9 @@ pub fn address(host: usize) -> String {
 /// Starts this program again as the first process of new namespaces, unless it is that already.
 /// When it ends, however it does, every server and link ends with it.
 pub fn enter_namespaces() -> anyhow::Result<()> {
-    const INSIDE: &str = "VIEWSYNC_ONSALE_INSIDE";
-    if std::env::var_os(INSIDE).is_some() {
-        return Ok(());
-    }
-    let failure = std::process::Command::new("unshare")
-        .args(["--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child"])
-        .arg("--mount-proc")
-        .arg(std::env::current_exe()?)
-        .args(std::env::args_os().skip(1))
-        .env(INSIDE, "1")
-        .exec();
-    Err(failure).context("cannot run unshare")
+    let flags =
+        ["--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"];
+    network::enter_namespaces(&flags)
 }
 
 pub async fn build() -> anyhow::Result<()> {
@@ -59,11 +49,7 @@ pub fn on_host(host: usize) -> Command {
 /// Silently drops every packet from any of `from` to any of `to`, as it arrives.
 pub async fn cut(from: &[usize], to: &[usize]) -> anyhow::Result<()> {
     let sources = from.iter().map(|&host| address(host)).collect::<Vec<_>>().join(", ");
-    let rules = format!(
-        "add table ip cuts; add chain ip cuts input {{ type filter hook input priority 0; }}; \
-         add rule ip cuts input ip saddr {{ {sources} }} drop"
-    );
-    nft(to, &rules).await
+    nft(to, &network::rules_to_drop("cuts", &[format!("ip saddr {{ {sources} }}")])).await
 }
 
 pub async fn split(one: &[usize], other: &[usize]) -> anyhow::Result<()> {

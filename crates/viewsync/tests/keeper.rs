@@ -4,8 +4,10 @@
 use std::io::{BufRead, BufReader, Read};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
-use std::{env, fs, io, thread};
+use std::time::Duration;
+use std::{env, fs, io};
+
+use viewsync_harness::{Process, Signal, Wait, signal, status_field as field};
 
 const TEST: &str = "a_killed_process_loses_its_port_before_its_memory_and_leaves_nothing_behind";
 const IS_VICTIM: &str = "VIEWSYNC_TEST_IS_VICTIM";
@@ -17,30 +19,30 @@ fn a_killed_process_loses_its_port_before_its_memory_and_leaves_nothing_behind()
     }
     let mut command = Command::new(env::current_exe().unwrap());
     command.args([TEST, "--nocapture"]).env(IS_VICTIM, "1").stdout(Stdio::null());
-    let mut victim = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut victim = Process::spawn(command.stdin(Stdio::piped()).stderr(Stdio::piped())).unwrap();
     let line = BufReader::new(victim.stderr.take().unwrap()).lines().next().unwrap().unwrap();
-    let is_keeper = |pid: &String| {
+    let is_keeper = |&pid: &u32| {
         field(pid, "PPid") == Some(victim.id().to_string())
             && field(pid, "Name").as_deref() == Some("viewsync-keeper")
     };
     let keeper = wait_for(|| {
         let names = fs::read_dir("/proc").unwrap().flatten().map(|it| it.file_name());
-        names.filter_map(|name| name.into_string().ok()).find(is_keeper)
+        names.filter_map(|name| name.to_str()?.parse().ok()).find(is_keeper)
     });
     assert_eq!(fs::read_dir(format!("/proc/{keeper}/fd")).unwrap().count(), 1);
     TcpStream::connect(&line).unwrap();
 
     // A supervisor sends SIGTERM to all of a service's processes. The pause keeps it to be looked at.
-    signal("TERM", &keeper);
-    signal("STOP", &keeper);
-    wait_for(|| field(&keeper, "State").filter(|it| it.starts_with('T')));
+    signal(keeper, Signal::TERM).unwrap();
+    signal(keeper, Signal::STOP).unwrap();
+    wait_for(|| field(keeper, "State").filter(|it| it.starts_with('T')));
     victim.kill().unwrap();
     victim.wait().unwrap();
-    assert!(field(&keeper, "VmRSS").is_some(), "the memory has not been freed yet");
+    assert!(field(keeper, "VmRSS").is_some(), "the memory has not been freed yet");
     assert!(TcpStream::connect(&line).is_err());
 
-    signal("CONT", &keeper);
-    wait_for(|| field(&keeper, "VmRSS").is_none().then_some(()));
+    signal(keeper, Signal::CONT).unwrap();
+    wait_for(|| field(keeper, "VmRSS").is_none().then_some(()));
 }
 
 fn be_the_victim() {
@@ -51,23 +53,7 @@ fn be_the_victim() {
     io::stdin().read_to_end(&mut Vec::new()).unwrap();
 }
 
-fn field(pid: &str, name: &str) -> Option<String> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    status.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(':')?.trim().into()))
-}
-
-fn signal(name: &str, pid: &str) {
-    let status = Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status();
-    assert!(status.unwrap().success());
-}
-
 fn wait_for<T>(look: impl Fn() -> Option<T>) -> T {
-    let began = Instant::now();
-    loop {
-        if let Some(found) = look() {
-            return found;
-        }
-        assert!(began.elapsed() < Duration::from_secs(60), "waited for a minute");
-        thread::sleep(Duration::from_millis(5));
-    }
+    Wait { limit: Duration::from_secs(60), pause: Duration::from_millis(5) }
+        .until("the keeper", look)
 }

@@ -3,12 +3,12 @@
 use std::fmt::Write as _;
 use std::io::Write as _;
 use std::net::TcpStream;
-use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::Duration;
 
 use redis::{Connection, RedisResult, Value};
-use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use viewsync_harness::{Process, Signal, Wait, append_to};
 
 use crate::relay::Relay;
 
@@ -47,7 +47,7 @@ pub struct Fleet {
     /// How many of the servers are in the files that are written from now on.
     pub listed: usize,
     first_port: u16,
-    processes: Vec<Option<Child>>,
+    processes: Vec<Option<Process>>,
 }
 
 pub struct Client(pub Connection);
@@ -121,8 +121,7 @@ impl Fleet {
 
     pub fn restart(&mut self, server: usize) {
         let log = self.dir.path().join(format!("s{server}.log"));
-        let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
-        self.restart_logging_to(server, log);
+        self.restart_logging_to(server, append_to(log).unwrap());
     }
 
     pub fn restart_logging_to(&mut self, server: usize, log: impl Into<Stdio>) {
@@ -137,14 +136,11 @@ impl Fleet {
             command.env("DISK_FILE", format!("s{server}.disk"));
         }
         command.stderr(log);
-        self.processes[server] = Some(spawn_from_an_idle_thread(command));
+        self.processes[server] = Some(Process::spawn_in_test(command));
     }
 
     pub fn kill(&mut self, server: usize) {
-        if let Some(mut process) = self.processes[server].take() {
-            process.kill().unwrap();
-            process.wait().unwrap();
-        }
+        self.processes[server] = None;
     }
 
     /// Kills these servers at one moment, and deletes their states. They keep their notes.
@@ -172,7 +168,11 @@ impl Fleet {
             "TERM" => Signal::TERM,
             other => panic!("no test has sent SIG{other} yet"),
         };
-        kill_process(Pid::from_child(self.processes[server].as_ref().unwrap()), signal).unwrap();
+        self.process(server).signal(signal).unwrap();
+    }
+
+    fn process(&self, server: usize) -> &Process {
+        self.processes[server].as_ref().unwrap()
     }
 
     pub fn exit_status(&mut self, server: usize) -> ExitStatus {
@@ -182,15 +182,13 @@ impl Fleet {
     }
 
     pub fn peak_memory_mib(&self, server: usize) -> u64 {
-        let id = self.processes[server].as_ref().unwrap().id();
-        let status = std::fs::read_to_string(format!("/proc/{id}/status")).unwrap();
-        let kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
-        kib.unwrap().parse::<u64>().unwrap() >> 10
+        let (_, peak) = self.process(server).resident_kib().unwrap();
+        peak >> 10
     }
 
     /// The connections that this server has made to those others, at the port for peers or for clients.
     pub fn connections(&self, server: usize, to: impl Iterator<Item = usize>) -> usize {
-        let id = self.processes[server].as_ref().unwrap().id();
+        let id = self.process(server).id();
         let files = std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().flatten();
         let own: Vec<_> = files.filter_map(|file| std::fs::read_link(file.path()).ok()).collect();
         let ports = to.flat_map(|it| [self.port(it), self.port(it) + 1]);
@@ -206,8 +204,7 @@ impl Fleet {
     }
 
     pub fn open_files(&self, server: usize) -> usize {
-        let id = self.processes[server].as_ref().unwrap().id();
-        std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().count()
+        self.process(server).open_files().unwrap()
     }
 
     /// What `viewsync init` would hold against the first of these groups, given the current file, if
@@ -452,20 +449,6 @@ impl Client {
     }
 }
 
-/// A thread blocks signals while it starts a process. A SIGCHLD for it at that moment goes to some
-/// other test's thread, and interrupts a read that the stock client cannot resume.
-fn spawn_from_an_idle_thread(mut command: Command) -> Child {
-    let (parent, child) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
-        parent.send(command.spawn()).unwrap();
-        drop(command);
-        loop {
-            std::thread::park();
-        }
-    });
-    child.recv().unwrap().unwrap()
-}
-
 fn show(reply: RedisResult<Value>) -> String {
     match reply.unwrap() {
         Value::Nil => "nil".into(),
@@ -485,9 +468,6 @@ fn show(reply: RedisResult<Value>) -> String {
 
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < GENEROUS, "gave up waiting for {what}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    Wait { limit: GENEROUS, pause: Duration::from_millis(20) }
+        .until(what, || holds().then_some(()));
 }

@@ -2,34 +2,28 @@
 //! half of the latency being measured.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
-use std::time::Duration;
+use std::os::fd::OwnedFd;
 
-use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::clock::{Clock, Micros, NEVER};
+use crate::clock::{Clock, Micros, NEVER, SECOND};
 
 pub struct Alarm {
-    timer: AsyncFd<Timer>,
+    timer: AsyncFd<OwnedFd>,
     clock: Clock,
     set_for: Micros,
 }
 
-struct Timer(TimerFd);
-
-impl AsRawFd for Timer {
-    fn as_raw_fd(&self) -> RawFd {
-        self.0.as_fd().as_raw_fd()
-    }
-}
-
 impl Alarm {
     pub fn new(clock: Clock) -> io::Result<Alarm> {
-        let flags = TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC;
-        let timer = Timer(TimerFd::new(ClockId::CLOCK_MONOTONIC, flags)?);
-        // SAFETY: `Timer` owns its descriptor, and never closes or replaces it until dropped.
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        // SAFETY: an `OwnedFd` never closes or replaces its descriptor until dropped.
         #[allow(unsafe_code)]
         let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
         Ok(Alarm { timer, clock, set_for: NEVER })
@@ -38,9 +32,10 @@ impl Alarm {
     /// Returns at this time or, now and then, before it. Cancel-safe.
     pub async fn ring_at(&mut self, time: Micros) {
         if time != self.set_for && time != NEVER {
-            let wait = Duration::from_micros((time - self.clock.now()).max(1) as u64);
-            (self.timer.get_ref().0)
-                .set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty())
+            let wait = (time - self.clock.now()).max(1);
+            let it_value = Timespec { tv_sec: wait / SECOND, tv_nsec: wait % SECOND * 1_000 };
+            let once = Itimerspec { it_value, it_interval: Timespec::default() };
+            timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::empty(), &once)
                 .expect("a timer can be set");
             self.set_for = time;
         }

@@ -7,7 +7,6 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use anyhow::Result;
-use nix::sys::signal::{Signal, raise};
 use tracing::field::{Field, Visit};
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::filter::Targets;
@@ -45,7 +44,7 @@ impl<S: Subscriber> Layer<S> for Trap {
         {
             recorder.board.set(Gauge::Trap, 0);
             recorder.note(recorder.clock.now(), group, News::Trapped(view));
-            raise(Signal::SIGSTOP).expect("a process can stop itself");
+            viewsync_harness::pause_this_process();
         }
     }
 }

@@ -20,7 +20,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use nix::sys::{prctl, signal::Signal};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::unix::pipe;
 use tokio::signal::unix::{SignalKind, signal};
@@ -35,8 +35,8 @@ use crate::record::life::Ending;
 /// Runs the server whose brief is in this folder.
 pub fn main(folder: &Path) -> Result<()> {
     // Works even while this process is paused. If the lab is gone already, stdin says so.
-    prctl::set_pdeathsig(Signal::SIGKILL)?;
-    prctl::set_name(c"viewsync-lab")?;
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    rustix::thread::set_name(c"viewsync-lab")?;
     viewsync::close_sockets_before_memory()?;
     // A panic in one task must not leave a half-dead server to be taken for a slow one.
     let print = std::panic::take_hook();

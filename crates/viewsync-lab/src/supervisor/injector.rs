@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
-use nix::sys::signal::Signal;
+use viewsync_harness::Signal;
 
 use super::network;
 use super::servers::Servers;
@@ -214,7 +214,7 @@ impl<'a> Injector<'a> {
             if process.trapped.is_some() && !is_wanted && process.is_stopped() {
                 process.trapped = None;
                 if !self.active.iter().any(is_paused) {
-                    process.signal(Signal::SIGCONT)?;
+                    process.signal(Signal::CONT)?;
                 }
             }
         }
@@ -255,11 +255,11 @@ impl<'a> Injector<'a> {
         for &server in &here {
             let Some(process) = servers.running.get_mut(&server) else { continue };
             match spec.kind {
-                kind if freezes(kind, self.site) => process.signal(Signal::SIGSTOP)?,
+                kind if freezes(kind, self.site) => process.signal(Signal::STOP)?,
                 Kind::Kill | Kind::Vanish => servers.kill(server)?,
                 Kind::Stop => {
                     process.stopping_since = Some(at);
-                    process.signal(Signal::SIGTERM)?;
+                    process.signal(Signal::TERM)?;
                 }
                 Kind::Slow => {
                     let nanos = 1e9 / spec.deliveries_per_s.unwrap_or_default();
@@ -297,7 +297,7 @@ impl<'a> Injector<'a> {
                 process.board.set(Gauge::HeldUntil, at);
                 process.board.set(Gauge::DeliveryNanos, 0);
                 process.board.set(Gauge::Blocking, 0);
-                process.signal(Signal::SIGCONT)?;
+                process.signal(Signal::CONT)?;
             }
         }
         let names = self.site.layout.server_names(&active.servers).join(" ");

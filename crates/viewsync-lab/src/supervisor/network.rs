@@ -1,17 +1,13 @@
 //! Where servers listen, and how the kernel is made to drop packets between them.
 
-use std::env;
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
+use viewsync_harness::network::{self, run, tool};
 
 use crate::plan::layout::Layout;
 use crate::plan::scenario::Direction;
 
-/// Set for a lab that has been started again inside its own network namespace.
-const ISOLATED: &str = "VIEWSYNC_LAB_ISOLATED";
 const FIRST_ISOLATED_PORT: usize = 10_000;
 
 pub enum Network {
@@ -38,8 +34,8 @@ impl Network {
 
     /// Replaces this process with a copy of itself in a new network namespace. Returns in the copy.
     pub fn isolated() -> Result<Network> {
-        if env::var_os(ISOLATED).is_some() {
-            run(tool("ip").args(["link", "set", "lo", "up"]))?;
+        if network::is_in_namespaces() {
+            network::bring_up_loopback()?;
             return Ok(Network::Isolated);
         }
         let mut problem = anyhow::anyhow!("no namespace");
@@ -47,11 +43,7 @@ impl Network {
         for flags in [&["--user", "--map-root-user", "--net"][..], &["--net"]] {
             let trial = "ip link set lo up && nft add table ip trial";
             match run(tool("unshare").args(flags).args(["sh", "-c", trial])) {
-                Ok(()) => {
-                    let mut again = tool("unshare");
-                    again.args(flags).arg(env::current_exe()?).args(env::args_os().skip(1));
-                    bail!(again.env(ISOLATED, "1").exec());
-                }
+                Ok(()) => network::enter_namespaces(flags)?,
                 Err(error) => problem = error,
             }
         }
@@ -105,36 +97,20 @@ pub fn cut(id: usize, near: &[usize], far: &[usize], direction: Direction) -> Re
     };
     let addresses = |servers| set(servers, &|server| loopback_address(1, server).to_string());
     let ports = |servers| set(servers, &|server| (FIRST_ISOLATED_PORT + server).to_string());
-    let mut rules = String::new();
+    let mut packets = Vec::new();
     for (from, to, spared_by) in [(near, far, Direction::In), (far, near, Direction::Out)] {
         if direction != spared_by && !far.is_empty() {
             // On the connections that `from` dialled, and then on those that it accepted.
-            rules += &format!("ip daddr {} tcp dport {} drop\n", addresses(from), ports(to));
-            rules += &format!("ip saddr {} tcp sport {} drop\n", addresses(to), ports(from));
+            packets.push(format!("ip daddr {} tcp dport {}", addresses(from), ports(to)));
+            packets.push(format!("ip saddr {} tcp sport {}", addresses(to), ports(from)));
         }
     }
-    // Dropped on arrival: on the way out, the sender would be told.
-    let hook = "type filter hook input priority 0;";
     let mut script = tempfile::NamedTempFile::new()?;
-    let table = format!("table ip cut{id} {{\nchain input {{\n{hook}\n{rules}}}\n}}\n");
-    std::io::Write::write_all(&mut script, table.as_bytes())?;
+    let rules = network::rules_to_drop(&format!("cut{id}"), &packets) + "\n";
+    std::io::Write::write_all(&mut script, rules.as_bytes())?;
     run(tool("nft").arg("-f").arg(script.path()))
 }
 
 pub fn heal(id: usize) -> Result<()> {
     run(tool("nft").args(["delete", "table", "ip", &format!("cut{id}")]))
-}
-
-/// These tools live in sbin, which is not on an ordinary user's path.
-fn tool(name: &str) -> Command {
-    let mut command = Command::new(name);
-    command.env("PATH", format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap_or_default()));
-    command
-}
-
-fn run(command: &mut Command) -> Result<()> {
-    let name = command.get_program().to_string_lossy().into_owned();
-    let output = command.output().with_context(|| format!("cannot run {name}"))?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
 }

@@ -3,15 +3,13 @@
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
-use nix::sys::signal::{Signal, kill};
-use nix::time::clock_getcpuclockid;
-use nix::unistd::Pid;
+use viewsync_harness::{Signal, cpu_time};
 
 use super::site::Site;
-use crate::clock::{self, Micros, Window};
+use crate::clock::{Micros, Window};
 use crate::record::board::{Board, Gauge};
 use crate::record::diary::{Jotting, Sample};
 use crate::record::life::{Life, NOTES, News, Note};
@@ -28,7 +26,7 @@ pub struct Process {
     /// When it was told to leave.
     pub stopping_since: Option<Micros>,
     pub rss_kib: i64,
-    child: Child,
+    child: viewsync_harness::Process,
     folder: PathBuf,
     notes_read: i64,
     notes_offset: u64,
@@ -49,16 +47,17 @@ impl Process {
         site.diary.jot(&Jotting::Born { server, at: born })?;
         // Through /proc, this is the same program even if the file has been rebuilt since. In a
         // process group of its own it gets no Ctrl-C, and is not taken to have crashed.
-        let child = Command::new("/proc/self/exe")
+        let mut command = Command::new("/proc/self/exe");
+        command
             .arg0("viewsync-lab")
             .arg("serve")
             .arg(&folder)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(File::create(folder.join("log"))?)
-            .process_group(0)
-            .spawn()
-            .context("cannot start a server")?;
+            .process_group(0);
+        let child =
+            viewsync_harness::Process::spawn(&mut command).context("cannot start a server")?;
         Ok(Process {
             board,
             life: Life::new(server, born),
@@ -76,13 +75,9 @@ impl Process {
         })
     }
 
-    fn pid(&self) -> Pid {
-        Pid::from_raw(self.child.id() as i32)
-    }
-
     /// The process has not been reaped, so its id is still its own.
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill(self.pid(), signal)?)
+        Ok(self.child.signal(signal)?)
     }
 
     /// If the process has died, that is found out and reported elsewhere.
@@ -112,26 +107,18 @@ impl Process {
 
     /// Adds what it has used since the last call, by the kernel's accounting.
     pub fn measure(&mut self, sample: &mut Sample) {
-        let cpu = clock_getcpuclockid(self.pid()).and_then(clock::read).unwrap_or(self.cpu);
+        let cpu = cpu_time(self.child.id()).map_or(self.cpu, |time| time.as_micros() as Micros);
         let (delivered, stable) = (self.board.get(Gauge::Delivered), self.board.get(Gauge::Stable));
         sample.cpu += cpu - std::mem::replace(&mut self.cpu, cpu);
         sample.delivered += delivered - std::mem::replace(&mut self.delivered, delivered);
         sample.stable += stable - std::mem::replace(&mut self.stable, stable);
-        let status = self.status();
-        let kib = |key| {
-            let line = status.lines().find_map(|line| line.strip_prefix(key))?;
-            line.split_whitespace().next()?.parse().ok()
-        };
-        self.rss_kib = kib("VmRSS:").unwrap_or(0);
-        self.board.raise(Gauge::PeakRssKib, kib("VmHWM:").unwrap_or(0));
+        let (resident, peak) = self.child.resident_kib().unwrap_or_default();
+        self.rss_kib = resident.cast_signed();
+        self.board.raise(Gauge::PeakRssKib, peak.cast_signed());
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.status().contains("State:\tT")
-    }
-
-    fn status(&self) -> String {
-        fs::read_to_string(format!("/proc/{}/status", self.pid())).unwrap_or_default()
+        self.child.is_paused()
     }
 
     /// If it has ended: how, and the end of its log.
@@ -141,12 +128,5 @@ impl Process {
             let lines: Vec<&str> = log.lines().collect();
             format!("{status}: {}", lines[lines.len().saturating_sub(6)..].join("\n"))
         }))
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }

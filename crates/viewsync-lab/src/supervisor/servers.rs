@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use nix::sys::signal::Signal;
+use viewsync_harness::Signal;
 
 use super::process::Process;
 use super::progress::Progress;
@@ -65,7 +65,7 @@ impl<'a> Servers<'a> {
     pub fn kill(&mut self, server: usize) -> Result<()> {
         if let Some(mut process) = self.running.remove(&server) {
             process.measure(&mut self.sample);
-            process.signal(Signal::SIGKILL)?;
+            process.signal(Signal::KILL)?;
             process.board.set(Gauge::AliveAt, self.site.clock.now());
             self.dying.push(process);
         }
@@ -150,7 +150,7 @@ impl Drop for Servers<'_> {
     /// All at once, so that none spends effort on the death of the others.
     fn drop(&mut self) {
         for process in self.running.values() {
-            let _ = process.signal(Signal::SIGKILL);
+            let _ = process.signal(Signal::KILL);
         }
     }
 }

@@ -3,12 +3,12 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
+use viewsync_harness::{Process, Signal};
 
 use super::clock::Clock;
 use super::plan::{Harm, Plan};
@@ -41,7 +41,7 @@ pub struct Machine<'a> {
     dir: PathBuf,
     index: usize,
     /// By server. `None` for one that is down, or on another machine.
-    processes: Vec<Option<Child>>,
+    processes: Vec<Option<Process>>,
     /// Of the processes that have been killed.
     ended_cpu_s: f64,
     /// When usage was last taken, and all the CPU time until then: the servers', and this program's.
@@ -70,13 +70,13 @@ impl<'a> Machine<'a> {
             command.arg(format!("-n{nice}")).arg(program(name)?);
         }
         command.args(words).current_dir(&self.dir);
-        let child = command.stderr(self.append_to(&format!("logs/s{server}.log"))?).spawn();
+        let child = Process::spawn(command.stderr(self.append_to(&format!("logs/s{server}.log"))?));
         self.processes[server] = Some(child.with_context(|| format!("cannot run {name}"))?);
         Ok(())
     }
 
     fn append_to(&self, path: &str) -> std::io::Result<File> {
-        File::options().create(true).append(true).open(self.dir.join(path))
+        viewsync_harness::append_to(self.dir.join(path))
     }
 
     /// Does this machine's part of the plan, leaving out what was due before it started.
@@ -143,20 +143,19 @@ impl<'a> Machine<'a> {
 
     fn kill(&mut self, server: usize) -> anyhow::Result<()> {
         self.check_alive()?;
-        let mut process = self.processes[server].take().context("the server is down already")?;
-        self.ended_cpu_s += Stat::of(&process).cpu_s;
-        process.kill()?;
-        Ok(process.wait().map(drop)?)
+        let process = self.processes[server].take().context("the server is down already")?;
+        self.ended_cpu_s += cpu_s(process.id());
+        Ok(())
     }
 
     fn signal(&self, server: usize, signal: Signal) -> anyhow::Result<()> {
         let process = self.processes[server].as_ref().context("the server is down")?;
-        Ok(kill_process(Pid::from_child(process), signal)?)
+        Ok(process.signal(signal)?)
     }
 
     pub fn check_alive(&mut self) -> anyhow::Result<()> {
         for (server, process) in self.processes.iter_mut().enumerate() {
-            if let Some(status) = process.as_mut().map(Child::try_wait).transpose()?.flatten() {
+            if let Some(status) = process.as_mut().map(|it| it.try_wait()).transpose()?.flatten() {
                 bail!("s{server} ended by itself ({status}): see logs/s{server}.log");
             }
         }
@@ -166,54 +165,30 @@ impl<'a> Machine<'a> {
     /// Since the last call.
     pub fn usage(&mut self) -> Usage {
         let running = || self.processes.iter().flatten();
-        let stats: Vec<_> = running().map(Stat::of).collect();
-        let cpu_s = self.ended_cpu_s + stats.iter().map(|stat| stat.cpu_s).sum::<f64>();
-        let own_s = Stat::of_id(std::process::id()).cpu_s;
+        let own_s = cpu_s(std::process::id());
+        let cpu_s = self.ended_cpu_s + running().map(|it| cpu_s(it.id())).sum::<f64>();
         let (then, cpu_then_s, own_then_s) =
             std::mem::replace(&mut self.last_reading, (Instant::now(), cpu_s, own_s));
         Usage {
             cores: (cpu_s - cpu_then_s) / then.elapsed().as_secs_f64(),
             own_cores: (own_s - own_then_s) / then.elapsed().as_secs_f64(),
-            open_files: running().map(open_files).collect(),
-            resident_mib: stats.iter().map(|stat| stat.resident_bytes >> 20).collect(),
+            open_files: running().map(|it| it.open_files().unwrap_or(0)).collect(),
+            resident_mib: running().map(resident_mib).collect(),
         }
     }
 }
 
 impl Drop for Machine<'_> {
+    /// All at once, before any is waited for.
     fn drop(&mut self) {
         self.processes.iter_mut().flatten().for_each(|process| drop(process.kill()));
-        self.processes.iter_mut().flatten().for_each(|process| drop(process.wait()));
     }
 }
 
-struct Stat {
-    cpu_s: f64,
-    resident_bytes: usize,
+fn cpu_s(id: u32) -> f64 {
+    viewsync_harness::cpu_time(id).unwrap_or_default().as_secs_f64()
 }
 
-impl Stat {
-    fn of(process: &Child) -> Stat {
-        Stat::of_id(process.id())
-    }
-
-    fn of_id(id: u32) -> Stat {
-        let text = fs::read_to_string(format!("/proc/{id}/stat")).unwrap_or_default();
-        // proc(5) numbers the fields from 1, and the program's name has no space in it.
-        let field = |number: usize| text.split(' ').nth(number - 1)?.parse::<usize>().ok();
-        let [user, system, pages] = [14, 15, 24].map(|number| field(number).unwrap_or(0));
-        Stat {
-            cpu_s: (user + system) as f64 / rustix::param::clock_ticks_per_second() as f64,
-            resident_bytes: pages * rustix::param::page_size(),
-        }
-    }
-}
-
-/// Since Linux 6.2 the directory's size is the count, which saves listing it.
-fn open_files(process: &Child) -> usize {
-    let path = format!("/proc/{}/fd", process.id());
-    match fs::metadata(&path).map_or(0, |it| it.len()) {
-        0 => fs::read_dir(path).map_or(0, Iterator::count),
-        count => count as usize,
-    }
+fn resident_mib(process: &Process) -> usize {
+    process.resident_kib().map_or(0, |(now, _)| now as usize >> 10)
 }

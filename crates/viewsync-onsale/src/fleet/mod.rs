@@ -127,7 +127,7 @@ impl Command {
 
 fn run_here(dir: &Path, data: Data, options: Options) -> anyhow::Result<()> {
     let (plan, threads) = (Arc::new(Plan::new(options)?), threads()?);
-    threads.block_on(network::shell("ip link set dev lo up"))?;
+    viewsync_harness::network::bring_up_loopback()?;
     write(dir, &plan)?;
     if data == Data::Memory {
         fs::create_dir(dir.join("data"))?;

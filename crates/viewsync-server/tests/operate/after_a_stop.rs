@@ -1,7 +1,7 @@
 //! What the commands say of states that were saved at a stop, and do with them.
 
-use rustix::process::Signal;
 use viewsync::{Origin, Why};
+use viewsync_harness::Signal;
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
 

@@ -1,15 +1,15 @@
 //! A fleet file in a temporary directory, and `viewsync serve` processes that run it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use viewsync_harness::{Process, Signal, Wait, append_to};
 use viewsync_ops::{GroupOverview, Health, Overview};
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
@@ -32,19 +32,8 @@ pub fn group(name: &str, roster: &str) -> String {
 }
 
 #[track_caller]
-pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
-    let started = Instant::now();
-    loop {
-        if let Some(found) = attempt() {
-            return found;
-        }
-        assert!(started.elapsed() < PATIENCE, "timed out waiting until {what}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
-pub fn signal(pid: u32, signal: Signal) {
-    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
+pub fn eventually<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
+    Wait { limit: PATIENCE, pause: Duration::from_millis(50) }.until(what, attempt)
 }
 
 /// The status and body of a plain HTTP request, or `None` if the port gives no answer.
@@ -80,7 +69,7 @@ impl Ran {
 pub struct Cluster {
     dir: TempDir,
     first_port: u16,
-    running: BTreeMap<char, Child>,
+    running: BTreeMap<char, Process>,
 }
 
 impl Cluster {
@@ -201,18 +190,18 @@ impl Cluster {
     }
 
     pub fn start(&mut self, server: char) {
-        let log = File::options().create(true).append(true).open(self.log_path(server)).unwrap();
+        let log = append_to(self.log_path(server)).unwrap();
         let args = format!("serve --name {server} --data-dir data-{server} --log-format json");
         let own_file = format!("{server}.toml");
         let file = if self.path(&own_file).exists() { &own_file } else { "fleet.toml" };
         let mut command = self.command(&format!("{args} --supervised --fleet {file}"));
         command.stdin(Stdio::piped()).stderr(log);
-        assert!(self.running.insert(server, spawn_from_an_idle_thread(command)).is_none());
+        assert!(self.running.insert(server, Process::spawn_in_test(command)).is_none());
         eventually("the server is up", || self.get(server, "/healthz"));
     }
 
     pub fn signal(&self, server: char, which: Signal) {
-        signal(self.running[&server].id(), which);
+        self.running[&server].signal(which).unwrap();
     }
 
     pub fn stop(&mut self, server: char, how: Signal) -> ExitStatus {
@@ -298,23 +287,7 @@ impl Drop for Cluster {
             eprintln!("{}", self.run("status --members").text);
             ('a'..='f').for_each(|server| eprintln!("---- {server}\n{}", self.log(server)));
         }
-        for child in self.running.values_mut() {
-            let _ = child.kill();
-            let _ = child.wait();
-        }
+        // Before their directory goes.
+        self.running.clear();
     }
-}
-
-/// A thread blocks signals while it starts a process. A SIGCHLD for it at that moment goes to some
-/// other test's thread, and interrupts a read that the stock client cannot resume.
-fn spawn_from_an_idle_thread(mut command: Command) -> Child {
-    let (parent, child) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
-        parent.send(command.spawn()).unwrap();
-        drop(command);
-        loop {
-            std::thread::park();
-        }
-    });
-    child.recv().unwrap().unwrap()
 }

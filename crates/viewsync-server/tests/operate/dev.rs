@@ -1,14 +1,14 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
-use rustix::process::Signal;
+use viewsync_harness::{Process, Signal, signal};
 
-use crate::cluster::{Cluster, eventually, http, members, signal};
+use crate::cluster::{Cluster, eventually, http, members};
 
 /// `viewsync dev`, with its fleet file where the cluster's commands look for one.
 struct Dev {
-    launcher: Child,
+    launcher: Process,
     pids: Vec<u32>,
     ports: std::ops::Range<u16>,
     cluster: Cluster,
@@ -23,7 +23,8 @@ impl Dev {
         std::fs::remove_file(cluster.path("fleet.toml")).unwrap();
 
         let mut command = cluster.command(&args);
-        let mut launcher = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut launcher =
+            Process::spawn(command.stdout(Stdio::piped()).stderr(Stdio::null())).unwrap();
         let lines = BufReader::new(launcher.stdout.take().unwrap()).lines().map(Result::unwrap);
         let pid = |line: String| line.split_once(" pid ")?.1.split(' ').next()?.parse().ok();
         let pids = lines.filter_map(pid).take(3).collect();
@@ -40,21 +41,14 @@ impl Dev {
     }
 }
 
-impl Drop for Dev {
-    fn drop(&mut self) {
-        let _ = self.launcher.kill();
-        let _ = self.launcher.wait();
-    }
-}
-
 #[test]
 fn killing_one_server_leaves_the_others_and_interrupting_the_launcher_ends_them() {
     let mut dev = Dev::start();
     dev.cluster.run("status").expect(0, &[]);
-    signal(dev.pids[0], Signal::KILL);
+    signal(dev.pids[0], Signal::KILL).unwrap();
     dev.cluster.wait_for("chat", |chat| chat.has_primary && members(chat) == "s2s3");
 
-    signal(dev.launcher.id(), Signal::INT);
+    signal(dev.launcher.id(), Signal::INT).unwrap();
     assert!(dev.launcher.wait().unwrap().success());
     assert_eq!(dev.open_ports(), 0);
 }
@@ -62,7 +56,7 @@ fn killing_one_server_leaves_the_others_and_interrupting_the_launcher_ends_them(
 #[test]
 fn no_server_outlives_a_killed_launcher_even_if_it_is_paused() {
     let dev = Dev::start();
-    signal(dev.pids[1], Signal::STOP);
-    signal(dev.launcher.id(), Signal::KILL);
+    signal(dev.pids[1], Signal::STOP).unwrap();
+    signal(dev.launcher.id(), Signal::KILL).unwrap();
     eventually("every port is closed", || (dev.open_ports() == 0).then_some(()));
 }

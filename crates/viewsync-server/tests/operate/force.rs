@@ -2,8 +2,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::process::Signal;
 use viewsync::Origin;
+use viewsync_harness::Signal;
 use viewsync_ops::Health;
 
 use crate::cluster::{

@@ -1,5 +1,5 @@
-use rustix::process::Signal;
 use viewsync::Origin;
+use viewsync_harness::Signal;
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, group, members};
 

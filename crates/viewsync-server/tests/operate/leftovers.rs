@@ -1,6 +1,6 @@
 //! Old files, old notes and old states: what they hold up, and what `status` says will end that.
 
-use rustix::process::Signal;
+use viewsync_harness::Signal;
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
 

@@ -6,8 +6,8 @@ use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::process::Signal;
 use viewsync::{Delivery, Phase, ServerStatus};
+use viewsync_harness::Signal;
 use viewsync_ops::{Role, ServerInGroup};
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, group, members};

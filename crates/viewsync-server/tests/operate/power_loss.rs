@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
+use viewsync_harness::Signal;
 use viewsync_ops::Health;
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};

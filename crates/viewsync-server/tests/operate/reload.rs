@@ -2,8 +2,8 @@ use std::fs;
 use std::io::Write;
 use std::process::Command;
 
-use rustix::process::Signal;
 use viewsync::{Origin, ServerStatus};
+use viewsync_harness::Signal;
 
 use crate::cluster::{
     Cluster, NO_EVICTION, SECURED, TOLD_TO_START, channel, eventually, http, members,

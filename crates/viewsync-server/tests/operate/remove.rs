@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use rustix::process::Signal;
 use viewsync::Origin;
 use viewsync::ServerStatus;
+use viewsync_harness::Signal;
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
 

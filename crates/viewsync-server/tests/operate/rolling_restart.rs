@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
+use viewsync_harness::Signal;
 
 use crate::cluster::{Cluster, NO_EVICTION, SECURED, TOLD_TO_START, channel, eventually, group};
 use crate::load::{App, Sent, wait_for_progress};

@@ -2,8 +2,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
-use rustix::process::Signal;
 use viewsync::Why;
+use viewsync_harness::Signal;
 use viewsync_ops::Health;
 
 use crate::cluster::{Cluster, NO_EVICTION, SECURED, channel, eventually, group, http, members};

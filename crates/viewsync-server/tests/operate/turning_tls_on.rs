@@ -1,6 +1,6 @@
 //! What an operator is told on the way from plain text to TLS, and after a step that was missed.
 
-use rustix::process::Signal;
+use viewsync_harness::Signal;
 
 use crate::cluster::{Cluster, NO_EVICTION, channel, eventually, members};
 

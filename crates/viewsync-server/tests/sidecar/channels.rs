@@ -1,6 +1,6 @@
 //! Groups in which the sidecar is the member.
 
-use rustix::process::Signal;
+use viewsync_harness::Signal;
 use viewsync_resp::Value;
 
 use crate::client::{Client, STABLE, assert_error, eventually, words};

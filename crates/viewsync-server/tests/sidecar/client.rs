@@ -1,9 +1,10 @@
 //! A blocking RESP client.
 
 use std::io::{Read, Write};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::BytesMut;
+use viewsync_harness::Wait;
 use viewsync_resp::{Value, encode_command};
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
@@ -92,13 +93,6 @@ pub fn assert_error(reply: impl Into<Option<Value>>, start: &str) {
 }
 
 #[track_caller]
-pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        if let Some(found) = attempt() {
-            return found;
-        }
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        std::thread::sleep(Duration::from_millis(10));
-    }
+pub fn eventually<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
+    Wait { limit: PATIENCE, pause: Duration::from_millis(10) }.until(what, attempt)
 }

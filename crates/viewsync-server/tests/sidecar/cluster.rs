@@ -2,9 +2,10 @@
 
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::Command;
 
 use tempfile::TempDir;
+use viewsync_harness::{Process, Signal};
 
 use crate::client::{Client, PATIENCE, eventually};
 
@@ -16,7 +17,7 @@ pub struct Cluster {
     dir: TempDir,
     first_port: u16,
     size: u16,
-    pub servers: Vec<Child>,
+    pub servers: Vec<Process>,
     has_disks: bool,
 }
 
@@ -62,21 +63,22 @@ impl Cluster {
     }
 
     pub fn spawn(&mut self) {
-        self.servers = (0..self.size).map(|index| self.command(index).spawn().unwrap()).collect();
+        self.servers =
+            (0..self.size).map(|index| Process::spawn_in_test(self.command(index))).collect();
         // The Unix socket is bound first, so it is ready too.
         (0..self.size).for_each(|index| drop(self.tcp(index)));
     }
 
     /// Stops a server gracefully, and starts it with whatever the fleet file now says.
     pub fn restart(&mut self, index: u16) {
-        self.signal(index.into(), rustix::process::Signal::TERM);
+        self.signal(index.into(), Signal::TERM);
         self.start_again(index);
     }
 
     /// Starts a server that has been told to stop, or has been killed.
     pub fn start_again(&mut self, index: u16) {
         self.servers[usize::from(index)].wait().unwrap();
-        self.servers[usize::from(index)] = self.command(index).spawn().unwrap();
+        self.servers[usize::from(index)] = Process::spawn_in_test(self.command(index));
         drop(self.tcp(index));
     }
 
@@ -114,18 +116,14 @@ impl Cluster {
         Client::new(self.tcp(index))
     }
 
-    pub fn signal(&self, index: usize, signal: rustix::process::Signal) {
-        let pid = rustix::process::Pid::from_child(&self.servers[index]);
-        rustix::process::kill_process(pid, signal).unwrap();
+    pub fn signal(&self, index: usize, signal: Signal) {
+        self.servers[index].signal(signal).unwrap();
     }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for server in &mut self.servers {
-            let _ = server.kill();
-            let _ = server.wait();
-        }
+        self.servers.clear();
         for index in (0..self.size).filter(|_| std::thread::panicking()) {
             let log = std::fs::read_to_string(self.path(&format!("s{index}.log")));
             eprintln!("--- s{index}\n{}", log.unwrap_or_default());

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use viewsync_harness::Signal;
 use viewsync_resp::Value;
 
 use crate::client::{Client, STABLE, assert_error, eventually, words};

@@ -1,6 +1,6 @@
 //! A stop saves the client's state, and asks nothing of the client that a joiner does not.
 
-use rustix::process::Signal;
+use viewsync_harness::Signal;
 use viewsync_resp::Value;
 
 use crate::client::{Client, STABLE};

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::io::Write;
 use std::os::unix::net::UnixStream;
 
-use rustix::process::Signal;
 use viewsync::Fleet;
 use viewsync::tls::rustls::{ClientConnection, StreamOwned};
 use viewsync::tls::{DEFAULT_VALIDITY, client_config, issue_missing};
+use viewsync_harness::{Process, Signal};
 use viewsync_resp::Value;
 
 use crate::client::{Client, STABLE, assert_error, eventually};
@@ -48,7 +48,8 @@ fn every_socket_wants_the_token_and_a_reload_changes_it() {
 #[test]
 fn it_will_not_start_open_to_the_network() {
     let mut cluster = Cluster::prepare(1, "");
-    let exposed = cluster.command(0).args(["--client-listen", "0.0.0.0:0"]).spawn().unwrap();
+    let exposed =
+        Process::spawn(cluster.command(0).args(["--client-listen", "0.0.0.0:0"])).unwrap();
     cluster.servers.push(exposed);
     assert!(!eventually("the exit", || cluster.servers[0].try_wait().unwrap()).success());
     let log = std::fs::read_to_string(cluster.path("s0.log")).unwrap();
@@ -91,7 +92,8 @@ fn a_flood_of_strangers_disturbs_no_view() {
 #[test]
 fn a_reload_that_would_leave_the_client_port_open_is_refused_whole() {
     let mut cluster = Cluster::prepare(1, "insecure = true");
-    let exposed = cluster.command(0).args(["--client-listen", "0.0.0.0:0"]).spawn().unwrap();
+    let exposed =
+        Process::spawn(cluster.command(0).args(["--client-listen", "0.0.0.0:0"])).unwrap();
     cluster.servers.push(exposed);
     let socket = eventually("the socket", || UnixStream::connect(cluster.path("s0")).ok());
     Client::new(socket).call("PING");
