@@ -194,17 +194,7 @@ impl Layout {
             turn_delay: (dice.pick(&[0, 50, 500]), size >= LARGE_VIEW && dice.one_in(2)).0,
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),
             spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
-            spills_fail: true,
-            read_ahead_bytes: 0,
-            disks_hang: Arc::default(),
-            quick_return: false,
-            total_order: false,
-            saves: true,
-            disk_delay: MS,
-            stops_for_each_bad_disk: None,
-            cache: None,
-            durable: false,
-            records_between_checkpoints: 200,
+            ..Layout::plain(0, Delivery::default())
         }
     }
 }

@@ -8,6 +8,7 @@ mod message;
 mod recovery;
 #[cfg(test)]
 mod samples;
+mod standing;
 
 pub(crate) use data::{
     Ack, Agreed, Answer, Branch, Data, Gap, Header, News, Progress, ShareRequest, Wave,
@@ -21,4 +22,5 @@ pub use hello::MAGIC;
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES, probe_bytes};
 pub(crate) use message::*;
 pub(crate) use recovery::*;
-pub use recovery::{Standing, UNVERIFIED_CALLER};
+pub(crate) use standing::*;
+pub use standing::{Standing, UNVERIFIED_CALLER};

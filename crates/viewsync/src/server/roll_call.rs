@@ -11,22 +11,23 @@
 //! The first server sends each roll to all who are waiting. If they came to fetch it, hundreds would give
 //! up on it and dial again whenever it was busy, and so keep it busy.
 
+mod roll;
+mod stamp;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use viewsync_proto::{
-    AreRivals, Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Node, Note, ResumeQuestion,
-    SavedNote, StartQuestion, Time,
-};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use viewsync_proto::{AreRivals, Configuration, Name, Node, SavedNote, Time};
 
+use self::roll::{Answer, File, MOST_AT_ONCE, Message, ROLL_LASTS, Roll, Trace, encode};
+use self::stamp::{Candidate, Question};
+pub(super) use self::stamp::{Stamp, draw};
 use super::NotesAtStart;
 use crate::channel::{Channel, Inbox};
 use crate::config::Fleet;
@@ -43,262 +44,12 @@ const SHORTEST_REST: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(2);
 /// One wish brings everybody a roll, so in a large fleet one that has been heard is repeated less often.
 const REST_PER_SERVER: Duration = Duration::from_millis(40);
-/// Every open question pings its server, and hundreds of them would leave no time for the answers.
-const MOST_AT_ONCE: usize = 16;
-/// How long one call waits for the last of its answers.
-const ANSWER_WITHIN: Duration = Duration::from_secs(30);
-/// How long a server that gives no answer is left before it is asked again.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// A group with saved states nearly always resumes. Until it has had time to, its servers in a large fleet do not
 /// also ask to start it anew, which would take a roll for each change in who answers.
 const RESUMING_TAKES: Duration = Duration::from_secs(10);
-/// How long a server goes by a roll that it has been sent.
-const ROLL_LASTS: Duration = Duration::from_secs(15);
-
-/// A group that a server remembers or is about to join, and its configuration if that is known.
-type Trace = (Name, Option<Configuration>);
 
 /// The last roll that this server has been sent, and when.
 type Latest = Option<(Instant, Roll)>;
-
-#[derive(Encode, Decode)]
-enum Message {
-    /// To the first server.
-    #[n(0)]
-    CallTheRoll,
-    /// From it.
-    #[n(1)]
-    YourGroups,
-    #[n(2)]
-    Roll(#[n(0)] Roll),
-}
-
-#[derive(Encode, Decode)]
-#[cbor(map)]
-struct Answer {
-    /// See [`Stamp`].
-    #[n(0)]
-    stamp: u64,
-    #[n(1)]
-    traces: Vec<Trace>,
-    /// A server takes a roll only from the first server of its own file.
-    #[n(2)]
-    wants_the_roll: bool,
-    /// A number that is drawn once for each process.
-    #[n(3)]
-    process: u64,
-    #[n(4)]
-    file: File,
-}
-
-/// What a roll says of a server's fleet file.
-#[derive(Clone, Copy, PartialEq, Encode, Decode)]
-#[cbor(map)]
-struct File {
-    #[n(0)]
-    auto_init: bool,
-    #[n(1)]
-    layout_digest: u32,
-}
-
-/// A number that is drawn afresh at every start and every reload. From a server's answer on, its wish
-/// keeps rivals from starting. That ends with its process or its file, and so must the worth of the roll.
-/// So too when a group that has run comes to a stop: since any earlier roll it may have moved to others.
-/// And it may have run unseen, if a server that would start it has restarted, and so may have forgotten that.
-#[derive(Default)]
-pub(super) struct Stamp(Mutex<Option<Drawn>>);
-
-struct Drawn {
-    number: u64,
-    fleet: Arc<Fleet>,
-    waiting: BTreeMap<Name, Occasion>,
-    /// The processes of those whom this server has to call itself, as they last answered.
-    called: BTreeMap<Name, u64>,
-}
-
-/// What a group was last seen waiting with: the epoch in its note, and its participants' processes.
-type Occasion = (Option<Epoch>, BTreeMap<Name, u64>);
-
-impl Stamp {
-    /// `called` have answered this server after its roll, and so count only if they were running before it.
-    fn of(&self, fleet: &Arc<Fleet>, ready: &[Candidate], called: &BTreeMap<Name, u64>) -> u64 {
-        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        last.take_if(|drawn| !Arc::ptr_eq(&drawn.fleet, fleet));
-        let drawn = last.get_or_insert_with(|| Drawn {
-            number: draw(),
-            fleet: fleet.clone(),
-            waiting: BTreeMap::new(),
-            called: BTreeMap::new(),
-        });
-        for (server, &process) in called {
-            if drawn.called.insert(server.clone(), process) != Some(process) {
-                drawn.number = draw();
-            }
-        }
-        for Candidate { group, question, .. } in ready {
-            let occasion @ (epoch, _) = question.occasion();
-            let before = drawn.waiting.insert(group.clone(), occasion.clone());
-            // The first start of a fleet is spared a roll. With no note, each of the roster needs its own.
-            if before.map_or(epoch.is_some(), |before| before != occasion) {
-                drawn.number = draw();
-            }
-        }
-        drawn.number
-    }
-}
-
-pub(super) fn draw() -> u64 {
-    RandomState::new().hash_one(())
-}
-
-/// A group that waits for nothing but a roll call.
-struct Candidate {
-    id: GroupId,
-    group: Name,
-    question: Question,
-}
-
-enum Question {
-    /// With what this server has in its note, if that is legible.
-    Start(StartQuestion, Option<Note>),
-    Resume(ResumeQuestion),
-}
-
-impl Question {
-    fn occasion(&self) -> Occasion {
-        match self {
-            Question::Start(it, noted) => {
-                (noted.as_ref().map(|note| note.as_of.epoch), it.participants.clone())
-            }
-            Question::Resume(ResumeQuestion { member, note }) => {
-                (Some(note.as_of.epoch), [(member.server.clone(), member.stay.into())].into())
-            }
-        }
-    }
-}
-
-/// What the servers answered.
-#[derive(Clone, Default, Encode, Decode)]
-#[cbor(map)]
-struct Roll {
-    #[n(0)]
-    asked: BTreeSet<Name>,
-    /// With their stamps.
-    #[n(1)]
-    present: BTreeMap<Name, (u64, File)>,
-    #[n(2)]
-    waiting: Vec<Name>,
-    /// With the servers that have each.
-    #[n(3)]
-    traces: Vec<(Trace, Vec<Name>)>,
-    /// Of those who have answered this server itself.
-    #[cbor(skip)]
-    processes: BTreeMap<Name, u64>,
-}
-
-impl Roll {
-    /// Adds the answers of those among this fleet that have not been asked.
-    async fn call(mut self, channel: &Channel, fleet: &Fleet) -> Roll {
-        let servers = fleet.servers().iter().map(|spec| spec.name.clone());
-        let servers = servers.filter(|it| self.asked.insert(it.clone())).collect();
-        for (server, answer) in
-            ask_each(channel, servers, &Message::YourGroups, ANSWER_WITHIN).await
-        {
-            minicbor::decode(&answer).into_iter().for_each(|it| self.add(server.clone(), it));
-        }
-        self
-    }
-
-    fn add(&mut self, server: Name, answer: Answer) {
-        for trace in answer.traces {
-            match self.traces.iter_mut().find(|(known, _)| *known == trace) {
-                Some((_, holders)) => holders.push(server.clone()),
-                None => self.traces.push((trace, vec![server.clone()])),
-            }
-        }
-        self.waiting.extend(answer.wants_the_roll.then(|| server.clone()));
-        self.processes.insert(server.clone(), answer.process);
-        self.present.insert(server, (answer.stamp, answer.file));
-    }
-
-    /// Leaves for the next roll those whose stamps the last one lacked, and returns whether there are any.
-    /// Such a server may have got its file after a rival had answered. Meanwhile that one may have got its
-    /// own, and be late likewise for the roll of another first server, so that neither would see the other.
-    ///
-    /// All are left if any answer is from a process that the last roll lacked. A group may have moved from that
-    /// server to one that had answered already, and only the process that ran it is sure to remember.
-    fn put_off_newcomers(&mut self, last: &Roll) -> bool {
-        let before = self.waiting.len();
-        let is_steady = self.processes.iter().all(|(at, it)| last.processes.get(at) == Some(it));
-        self.waiting.retain(|it| is_steady && self.present.get(it) == last.present.get(it));
-        self.waiting.len() < before
-    }
-
-    async fn send_out(self, channel: Channel) {
-        ask_each(&channel, self.waiting.clone(), &Message::Roll(self), ROLL_LASTS).await;
-    }
-
-    fn is_fresh_for(&self, (me, stamp): (&Name, u64)) -> bool {
-        self.present.get(me).is_some_and(|it| it.0 == stamp)
-    }
-
-    /// Those that could tell a resuming member nothing. With the same file, they know of no servers that it lacks.
-    fn strangers(
-        &self,
-        me: &Name,
-        group: &Name,
-        own: &Configuration,
-        are_rivals: &AreRivals,
-    ) -> BTreeSet<Name> {
-        let layout = self.present[me].1.layout_digest;
-        let alike = self.present.iter().filter(|(_, (_, file))| file.layout_digest == layout);
-        let mut strangers = BTreeSet::from_iter(alike.map(|(server, _)| server.clone()));
-        for ((other, theirs), holders) in &self.traces {
-            if other == group || theirs.as_ref().is_none_or(|theirs| are_rivals(own, theirs)) {
-                holders.iter().for_each(|it| _ = strangers.remove(it));
-            }
-        }
-        strangers
-    }
-
-    /// Why the group may not start. What its own roster has of it is for the protocol to judge.
-    fn objection(
-        &self,
-        me: (&Name, u64),
-        (group, question, noted): (&Name, &StartQuestion, &Option<Note>),
-        wanted: &Configuration,
-        are_rivals: &AreRivals,
-    ) -> Option<String> {
-        let mut neighbours = question.neighbours.iter();
-        if self.asked.is_empty() {
-            return Some("the file's first server has given no roll yet".into());
-        } else if let Some(server) =
-            neighbours.find(|it| self.present.get(*it).is_none_or(|it| !it.1.auto_init))
-        {
-            return Some(format!("{server} does not answer, or does not set auto_init"));
-        }
-        // A server is sent only a roll that began after its stamp was drawn. So of two rivals, the one
-        // that got its file later goes by a roll that has them both.
-        if !self.is_fresh_for(me) {
-            return Some(
-                "the last roll is older than this server's file, or than the group's stop".into(),
-            );
-        }
-        self.traces.iter().find_map(|((other, configuration), holders)| {
-            if other == group {
-                // Whoever has noted the roster in this server's note or file tells of no other place.
-                let both = configuration.as_ref().zip(noted.as_ref());
-                let confirms = both.is_some_and(|(theirs, own)| {
-                    [&own.configuration.roster, &wanted.roster].contains(&&theirs.roster)
-                });
-                let holder = holders.iter().find(|it| !confirms && !wanted.lists(it))?;
-                return Some(format!("{holder} has a part in it, and is not on this roster"));
-            }
-            let is_rival = are_rivals(wanted, configuration.as_ref()?);
-            is_rival.then(|| format!("the application does not allow it beside {other}"))
-        })
-    }
-}
 
 /// One server's part in roll calls. It does not keep the server from shutting down.
 pub(super) struct RollCall {
@@ -531,48 +282,4 @@ impl RollCall {
             verdict(&mut state.node);
         }
     }
-}
-
-/// The replies that come in time.
-async fn ask_each(
-    channel: &Channel,
-    servers: Vec<Name>,
-    message: &Message,
-    within: Duration,
-) -> Vec<(Name, Bytes)> {
-    let (message, deadline) = (encode(message), Instant::now() + within);
-    if message.len() > MAX_MESSAGE_BYTES {
-        tracing::warn!("this fleet is too large for auto_init, so its groups need `init`");
-        return Vec::new();
-    }
-    let (turns, mut questions) = (Arc::new(Semaphore::new(MOST_AT_ONCE)), JoinSet::new());
-    for server in servers {
-        let question = insist(channel.clone(), server, message.clone(), turns.clone());
-        questions.spawn(timeout_at(deadline, question));
-    }
-    let mut replies = Vec::new();
-    while let Some(reply) = questions.join_next().await {
-        replies.extend(reply.ok().and_then(Result::ok));
-    }
-    replies
-}
-
-/// In a large fleet that is starting, some server is nearly always late. That must not void the whole call.
-async fn insist(
-    channel: Channel,
-    server: Name,
-    message: Bytes,
-    turns: Arc<Semaphore>,
-) -> (Name, Bytes) {
-    let _turn = turns.acquire().await;
-    loop {
-        match channel.ask(&server, message.clone()).await {
-            Ok(reply) => return (server, reply),
-            Err(_) => sleep(ASK_AGAIN_AFTER).await,
-        }
-    }
-}
-
-fn encode(answer: &impl Encode<()>) -> Bytes {
-    viewsync_proto::tagged::append(Vec::new(), answer).into()
 }
