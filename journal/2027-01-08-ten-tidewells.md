@@ -9,3 +9,7 @@
 
 The density asked for is six servers to a machine of one core, so it takes 1,000 machines. This design has never run at that density. So one copy runs first on 100 machines, where a failure is cheap.
 Sets of machines differ, so the one fleet that the ten are compared with runs again on 100 of the 1,000.
+
+## Second question: does a beat that follows lateness keep one copy alive?
+
+The first copy collapsed, since packets are dear on these machines. They are not on loopback, so only 100 such machines can compare the cures.
