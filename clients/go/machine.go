@@ -77,9 +77,16 @@ func (m *machine[State, Command, Result]) restore(data []byte) error {
 
 // Only those who begin an epoch find it new. The rest have the outcome from a snapshot.
 func (l *ledger) enter(epoch, origin string) {
-	if epoch != l.Epoch {
-		l.Epoch, l.Halted = epoch, l.Halted || origin == "may-have-lost"
+	if epoch != l.Epoch && origin == "may-have-lost" {
+		l.Halted = true
+		// What was lost, or its repair, may overrule any answer from before.
+		for _, session := range l.Sessions {
+			for number := range session.Answers {
+				session.Answers[number] = &answer{Halted: true}
+			}
+		}
 	}
+	l.Epoch = epoch
 }
 
 // The answer is nil if nobody can be waiting for one.

@@ -89,6 +89,9 @@ func (r *Replica[State, Command, Result]) handle(kind string, fields []any) (err
 		sent, answer := r.machine.deliver([]byte(fields[1].(string)))
 		if _, isOpen := r.open[sent.Number]; isOpen && sent.Client == r.client {
 			r.open[sent.Number] = answer
+			if sent.DespiteHalt && r.machine.Ledger.Halted && r.repaired == "" {
+				r.repaired = r.machine.Ledger.Epoch
+			}
 		}
 	case "view":
 		r.view, r.viewProblem = fields[0].(string), nil

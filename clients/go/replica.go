@@ -59,6 +59,8 @@ type Replica[State, Command, Result any] struct {
 	// The calls that are waiting, by number. None is below `oldest`.
 	open         map[uint64]*answer
 	oldest, last uint64
+	// The halted epoch in which this client began a repair.
+	repaired string
 }
 
 // Join takes part in a group through the sidecar at a URL, which is as for go-redis. It returns at once, and
@@ -132,8 +134,12 @@ func DespiteHalt(ctx context.Context) context.Context {
 }
 
 // Resume ends a halt, at every member. It is your word that the group may go on without what it has lost.
+// It returns [ErrHalted] if there was another loss since this replica began to repair. Repair it again.
 func (r *Replica[State, Command, Result]) Resume(ctx context.Context) error {
 	_, err := r.submit(ctx, call{resumes: true})
+	if err == nil || errors.Is(err, ErrHalted) {
+		r.change(func() { r.repaired = "" })
+	}
 	return err
 }
 
@@ -175,11 +181,11 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, what call)
 
 	for failure := ErrUnavailable; ; {
 		r.lock.Lock()
-		view, problem, changed := r.view, cmp.Or(r.problem, ctx.Err()), r.changed
+		view, problem, changed, repaired := r.view, cmp.Or(r.problem, ctx.Err()), r.changed, r.repaired
 		r.lock.Unlock()
 		if problem == nil {
 			if what.resumes && sent.Resume == "" {
-				sent.Resume = epochOf(view)
+				sent.Resume = cmp.Or(repaired, epochOf(view))
 				payload, _ = json.Marshal(sent)
 			}
 			// Tied to a view that is known to have total order.

@@ -91,6 +91,31 @@ func TestALossHaltsTheGroupUntilItIsResumed(t *testing.T) {
 	}
 }
 
+func TestASecondLossRefusesTheResumeOfAnEarlierRepair(t *testing.T) {
+	ctx, replica, restart := start(t, "order = 'total'")
+	expect(t, errorOf(replica.Execute(ctx, "lost")), nil)
+	restart(os.Kill)
+	expect(t, replica.Read(ctx, func([]string) {}), ErrHalted)
+	expect(t, errorOf(replica.Execute(DespiteHalt(ctx), "put back")), nil)
+	restart(os.Kill)
+	expect(t, replica.Read(ctx, func([]string) {}), ErrHalted)
+	expect(t, replica.Resume(ctx), ErrHalted)
+	expect(t, errorOf(replica.Execute(DespiteHalt(ctx), "put back again")), nil)
+	expect(t, replica.Resume(ctx), nil)
+}
+
+func TestNoAnswerOutlivesALoss(t *testing.T) {
+	m := machine[[]string, string, int]{initial: []byte("[]"), apply: add}
+	expect(t, m.reset(), nil)
+	command := []byte(`{"client": "a", "number": 1, "command": "line"}`)
+	m.deliver(command)
+	m.Ledger.enter("2", "may-have-lost")
+	m.deliver([]byte(`{"client": "b", "resume": "2"}`))
+	if _, again := m.deliver(command); !again.Halted || m.Ledger.Halted || len(m.State) != 1 {
+		t.Fatal(again, m.snapshot)
+	}
+}
+
 func TestAGroupWithoutTotalOrderIsSentNothing(t *testing.T) {
 	ctx, replica, _ := start(t, "")
 	for ctx.Err() == nil {

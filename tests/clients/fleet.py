@@ -51,9 +51,10 @@ class Fleet:
 
     def __exit__(self, failure, *_):
         for name, process in self.processes.items():
+            ended = process.poll()
             process.kill()
             process.wait()
             if failure:
                 lines = (self.path / f"{name}.log").read_text().splitlines()
-                print(f"--- {name}", *[it for it in lines if '" 200 ' not in it][-30:], sep="\n", file=sys.stderr)
+                print(f"--- {name}, exit status {ended}", *[it for it in lines if '" 200 ' not in it][-30:], sep="\n", file=sys.stderr)
         self.folder.cleanup()

@@ -84,6 +84,18 @@ class WithSidecars(unittest.TestCase):
         replicas[1].resume(PATIENCE_S)
         self.assertEqual(replicas[0].execute("afresh", PATIENCE_S), 2)
 
+    def test_a_second_loss_refuses_the_resume_of_an_earlier_repair(self):
+        replica, *_ = self.start(ORDERED)
+        for line in "lost", "put back":
+            replica.execute(line, PATIENCE_S, despite_halt=True)
+            self.fleet.signal(EVERYONE, SIGSTOP)
+            self.fleet.restart(EVERYONE, SIGKILL)
+            self.assertRaises(Halted, replica.read, len, PATIENCE_S)
+        self.assertRaises(Halted, replica.resume, PATIENCE_S)
+        replica.execute("put back again", PATIENCE_S, despite_halt=True)
+        replica.resume(PATIENCE_S)
+        self.assertEqual(replica.read(dict, PATIENCE_S), {0: "put back again"})
+
 
 class Ledger(unittest.TestCase):
     def deliver(self, machine, client, number, oldest=1):
@@ -98,6 +110,14 @@ class Ledger(unittest.TestCase):
         self.assertEqual([self.deliver(joiner, "a", 1), self.deliver(joiner, "a", 4, oldest=4)], [2, 3])
         self.assertEqual([self.deliver(joiner, "a", 3), joiner.deliver(b"\xff")], [None, None])
         self.assertEqual((len(joiner.state), list(joiner.ledger.sessions["a"].answers)), (3, [4]))
+
+    def test_no_answer_outlives_a_loss(self):
+        machine, command = Machine({}, append), b'{"client": "a", "number": 1, "oldest": 1, "command": "line"}'
+        machine.deliver(command)
+        machine.enter("2", "may-have-lost")
+        machine.deliver(b'{"client": "b", "number": 1, "oldest": 1, "resume": "2"}')
+        _, again = machine.deliver(command)
+        self.assertEqual((again.halted, machine.ledger.halted, len(machine.state)), (True, False, 1))
 
     def test_the_session_that_was_used_longest_ago_is_forgotten(self):
         machine = Machine({}, append)

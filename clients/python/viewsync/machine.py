@@ -85,9 +85,12 @@ class Machine(Generic[State, Command, Result]):
 
     def enter(self, epoch: str, origin: str) -> None:
         """Only those who begin an epoch find it new. The rest have the outcome from a snapshot."""
-        if epoch != self.ledger.epoch:
-            self.ledger.epoch = epoch
-            self.ledger.halted |= origin == "may-have-lost"
+        if epoch != self.ledger.epoch and origin == "may-have-lost":
+            self.ledger.halted = True
+            # What was lost, or its repair, may overrule any answer from before.
+            for session in self.ledger.sessions.values():
+                session.answers = dict.fromkeys(session.answers, Answer(halted=True))
+        self.ledger.epoch = epoch
 
     def deliver(self, payload: bytes) -> tuple[Message, Answer] | None:
         try:

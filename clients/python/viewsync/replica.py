@@ -38,6 +38,7 @@ class Replica(Generic[State, Command, Result]):
         self._sidecar, self._group, self._machine = Sidecar(url), group, Machine(initial, apply)
         self._client, self._numbers = secrets.token_hex(12), itertools.count(1)
         self._open: dict[int, Answer | None] = {}  # oldest first
+        self._repaired = ""  # the halted epoch in which this client began a repair
         self._member = Member(self._sidecar, group, self._machine, self._hear)
         self._member.thread.start()
 
@@ -68,7 +69,10 @@ class Replica(Generic[State, Command, Result]):
                     return look(self._machine.state)
 
     def resume(self, timeout: float = TIMEOUT_S) -> None:
-        """Ends a halt, at every member. It is your word that the group may go on without what it has lost."""
+        """Ends a halt, at every member. It is your word that the group may go on without what it has lost.
+
+        It raises `Halted` if there was another loss since this replica began to repair. Repair it again.
+        """
         self._submit(timeout, resumes=True)
 
     def close(self, timeout: float = 60.0) -> None:
@@ -88,6 +92,8 @@ class Replica(Generic[State, Command, Result]):
     def _hear(self, message: Message, answer: Answer) -> None:
         if message.client == self._client and message.number in self._open:
             self._open[message.number] = answer
+            if message.despite_halt and self._machine.ledger.halted:
+                self._repaired = self._repaired or self._machine.ledger.epoch
 
     def _submit(
         self, timeout: float, command: Raw = NOTHING, resumes: bool = False, despite_halt: bool = False
@@ -110,7 +116,7 @@ class Replica(Generic[State, Command, Result]):
         member, is_in_doubt, problem = self._member, False, "there was no time to send it"
         while view := self._await_view(deadline):
             if resumes and not message.resume:
-                message.resume = view.decode().partition("#")[0]
+                message.resume = self._repaired or view.decode().partition("#")[0]
             try:
                 # Tied to a view that is known to have total order.
                 send = "SEND", self._group, json.encode(message), "VIEW", view
@@ -120,6 +126,8 @@ class Replica(Generic[State, Command, Result]):
                 is_in_doubt |= bool(message.command) and not problem.startswith(NOT_SENT)
             else:
                 answer = self._open[message.number]
+                if answer and resumes:
+                    self._repaired = ""
                 if answer and answer.halted:
                     raise InDoubt(HALTED) if is_in_doubt else Halted(HALTED)
                 if answer:
