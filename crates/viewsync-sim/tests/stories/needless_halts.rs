@@ -1,4 +1,4 @@
-//! A view of two that loses a member during a move has all of its data at the other.
+//! A view that loses half of its members during a view change has all of its data at the rest.
 
 use viewsync_proto::Origin;
 use viewsync_sim::{Disk, MS, SECOND};
@@ -35,12 +35,24 @@ fn known_issue_a_view_of_two_recovers_beside_a_learner_that_seems_to_be_ahead() 
 
 /// The survivor has accepted a view that admits a joiner, and the other member comes back with no note.
 #[test]
-#[should_panic(expected = "it waits for an operator: FewNotes")]
-fn known_issue_a_view_of_two_recovers_although_it_was_admitting_a_joiner() {
+fn a_view_of_two_recovers_although_it_was_admitting_a_joiner() {
     let (mut stage, [a, b], [x]) = Stage::with_spares::<2, 1>();
     stage.edit(&[a, b, x]);
     stage.until_it(a, "accepted a proposal");
     stage.lose_last_words(b);
     stage.restart(b, Disk::Empty);
+    assert_recovers_whole(stage);
+}
+
+/// The second to die lives just long enough for a survivor to accept a view without the first.
+#[test]
+fn half_of_a_view_recovers_although_the_other_half_died_one_by_one() {
+    let (mut stage, [a, _, c, d]) = Stage::of();
+    stage.send_until_stable(a);
+    stage.crash(d);
+    stage.until_it(a, "accepted a proposal");
+    stage.lose_last_words(c);
+    stage.restart(c, Disk::Empty);
+    stage.start(d, Disk::Empty);
     assert_recovers_whole(stage);
 }
