@@ -7,6 +7,7 @@
 mod calls;
 mod channel;
 mod client;
+mod heap;
 mod replies;
 mod request;
 mod seat;
@@ -91,6 +92,7 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
     tokio::select! {
         biased;
         () = channels.run() => {}
+        () = heap::keep_trimmed() => {}
         () = follow_reloads(&server, secrets, gate) => {}
         () = listener.serve(|| Client::new(seats.clone(), channels.clone(), unread.open())) => {}
         () = async {
