@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -23,10 +23,17 @@ FULL_FAULTS = 500
 AUDIT = Path("../shared/audit/audit")
 
 
+def _part(text: str) -> tuple[int, int]:
+    first, step = map(int, text.split("/"))
+    if not 1 <= first <= step:
+        raise argparse.ArgumentTypeError("N must be from 1 to M")
+    return first, step
+
+
 def _arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="check/run", description=__doc__)
     add = parser.add_argument
-    forms = "short: each kind of bout once. crowded: most of them, in eight fleets at once. full: 30 minutes"
+    forms = "short: each bout once. crowded: most of them, in eight fleets at once. full: 30 minutes a batch"
     add("form", choices=plans.FORMS, help=forms)
     add("--seconds", type=int, help="go on for this long instead")
     add(
@@ -36,6 +43,8 @@ def _arguments() -> argparse.Namespace:
         help="for the faults and the load; default: a new one",
     )
     add("--only", nargs="+", metavar="FLEET", help="run only these fleets")
+    add("--part", type=_part, default=(1, 1), metavar="N/M", help="run every Mth batch, from the Nth")
+    add("--merge", nargs="+", type=Path, metavar="DIR", help="run nothing, and add up these parts' verdicts")
     add("--bouts", nargs="+", default=[], metavar="BOUT", help="play only these bouts")
     add("--out", type=Path, help="where to keep the record; default: under target/check, if anything fails")
     # Gains: a kept record is judged without being driven again; the time saved was not measured. Off because it tests
@@ -93,6 +102,24 @@ def _judge(fleets: list[plans.Plan], out: Path) -> dict[str, dict[str, Verdict]]
     return verdicts
 
 
+def _merge(parts: list[Path], fleets: list[plans.Plan]) -> tuple[report.Verdicts, dict]:
+    """The parts of one run, which is only as long as the shortest of them."""
+    runs = [json.loads((part / "run.json").read_text()) for part in parts]
+    verdicts: report.Verdicts = defaultdict(dict)
+    for part in parts:
+        for name, each in json.loads((part / "verdicts.json").read_text()).items():
+            for where, found in each.items():
+                if where in verdicts[name]:
+                    sys.exit(f"{where} is in two parts")
+                verdicts[name][where] = Verdict(**found | {"figures": Counter(found["figures"])})
+    if missing := [plan.name for plan in fleets if plan.name not in verdicts["probes"]]:
+        sys.exit(f"no part has {', '.join(missing)}")
+    if len({run["commit"] for run in runs}) > 1:
+        sys.exit("the parts ran different commits")
+    seeds = ", ".join(dict.fromkeys(str(run["seed"]) for run in runs))
+    return verdicts, runs[0] | {"seed": seeds, "seconds": min(run["seconds"] for run in runs)}
+
+
 def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool) -> list[str]:
     """What makes a run too thin to count, even if nothing is broken."""
     loaded = ("stable-means-saved", "no-seat-sold-twice")
@@ -113,26 +140,33 @@ def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool)
     return found
 
 
-def main() -> None:
-    arguments = _arguments()
-    fleets = [plan for plan in plans.FORMS[arguments.form] if plan.name in (arguments.only or [plan.name])]
-    out = (arguments.out or Path(f"target/check/{arguments.form}-{arguments.seed}")).resolve()
+def _run(fleets: list[plans.Plan], out: Path, arguments: argparse.Namespace) -> tuple[report.Verdicts, dict]:
     if not arguments.judge:
         _drive(fleets, out, arguments)
     began = time.monotonic()
     verdicts = _judge(fleets, out)
     (out / "verdicts.json").write_text(json.dumps(verdicts, default=vars, indent=1))
-    print(report.as_text(verdicts))
     print(f"judged in {time.monotonic() - began:.0f} s, {'with' if AUDIT.exists() else 'without'} the audit")
-    run = json.loads((out / "run.json").read_text())
-    whole = arguments.form == "full" and arguments.seconds is None and not (arguments.only or arguments.bouts)
+    return verdicts, json.loads((out / "run.json").read_text())
+
+
+def main() -> None:
+    arguments = _arguments()
+    form, (first, step) = plans.FORMS[arguments.form], arguments.part
+    named = (plan for plan in form if plan.name in (arguments.only or [plan.name]))
+    if not (fleets := [plan for plan in named if (plan.batch - first) % step == 0]):
+        sys.exit("no fleet matches --only and --part")
+    out = (arguments.out or Path(f"target/check/{arguments.form}-{arguments.seed}")).resolve()
+    verdicts, run = _merge(arguments.merge, fleets) if arguments.merge else _run(fleets, out, arguments)
+    print(report.as_text(verdicts))
+    is_narrowed = arguments.seconds is not None or arguments.bouts or len(fleets) < len(form)
     failures = [f"{name} is broken" for name, each in verdicts.items() if report.total(each).broken]
-    failures += _shortfalls(verdicts, run, whole)
+    failures += _shortfalls(verdicts, run, arguments.form == "full" and not is_narrowed)
     if arguments.publish:
         report.publish(verdicts, run, failures)
     if failures:
-        sys.exit(f"FAILED: {'; '.join(failures)}. The record is in {out}")
-    if not arguments.out:
+        sys.exit(f"FAILED: {'; '.join(failures)}" + ("" if arguments.merge else f". The record is in {out}"))
+    if not (arguments.out or arguments.merge):
         shutil.rmtree(out)
     print("ok")
 

@@ -167,7 +167,23 @@ _SHORT = (
 )
 # The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
 _CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)
-FORMS = {"short": _SHORT, "crowded": _CROWDED, "full": _FULL}
+# Each takes about five cores, and should have eight. A heavy fleet that is short of CPU is seconds behind with
+# no fault at all, and the judges of paths can then say nothing about it.
+_FULL_BATCHES = (
+    ("heavy-larger", "tight", "cache-stops"),
+    ("heavy-larger-safe", "quiet", "cache-durable"),
+    ("heavy", "operated", "ordered-durable"),
+    ("heavy-safe", "cache-operated", "stops"),
+    ("larger", "cache-large", "patient"),
+    ("small", "cache-small", "durable"),
+    ("large", "ordered", "cache-joins"),
+)
+_BATCH_OF = {name: number for number, names in enumerate(_FULL_BATCHES, 1) for name in names}
+FORMS = {
+    "short": _SHORT,
+    "crowded": _CROWDED,
+    "full": tuple(replace(plan, batch=_BATCH_OF[plan.name]) for plan in _FULL),
+}
 
 
 def find(form: str, name: str) -> Plan:

@@ -120,3 +120,4 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
 - **A loss that seeds found:** [an old disk as a witness](2027-01-08-an-old-disk-as-witness.md)
 - **Checked from outside:** [the request path, total order, upgrades and dry runs](2027-01-08-independent-test-3.md)
 - **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md)
+- **The full outside check:** [making it hold](2027-01-08-making-the-outside-check-hold.md)

@@ -7,9 +7,6 @@
 # parts: 7
 set -euo pipefail
 
-fleets=$(python3 -B -c "from check.plans import FORMS
-print(*(plan.name for plan in FORMS['short'] if (plan.batch - ${1:-1}) % ${2:-1} == 0))")
 # The parts share the clients that this installs.
 flock target/check.lock check/run --help >/dev/null
-# shellcheck disable=SC2086
-check/run short --only $fleets
+check/run short --part "${1:-1}/${2:-1}"

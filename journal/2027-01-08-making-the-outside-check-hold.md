@@ -1,0 +1,39 @@
+# Making the full outside check hold
+
+**The problem.** No full run had held on this design. [The last](2027-01-06-the-last-look.md#the-full-outside-check) failed in three ways, and none was traced. The short form, which draws fresh seeds in CI, had also failed twice.
+
+## The question for many machines
+
+Do all 21 fleets hold for 30 minutes when each has the CPU that it needs? One machine cannot say. `heavy` alone takes 2.5 cores and `larger` 2.6, and I estimate 35 to 40 for all. The last run had 18. So the full form is now seven batches, each for a machine of eight cores, and `--merge` adds up their verdicts. No fleet, load, bout, judge or limit changed.
+
+My first estimate was 22 cores. It came from fleets that were already starved, and so used less.
+
+## A sidecar grew by 5 MiB
+
+It was no leak. I sampled `mallinfo2` in the sidecars of `larger`, through a preloaded library. Between floods one of them had 1.5 to 1.9 MiB in use for eleven minutes, while its heap stood at 4.6, then 8.3, then 4.6 MiB. glibc returns only the top of its heap, so one small allocation keeps a whole flood resident until it happens to be freed. The old record is gone, so that this was the cause there is an inference from the size of the step.
+
+| option | |
+| --- | --- |
+| `malloc_trim` every 5 s | Chosen. It is one call, and leaves the allocator's fast path alone |
+| mimalloc, as in the cache | Not tried. It too [keeps freed memory unless it is told](2027-01-08-a-file-of-6000.md), and would change every figure of the sidecar |
+
+My first guess was a buffer for each of 23 connections that kept its largest size. The deframer frees its buffer after each frame.
+
+## Half of a view waited for `force` (seed 2979705817)
+
+Five of a view of ten were killed, and one came back with an empty disk. The five kills took 5.5 ms, which is time for the last victims to help the survivors accept a view without the first. A member that has accepted a successor was no witness for the rule that the group has not moved, although it did count for "nothing lost". So `status` said that nothing was lost, and asked for `force`. The manual promises that half of a view recovers by itself. It was a known issue, but only for a view of two during a move.
+
+The record has no debug log, so I aimed a scratch bout at that moment: it kills the second of four as soon as a survivor logs its acceptance, and empties the disks. The old build needed `force` in 5 bouts of 5, and the new in 0 of 7. Spacing the kills by 1.5 ms, my first try, did not hit it.
+
+| option | |
+| --- | --- |
+| Excuse the wait in the check when a survivor is an acceptor | I nearly did. But a rack that loses power kills its servers milliseconds apart, and the manual makes no such exception |
+| Count such members, if they never stopped | Chosen: `half_outlived_last_run` |
+
+**Why it is safe.** If a successor was decided, one of any half accepted it last. Half of that successor answer that they never installed it, so it decided nothing. It keeps a majority of the view, and so lists one of our half. So any epoch that began from either view needed that member, which never stopped and has confirmed no other founder. Every server that any answer names must still take part. Members that resumed from a file are left out of the rule, since the model of restarts does not have it.
+
+`spec/reconfiguration.pml` has the rule under `ACCEPTORS=1`. It holds with emptied and restored disks and with truthful orders, although such a recovery is exempt from the assumption that somebody remembers a move. One more search, `START=15 NAMED=whole DISKS=lossy CHANGES=1`, held with 5,116,383 states. Without `successor_never_runs` or `acceptor_has_one_founder` it finds two live epochs. All 607 stories passed, and so did 2,000 seeds and 600 durable ones from 55000000.
+
+## A forced view took 7.3 s (seed 52734405)
+
+The servers were stalled for 54 to 65% of the time. By their logs, `force` took 3.2 s to survey the fleet, and the founder installed the view 0.33 s after it had the plan. So the view came after 3.5 s. The driver then took 3.4 s to notice, since it asks the servers in turn over new TLS connections. I changed nothing: the measure errs on the strict side, and CI gives the lane cores of its own.
