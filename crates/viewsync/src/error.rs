@@ -152,7 +152,7 @@ pub enum AskError {
     /// It may have acted on the request, or may yet. The connection broke or fell silent, or it gave no reply.
     #[error("the request may or may not have been carried out")]
     NoReply,
-    /// The request is larger than [`MAX_MESSAGE_BYTES`].
+    /// The request is larger than [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES).
     #[error("the request is too large")]
     TooLarge,
 }

@@ -31,12 +31,12 @@ impl Node {
         self.touch(group).into_iter().for_each(|group| group.use_reserve(uses));
     }
 
-    /// False if a send would find the queue full. An [`Action::Room`] follows when it no longer is.
+    /// False if a send would find the queue full. An [`Action::Room`](crate::Action::Room) follows when it no longer is.
     pub fn has_room(&self, group: GroupId) -> bool {
         self.groups.get(&group).is_none_or(|slot| slot.group.has_room())
     }
 
-    /// Begins to find out whether `view` is still current. An [`Action::Barrier`] gives the answer.
+    /// Begins to find out whether `view` is still current. An [`Action::Barrier`](crate::Action::Barrier) gives the answer.
     pub fn barrier(&mut self, group: GroupId, view: ViewId) -> Result<BarrierId, Refusal> {
         self.touch_streams(group).ok_or(Refusal::NotMember)?.barrier(view)
     }

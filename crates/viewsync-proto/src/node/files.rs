@@ -15,7 +15,7 @@ use crate::wire::{self};
 
 /// Saved files.
 impl Node {
-    /// Says that the driver carries out [`Action::File`]. Without that, a stop saves nothing.
+    /// Says that the driver carries out [`Action::File`](crate::Action::File). Without that, a stop saves nothing.
     pub fn keep_files(&mut self) {
         self.host.keeps_files = true;
     }
@@ -72,7 +72,7 @@ impl Node {
         self.host.files.get(&wire::digest([&**group])).is_some_and(|file| file.head().is_some())
     }
 
-    /// Answers the group's oldest [`Action::File`] that has had no answer. Only a read has any records.
+    /// Answers the group's oldest [`Action::File`](crate::Action::File) that has had no answer. Only a read has any records.
     pub fn handle_file(&mut self, now: Time, group: &Name, result: Result<Vec<Bytes>, String>) {
         self.file(group).handle_reply(now, result);
     }
@@ -98,7 +98,7 @@ impl Node {
         self.file(&group).know_log(head);
     }
 
-    /// Answers the group's [`Action::Append`].
+    /// Answers the group's [`Action::Append`](crate::Action::Append).
     pub fn handle_append(&mut self, now: Time, group: &Name, result: Result<(), String>) {
         self.file(group).handle_append(now, result);
     }
