@@ -224,7 +224,8 @@ impl Group {
         let is_whole = logging.trail.is_some() && cx.is_log_whole();
         let (now, log) = (cx.now, &cx.file().log);
         let is_recorded = logging.unsynced.back().is_some_and(|(at, ..)| *at == log.end());
-        if logging.trail.is_some() && !is_recorded && member.has_unsynced() {
+        let is_waiting = member.has_unsynced() || !log.has_synced_votes();
+        if logging.trail.is_some() && !is_recorded && is_waiting {
             logging.unsynced.push_back((log.end(), member.streams().all_held(), now));
         }
         let synced = logging.unsynced.iter().take_while(|(at, ..)| is_whole && log.has_synced(*at));

@@ -80,6 +80,11 @@ impl Backings {
         self.0.iter().filter(move |it| it.epoch > epoch)
     }
 
+    /// Whether the server has confirmed this epoch, or a later one.
+    pub fn reach(&self, epoch: Epoch) -> bool {
+        self.0.iter().any(|it| it.epoch >= epoch)
+    }
+
     pub fn is_well_formed(&self) -> bool {
         let mut rosters = self.0.iter().flat_map(|it| &it.keepers);
         self.0.len() <= MOST_BACKINGS && rosters.all(|it| it.len() <= MAX_MEMBERS)

@@ -1,7 +1,7 @@
 //! What a member on another continent costs when a near one fails.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{Layout, Load, MS, Micros, Path, SECOND};
+use viewsync_sim::{Disk, Layout, Load, MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -60,4 +60,22 @@ fn an_idle_group_with_punctual_distant_members_drops_a_paused_one_in_time() {
 fn an_idle_group_with_distant_members_drops_a_paused_one_in_time() {
     let took = time_for_an_idle_group_to_drop_a_paused_member(250 * MS);
     assert!(took <= 5 * SECOND, "there is no view in time");
+}
+
+/// It is too near to be dropped, and each view change waits several round trips for it.
+#[test]
+#[should_panic(expected = "a send is not stable in time")]
+fn known_issue_sends_are_stable_in_time_through_view_changes_that_a_distant_member_leads() {
+    for (round_trip, later) in (15..30).flat_map(|it| [580, 600, 620].map(|ms| (ms, it * 100))) {
+        let (mut stage, ranks @ [first, sender, .., joiner]) = Stage::of::<5>();
+        ranks[1..].iter().for_each(|&it| stage.set_path(it, first, Path::Slow(round_trip * MS)));
+        stage.send(sender);
+        stage.wait(later * MS);
+        stage.restart(joiner, Disk::Kept);
+        let message = stage.send(sender);
+        stage.wait(2500 * MS);
+        stage.restart(joiner, Disk::Kept);
+        stage.wait(2500 * MS);
+        assert!(stage.is_stable(message), "a send is not stable in time");
+    }
 }

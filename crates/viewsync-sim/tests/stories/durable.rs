@@ -1,7 +1,7 @@
 //! Durable groups: nothing is said before it is on disk, and a power cut needs no operator.
 
-use viewsync_proto::{Delivery, Origin, Phase, Refusal, SendError};
-use viewsync_sim::{Disk, Health, Layout, MS, MessageId, SECOND};
+use viewsync_proto::{Delivery, Origin, Phase, Refusal, SendError, Why};
+use viewsync_sim::{Disk, Health, Layout, MS, MessageId, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -368,4 +368,74 @@ fn an_old_disk_of_an_earlier_identity_proves_nothing() {
     stage.start(a, Disk::Kept);
     stage.wait(5 * SECOND);
     assert_eq!((stage.count("resumed its place"), stage.epochs()), (1, 2));
+}
+
+/// The founder has a note of its epoch, and never had a log of it.
+#[test]
+fn a_disk_that_is_older_than_a_founding_which_it_confirmed_proves_nothing() {
+    let (mut stage, both @ [a, b], _) = after_a_sale();
+    cut_power(&mut stage, &both);
+    both.into_iter().for_each(|server| stage.start(server, Disk::LostSave));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[]));
+    let founder = stage.until_anyone("installed a view");
+    cut_power(&mut stage, &both);
+    stage.start(founder, Disk::Kept);
+    stage.start(a + b - founder, Disk::OldSave(9));
+    stage.force_as_asked();
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_member_whose_vote_waits_for_a_hung_disk_is_named() {
+    let (mut stage, both, sale) = after_a_sale::<2>();
+    cut_power(&mut stage, &both);
+    stage.start_all(&both);
+    let hung = stage.until_anyone("began a ballot");
+    stage.set_health(hung, Health::Hung);
+    stage.wait(SECOND);
+    for server in both {
+        let waits = stage.status(server, 0).unwrap().waiting_for;
+        assert_eq!(stage.named(&waits), [(hung, Why::Lagging)]);
+    }
+    stage.set_health(hung, Health::Sound);
+    assert_returns_whole(&mut stage, &both, sale);
+}
+
+/// It learns how its view ended, and searches for chunks that the others have let go of.
+#[test]
+fn a_recovery_does_not_wait_for_an_old_disk_to_fetch_a_cut() {
+    let (mut stage, everyone @ [a, old, leaver], sale) = after_a_sale();
+    for _ in 0..40 {
+        let later = stage.send_bytes(a, 200_000, false).unwrap();
+        stage.until(|stage| stage.is_stable(later));
+    }
+    stage.leave(leaver, 0);
+    stage.until_it(leaver, "left the view");
+    stage.isolate(old);
+    stage.wait(A_MOMENT);
+    cut_power(&mut stage, &everyone);
+    stage.heal();
+    stage.start(old, Disk::OldSave(9));
+    stage.start_all(&everyone);
+    stage.join(leaver, 0);
+    stage.until_it(old, "fetching chunks of a cut");
+    stage.wait(SECOND);
+    assert_eq!(stage.epochs(), 2);
+    assert_returns_whole(&mut stage, &everyone, sale);
+}
+
+/// Nothing can be committed until a second disk has the state.
+#[test]
+#[should_panic(expected = "no send is stable in time")]
+fn known_issue_a_new_durable_epoch_takes_sends_in_time_however_long_its_state_takes_to_copy() {
+    let mut slow = Layout { snapshot_ballast: 4 << 20, ..layout(2) };
+    slow.wiring.buffer_bytes = 4 << 10;
+    let (mut stage, [a, b]) = Stage::from(slow);
+    stage.set_paths(&[a], &[b], Path::Slow(10 * MS));
+    stage.restart(b, Disk::Empty);
+    stage.until(|stage| stage.epochs() == 2);
+    let sale = stage.send(a);
+    stage.wait(5 * SECOND);
+    assert!(stage.is_stable(sale), "no send is stable in time");
 }

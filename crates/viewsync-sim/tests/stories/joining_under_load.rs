@@ -134,3 +134,32 @@ fn a_joiner_catches_up_with_applications_that_are_as_slow_as_its_own_and_never_i
     stage.servers().for_each(|server| stage.set_pace(server, 0, 20 * MS));
     assert_eq!(attempts_to_finish(&mut stage, 4_000), 1);
 }
+
+/// A donor that waits for a learner is idle, so it cannot tell that its own application has recovered.
+#[test]
+#[should_panic(expected = "the group keeps the joiner's pace")]
+fn known_issue_a_slow_joiner_sets_the_pace_only_while_its_donor_is_slow_too() {
+    let mut stage = begin::<3>(layout(3, 0, true), 0);
+    let donor = stage.until_anyone("began to feed a learner");
+    stage.set_pace(JOINER, 0, 380 * MS);
+    for donor_takes in [0, 70 * MS] {
+        stage.set_pace(donor, 0, donor_takes);
+        for turn in 0..25 {
+            stage.send_bytes(turn % 2, 20_000, false).unwrap();
+            stage.wait(80 * MS);
+        }
+    }
+    stage.set_pace(donor, 0, 0);
+    let message = stage.send(0);
+    stage.wait(5 * SECOND);
+    assert!(stage.is_stable(message), "the group keeps the joiner's pace");
+}
+
+#[test]
+#[should_panic(expected = "the senders wait for the joiner")]
+fn known_issue_senders_go_on_while_a_joiner_with_no_disk_slowly_loads_its_snapshot() {
+    let mut stage = begin::<3>(layout(3, 8, false), 0);
+    stage.set_pace(JOINER, 0, 40 * MS);
+    load(&mut stage, 4_000, SECOND);
+    assert!(load(&mut stage, 4_000, 5 * SECOND) > 0.0, "the senders wait for the joiner");
+}

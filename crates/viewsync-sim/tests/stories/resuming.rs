@@ -333,3 +333,26 @@ fn two_resumed_members_of_three_propose_nothing_when_the_third_falls_silent_befo
     stage.until_view_of(&everyone);
     assert_eq!(stage.epochs(), 1);
 }
+
+#[test]
+fn a_member_that_resumes_keeps_the_promise_that_it_made_before_its_stop() {
+    let (mut stage, [a, b, c, _, e], []) = Stage::with_spares();
+    stage.crash(e);
+    stage.until_it(a, "proposed");
+    stage.pause(a, true);
+    stage.isolate(a);
+    stage.until_it(b, "proposed");
+    stage.lose_last_words(b);
+    stage.crash(b);
+    stage.shut_down(&[c]);
+    stage.start(c, Disk::Kept);
+    stage.until_it(c, RESUMED);
+
+    // The first coordinator wakes, and repeats its proposal to that member alone.
+    let accepted = stage.count("accepted a proposal");
+    stage.set_paths(&[a], &[c], Path::Open);
+    stage.resume(a);
+    stage.wait(400 * MS);
+    assert_eq!(stage.count("accepted a proposal"), accepted);
+    assert_eq!(stage.count("gave way to a rival coordinator"), 1);
+}

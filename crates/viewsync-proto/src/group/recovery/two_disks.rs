@@ -31,7 +31,9 @@ impl<'a> Answers<'a> {
         let is_latest = match note.as_of.epoch == last.id.epoch {
             true => note.as_of <= last.id.next(),
             false => {
-                note.as_of.number <= 2 && note.configuration.roster.len() >= keepers.len().min(2)
+                note.as_of.number <= 2
+                    && note.configuration.roster.len() >= keepers.len().min(2)
+                    && self.has_a_log_that_confirmed(note)
             }
         };
         let may_hide_more =
@@ -48,6 +50,11 @@ impl<'a> Answers<'a> {
             && answers.filter(|it| reach_of(it, note).is_none()).count()
                 <= usize::from(keepers.len() > 1)
             && self.iter().all(|it| it.split.is_none() && !may_hide_more(it))
+    }
+
+    /// Otherwise the note's epoch began without these states, or they are old copies.
+    fn has_a_log_that_confirmed(&self, note: &Note) -> bool {
+        self.iter().any(|it| reach_of(it, note).is_some() && it.backings.reach(note.as_of.epoch))
     }
 
     /// The rosters of that view and of all that may have followed it, unless one of those needed no two disks.
