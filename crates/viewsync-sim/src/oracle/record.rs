@@ -41,6 +41,8 @@ pub(crate) struct Oracle {
     pub(super) sends: Vec<SendRecord>,
     pub(super) refused: State,
     pub(super) largest_send: usize,
+    /// In bytes. Only a cache's counts, since any other is no larger than its ballast.
+    pub largest_snapshot: usize,
     /// An epoch has begun, and [`Oracle::check_founding`] has yet to look at the servers.
     pub(super) just_founded: Option<ViewId>,
 }
@@ -114,6 +116,7 @@ impl Oracle {
             sends: Vec::new(),
             refused: State::default(),
             largest_send: 0,
+            largest_snapshot: 0,
             just_founded: None,
         }
     }

@@ -6,7 +6,7 @@
 //! To break it excuses an epoch only where its servers saw just what they would after a plain restart
 //! of a majority: a survivor, and a note at every server of the roster, some from an old backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use viewsync_proto::{Epoch, Name, Note, View};
@@ -29,8 +29,9 @@ pub(super) struct Participants {
     with_note: BTreeSet<Name>,
     /// Those of them that had state in memory.
     survivors: BTreeSet<Name>,
-    /// The application's settings in their files.
-    app_settings: BTreeSet<Bytes>,
+    /// The application's settings in the file of each. One that has left the group and answered
+    /// again can confirm only its last answer.
+    app_settings: BTreeMap<Name, Option<Bytes>>,
 }
 
 impl Participants {
@@ -68,7 +69,7 @@ impl World {
             all.once_named.extend(records.named_by_lost_notes().cloned());
             all.with_note.extend(records.note().legible().map(|_| name.clone()));
             all.survivors.extend(has_state.then(|| name.clone()));
-            all.app_settings.extend(records.file.as_ref().map(|file| file.app.clone()));
+            all.app_settings.insert(name.clone(), records.file.as_ref().map(|it| it.app.clone()));
         }
     }
 
@@ -92,7 +93,7 @@ impl World {
         let notes =
             participants.notes.iter().chain(&participants.answered_notes).filter(is_earlier);
         let noted = notes.max_by_key(|note| note.as_of).map(|note| &note.configuration.app);
-        let mut settings = participants.app_settings.iter().chain(noted);
+        let mut settings = participants.app_settings.values().flatten().chain(noted);
         let files_agree = settings.all(|it| *it == first.configuration.app);
         require!(
             first.id.number > 1 || first.app_settings_in_doubt != files_agree,
