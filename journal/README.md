@@ -121,3 +121,4 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
 - **Checked from outside:** [the request path, total order, upgrades and dry runs](2027-01-08-independent-test-3.md)
 - **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md)
 - **The full outside check:** [making it hold](2027-01-08-making-the-outside-check-hold.md)
+- **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md), [twelve failures traced](2027-01-08-twelve-seeds-traced.md)

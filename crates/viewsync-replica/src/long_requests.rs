@@ -53,3 +53,22 @@ fn a_session_that_asks_seldom_gets_as_many_turns_as_one_that_asks_all_the_time()
     }
     assert!(turns[0] > 50 && turns[0].abs_diff(turns[1]) <= 1, "{turns:?}");
 }
+
+/// It waits in the same line, behind a whole run of each.
+#[test]
+#[should_panic(expected = "it waits for every runaway")]
+fn known_issue_a_script_of_a_few_milliseconds_goes_ahead_of_runaway_ones() {
+    let (mut long, mut now, mut runaways) = <(LongRequests, Time, u32)>::default();
+    let modest = 8;
+    for session in (0..=modest).cycle() {
+        let may_run = long.may_run(now, session);
+        if may_run && session == modest {
+            break;
+        }
+        runaways += u32::from(may_run);
+        assert!(runaways <= 2, "it waits for every runaway");
+        let took = Duration::from_millis(if may_run { 80 } else { 1 });
+        long.note_batch(now, session, took, !may_run);
+        now = now + took;
+    }
+}

@@ -265,3 +265,16 @@ fn a_connection_that_stays_behind_is_refused_only_what_there_is_no_room_for() {
     let refused = it.router.stats().errors().find(|(code, _)| *code == "BUSY").unwrap().1;
     assert!((15_000..18_000).contains(&refused), "{refused} of 20,000");
 }
+
+/// As when links are reset twenty times a second, and a crowded owner takes longer than that to answer.
+#[test]
+#[should_panic(expected = "INDOUBT")]
+fn known_issue_a_write_to_a_live_owner_is_never_in_doubt_however_often_its_link_is_reset() {
+    let mut it = Outsider::new();
+    it.say("SET seat ann\n");
+    for _ in 0..300 {
+        it.wait(50);
+        (0..it.batches.len()).for_each(|_| _ = it.end(Reply::Failed(AskFailure::NoReply)));
+        assert_eq!(it.heard(), "");
+    }
+}

@@ -183,3 +183,11 @@ fn replicas_get_what_a_script_drew_and_read_from_the_clock() {
     assert_ne!(replica.say("LPOP l"), replica.say("LPOP l"));
     assert_eq!(replica.say("LPOP l 2"), "[1800000000 7000]");
 }
+
+#[test]
+#[should_panic(expected = "request takes too long")]
+fn known_issue_a_short_script_is_not_refused_on_a_starved_machine() {
+    let always_paused = TimedHost(0.into(), |n| n * Duration::from_millis(100));
+    let mut owner = Member { engine: Engine::new(Arc::new(always_paused)), ..Member::new() };
+    assert_eq!(owner.eval("for _ = 1, 1e4 do end return 1"), "1");
+}
