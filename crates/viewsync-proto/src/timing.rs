@@ -139,7 +139,7 @@ pub(crate) const PATH_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A root whose large chunks have reached no majority allows for paths as thin as 40 KB a second.
 pub(crate) const THIN_PATH_TAKES_FOR_A_BYTE: Duration = Duration::from_micros(25);
 /// How often a shared root works out who is keeping it waiting.
-pub(crate) const AWAITED_REVIEW_INTERVAL: Duration = Duration::from_millis(3);
+pub(crate) const AWAITED_REVIEW_INTERVAL: Duration = Duration::from_millis(1);
 /// How often a sender considers its share of the window.
 pub(crate) const SHARE_REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -254,6 +254,11 @@ impl Timing {
 
     /// When an answer that may take `timeout` is overdue, and its asker raises the alarm (a quarter of that).
     pub fn overdue_after(self, timeout: Duration) -> Duration {
+        self.quarter_of(timeout).max(self.awaited_after(timeout))
+    }
+
+    /// Less for a long `evict_after`, whose alarm need not wait in proportion.
+    fn quarter_of(self, timeout: Duration) -> Duration {
         self.question_interval(Duration::ZERO)
             .mul_f64(timeout.div_duration_f64(self.evict_after) / 2.0)
     }
@@ -261,7 +266,7 @@ impl Timing {
     /// How long a member can hold up a chunk before it is asked whether it is there, and how often it is
     /// then asked (an eighth of the `timeout`). Healthy chunks may take 10 ms, and must cause no questions.
     pub fn awaited_after(self, timeout: Duration) -> Duration {
-        (self.overdue_after(timeout) / 2).max(Duration::from_millis(15).min(timeout / 2))
+        (self.quarter_of(timeout) / 2).max(Duration::from_millis(15).min(timeout / 2))
     }
 
     /// The `lateness` up to 125 ms, and that for each 24 members of a larger view, since all may be asking all.

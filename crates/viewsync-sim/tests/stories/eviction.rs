@@ -134,6 +134,25 @@ fn a_silent_root_is_suspected_as_soon_as_any_other_member() {
     assert!(root <= leaf.min(45 * MS), "{root} and {leaf} µs");
 }
 
+/// Its successor then learns of the silence only as the others turn to it, one after another.
+#[test]
+fn a_silent_root_is_suspected_in_time_although_its_successor_sends_nothing() {
+    let (mut stage, ranks) = with_timeout::<12>(40 * MS);
+    let mut senders = ranks[2..].iter().copied().cycle();
+    let mut run_for = |stage: &mut Stage, span: Micros| {
+        for sender in senders.by_ref().take((span / MS) as usize) {
+            stage.send_bytes(sender, 6000, false).unwrap();
+            stage.wait(MS);
+        }
+    };
+    run_for(&mut stage, 300 * MS);
+    stage.pause(ranks[0], false);
+    run_for(&mut stage, 38 * MS);
+    assert_eq!(stage.views().len(), 1);
+    run_for(&mut stage, 7 * MS);
+    assert_eq!(stage.views()[1..], [&ranks[1..]]);
+}
+
 #[test]
 fn a_timeout_of_40_ms_bears_pauses_of_20_and_then_costs_under_60() {
     for victim in [0, 5, 11] {

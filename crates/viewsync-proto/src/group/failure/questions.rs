@@ -77,7 +77,7 @@ impl Detector {
         }
         // A short timeout brings the question no sooner, but it does bring the accusation.
         let awaited_after = timing.awaited_after(self.timeout);
-        let counted = awaited_after - timing.overdue_after(self.timeout) / 2;
+        let counted = (2 * awaited_after).saturating_sub(timing.overdue_after(self.timeout));
         self.ask_late(cx, awaited, awaited_after, counted);
         let owes = |&rank: &Rank| self.contacts[rank].owed_since.is_some();
         self.ask(cx, self.others().iter().filter(owes).collect(), interval);

@@ -35,6 +35,14 @@ impl Awaited {
         }
     }
 
+    /// If this member is awaited, it has been at least since then.
+    pub fn backdate(&mut self, member: Rank, time: Time) {
+        if self.owing.contains(member) {
+            let since = &mut self.members[member].1;
+            (*since, self.earliest) = (time.min(*since), time.min(self.earliest));
+        }
+    }
+
     /// Since when the longest wait has lasted. It is [`Time::NEVER`] if there is none.
     pub fn earliest(&self) -> Time {
         self.earliest

@@ -68,6 +68,11 @@ impl Root {
         self.tree.senders.iter().map(|it| of(it).min(self.tree.last[it])).sum()
     }
 
+    /// A count that grows only when this member acknowledges more, and not when a new sender comes.
+    pub fn acknowledged_by(&self, member: Rank) -> u64 {
+        self.tree.senders.iter().map(|it| self.tally.progress(it, member).delivered).sum()
+    }
+
     pub fn has_unstable(&self, streams: &Streams) -> bool {
         self.tree.senders.iter().any(|it| streams.agreed(it).stable < self.tree.last[it])
     }
