@@ -1,5 +1,7 @@
 //! What a router gives a group's owner, and what it gets back.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,13 +44,38 @@ pub struct Batch {
     /// How long the owner's own router kept it back for a round, after the last of its requests had come.
     #[cbor(skip)]
     pub kept_back: Duration,
+    /// It is not encoded, so only an owner in the router's own process gets it.
+    #[cbor(skip)]
+    pub local_replies: Option<LocalReplies>,
+}
+
+/// Where an owner leaves the replies to a batch from its own server's router, so that it need not broadcast them.
+///
+/// Only that router can send the batch again, and it dies with the owner. So if it asks again it still has these, and
+/// needs to be told only [which attempt happened](Answer::Happened).
+#[derive(Debug, Clone, Default)]
+pub struct LocalReplies(Arc<Mutex<BTreeMap<u32, Replies>>>);
+
+impl LocalReplies {
+    /// The replies to this attempt, as far as each run's last change.
+    pub fn take(&self, attempt: u32) -> Option<Replies> {
+        self.by_attempt().remove(&attempt)
+    }
+
+    pub(crate) fn put(&self, attempt: u32, replies: Replies) {
+        self.by_attempt().insert(attempt, replies);
+    }
+
+    fn by_attempt(&self) -> MutexGuard<'_, BTreeMap<u32, Replies>> {
+        self.0.lock().expect("nothing panics while holding this lock")
+    }
 }
 
 impl Batch {
     /// The first attempt.
     pub fn new(session: u64, number: u64, term: Term, runs: Vec<Run>) -> Batch {
-        let kept_back = Duration::ZERO;
-        Batch { session, number, attempt: 0, term, in_doubt_since: None, runs, kept_back }
+        let (attempt, in_doubt_since, kept_back, local_replies) = Default::default();
+        Batch { session, number, attempt, term, in_doubt_since, runs, kept_back, local_replies }
     }
 
     /// Says that the latest attempt may have been carried out: it got [`Answer::InDoubt`], or no answer.
@@ -102,6 +129,26 @@ pub enum Answer {
     /// Nobody will ever know whether an earlier attempt happened, or what its replies were. This one did nothing.
     #[n(3)]
     Forgotten,
+    /// Like [`Answer::Replies`], with the replies that this earlier attempt left in the batch's [`LocalReplies`].
+    #[n(4)]
+    Happened(#[n(0)] u32, #[n(1)] EraAge),
+}
+
+/// What a batch that has been carried out is answered with, once that is settled.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Outcome {
+    Replies(Replies),
+    /// Its router has this attempt's replies.
+    Local(u32),
+}
+
+impl Outcome {
+    pub fn into_answer(self, era: EraAge) -> Answer {
+        match self {
+            Outcome::Replies(replies) => Answer::Replies(replies, era),
+            Outcome::Local(attempt) => Answer::Happened(attempt, era),
+        }
+    }
 }
 
 /// The replies to the first so many requests of each run. The rest did not happen, and belong in a new batch.

@@ -9,7 +9,7 @@ use minicbor::{Decode, Decoder, Encode, Encoder};
 use viewsync_owners::MAX_SPANNING_BYTES;
 use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, ViewId};
 
-use crate::batch::Replies;
+use crate::batch::{Outcome, Replies};
 use crate::era::EraAge;
 use crate::share::Share;
 use crate::skipped::Skipped;
@@ -38,9 +38,19 @@ pub struct Record {
     pub session: u64,
     #[n(1)]
     pub number: u64,
-    /// As far as each run's last change, since the requests after that can be made again. `None` if there was no room.
+    /// As far as each run's last change, since the requests after that can be made again.
     #[n(2)]
     pub replies: Option<Replies>,
+    /// In place of those: the attempt that happened, whose replies are in its router's [`LocalReplies`](crate::LocalReplies).
+    #[n(3)]
+    pub local_attempt: Option<u32>,
+}
+
+impl Record {
+    /// `None` if there was no room for its replies.
+    pub(crate) fn outcome(&self) -> Option<Outcome> {
+        self.replies.clone().map(Outcome::Replies).or(self.local_attempt.map(Outcome::Local))
+    }
 }
 
 /// An operator's.

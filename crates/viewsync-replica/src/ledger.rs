@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use viewsync_proto::{Time, ViewId};
 
-use crate::batch::{Batch, Replies};
+use crate::batch::{Batch, Outcome, Replies};
 use crate::format::Record;
 
 /// Beyond this much, replies are dropped once they are so old that no client waits for them.
@@ -19,8 +19,8 @@ const MAX_REPLY_BYTES: usize = 256 << 20;
 const MAX_RECORDS: usize = 1 << 16;
 
 #[derive(Debug, PartialEq)]
-pub enum Fate<'a> {
-    Happened(&'a Replies),
+pub enum Fate {
+    Happened(Outcome),
     DidNotHappen,
     Forgotten,
 }
@@ -77,16 +77,14 @@ impl Ledger {
     }
 
     /// What became of the batch's earlier attempts, once every decision that may have one has been applied.
-    pub fn fate(&self, batch: &Batch) -> Fate<'_> {
+    pub fn fate(&self, batch: &Batch) -> Fate {
         let entry = self.serial_of_session.get(&batch.session).map(|it| &self.entries[it]);
         // A founder's last decisions may have reached nobody, and the lost members may have sold the same seats.
         let precedes_a_loss =
             entry.zip(self.covers_from).is_some_and(|(it, from)| it.view.epoch < from.epoch);
         match entry.map(|it| &it.record) {
-            Some(Record { number, replies: Some(replies), .. })
-                if *number == batch.number && !precedes_a_loss =>
-            {
-                Fate::Happened(replies)
+            Some(record) if record.number == batch.number && !precedes_a_loss => {
+                record.outcome().map_or(Fate::Forgotten, Fate::Happened)
             }
             Some(record) if record.number >= batch.number => Fate::Forgotten,
             _ if batch.in_doubt_since.is_some_and(|it| Some(it) < self.covers_from) => {
@@ -120,7 +118,7 @@ mod tests {
 
     fn record(session: u64, number: u64, bytes: usize) -> Record {
         let replies = Replies { bytes: vec![0; bytes].into(), ..Replies::default() };
-        Record { session, number, replies: Some(replies) }
+        Record { session, number, replies: Some(replies), local_attempt: None }
     }
 
     fn resent(session: u64, number: u64, since: u64) -> Batch {
@@ -137,7 +135,11 @@ mod tests {
         let fates = [4, 5, 6].map(|number| ledger.fate(&resent(7, number, 1)));
         assert_eq!(
             fates,
-            [Fate::Forgotten, Fate::Happened(&Replies::default()), Fate::DidNotHappen]
+            [
+                Fate::Forgotten,
+                Fate::Happened(Outcome::Replies(Replies::default())),
+                Fate::DidNotHappen
+            ]
         );
     }
 

@@ -38,7 +38,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use batch::{Answer, Batch, Caller, Replies, Run, RunReplies};
+pub use batch::{Answer, Batch, Caller, LocalReplies, Replies, Run, RunReplies};
 pub use era::{EraAge, KnownEra, Operator};
 pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};

@@ -11,7 +11,7 @@ use viewsync_engine::{Context, Host, MAX_WRITE_BYTES, Version};
 use viewsync_owners::{Apply, MAX_SPANNING_BYTES, Network, Ownership, Term};
 use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
-use crate::batch::{Answer, Batch, Replies};
+use crate::batch::{Answer, Batch, Outcome, Replies};
 use crate::execution::{BRIEF, Executed, Execution};
 use crate::format::{self, Decision, Order, Record};
 use crate::group_time::{GroupTime, Moment};
@@ -52,7 +52,7 @@ struct Held {
     token: u64,
     session: u64,
     number: u64,
-    replies: Replies,
+    outcome: Outcome,
 }
 
 /// The round that batches are being added to. Its edits are in the engine.
@@ -173,8 +173,7 @@ impl Owner {
                 self.pace.end_round(began, now, round.held.len() + self.open.held.len());
             }
             let era = state.era.age(now);
-            let answer =
-                |held: Held| Output::Answer(held.token, Answer::Replies(held.replies, era));
+            let answer = |held: Held| Output::Answer(held.token, held.outcome.into_answer(era));
             outputs.extend(round.held.into_iter().map(answer));
         }
         if let Some(failure) = self.rounds.iter().find_map(|round| outcome(round)?.err()) {
@@ -258,33 +257,43 @@ impl Owner {
         if let Some(earlier) = self.earlier_attempt(batch) {
             return answer(std::mem::replace(&mut earlier.token, token), Answer::InDoubt);
         }
-        let replies = match turn.state.ledger.fate(batch) {
+        let outcome = match turn.state.ledger.fate(batch) {
             Fate::Forgotten => return answer(token, Answer::Forgotten),
             // A connection that keeps breaking may never outlast a round.
-            Fate::Happened(replies) if self.has_settled_a_round => {
-                return answer(
-                    token,
-                    Answer::Replies(replies.clone(), turn.state.era.age(turn.now.steady())),
-                );
+            Fate::Happened(outcome) if self.has_settled_a_round => {
+                return answer(token, outcome.into_answer(turn.state.era.age(turn.now.steady())));
             }
             // Otherwise it waits for a round too, since an earlier owner's decision may not yet be at every member.
-            Fate::Happened(replies) => replies.clone(),
+            Fate::Happened(outcome) => outcome,
             Fate::DidNotHappen => {
                 let Executed { replies, lasting, order, .. } = self.execute(turn, context, batch);
                 if let Some(lasting) = lasting {
-                    let used = turn.state.engine.unsealed_bytes() + self.open.record_bytes;
-                    let fits = used + 3 * OVERHEAD_BYTES + lasting.size() <= MAX_SPANNING_BYTES;
-                    let record = Record { session, number, replies: fits.then_some(lasting) };
-                    self.open.record_bytes += OVERHEAD_BYTES + reply_bytes(&record);
-                    self.open.records.push(record);
+                    self.record(batch, lasting, turn.state.engine.unsealed_bytes());
                 }
                 (self.open.order, self.must_catch_up) = (order, order.is_some());
-                replies
+                Outcome::Replies(replies)
             }
         };
-        self.pace.note_requests(turn.now.steady() - batch.kept_back, replies.lengths.len());
-        self.open.reply_bytes += replies.size();
-        self.open.held.push(Held { token, session, number, replies });
+        if let Outcome::Replies(replies) = &outcome {
+            self.pace.note_requests(turn.now.steady() - batch.kept_back, replies.lengths.len());
+            self.open.reply_bytes += replies.size();
+        }
+        self.open.held.push(Held { token, session, number, outcome });
+    }
+
+    /// Adds to the open round what any later owner needs to answer this batch again.
+    fn record(&mut self, batch: &Batch, lasting: Replies, edit_bytes: usize) {
+        let &Batch { session, number, attempt, .. } = batch;
+        let mut record = Record { session, number, replies: None, local_attempt: None };
+        let used = edit_bytes + self.open.record_bytes + 3 * OVERHEAD_BYTES;
+        if let Some(local) = &batch.local_replies {
+            local.put(attempt, lasting);
+            record.local_attempt = Some(attempt);
+        } else if used + lasting.size() <= MAX_SPANNING_BYTES {
+            record.replies = Some(lasting);
+        }
+        self.open.record_bytes += OVERHEAD_BYTES + reply_bytes(&record);
+        self.open.records.push(record);
     }
 
     fn execute(&mut self, turn: &mut Turn, mut context: Context, batch: &Batch) -> Executed {

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use viewsync_proto::Time;
-use viewsync_replica::{Answer, Batch, Replies};
+use viewsync_replica::{Answer, Batch, LocalReplies, Replies};
 
 use crate::client::Clients;
 use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, TURN_BYTES};
@@ -147,7 +147,8 @@ impl Lane {
         };
         let clients_each = self.waiting.len().div_ceil(SESSIONS - self.trips().count());
         let session = &mut self.sessions[session];
-        let batch = Batch::new(session.id, session.number + 1, term, Vec::new());
+        let mut batch = Batch::new(session.id, session.number + 1, term, Vec::new());
+        batch.local_replies = Some(LocalReplies::default());
         let mut trip = Trip {
             batch,
             clients: Vec::new(),
@@ -189,7 +190,7 @@ impl Lane {
         let is_for = |trip: &mut Trip| trip.ticket == Some(ticket);
         let found = self.sessions.iter_mut().find_map(|it| Some((it.trip.take_if(is_for)?, it)));
         let Some((mut trip, session)) = found else { return };
-        let may_have_happened = match reply {
+        let may_have_happened = match trip.with_local_replies(reply) {
             Reply::Answer(Answer::Replies(replies, era)) => {
                 (session.needs_fence, self.stall) = (false, None);
                 net.groups[self.id].era.hear(era, asked_at, net.clock.now);
@@ -241,6 +242,12 @@ impl Lane {
 }
 
 impl Trip {
+    fn with_local_replies(&self, reply: Reply) -> Reply {
+        let Reply::Answer(Answer::Happened(attempt, era)) = reply else { return reply };
+        let replies = self.batch.local_replies.as_ref().and_then(|it| it.take(attempt));
+        Reply::Answer(replies.map_or(Answer::Forgotten, |it| Answer::Replies(it, era)))
+    }
+
     fn send(&mut self, id: GroupId, net: &mut Net) {
         let question = Question::Execute(net.groups[id].name.clone(), self.batch.clone());
         self.ticket = Some(net.ask_owner(id, question, Purpose::Batch(id)));

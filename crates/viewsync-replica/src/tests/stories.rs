@@ -40,6 +40,26 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
 }
 
 #[test]
+fn replies_for_the_owners_own_router_are_not_broadcast_and_the_next_owner_says_which_stand() {
+    let mut group = Group::new();
+    group.ask(run("SET seat annabel"));
+    let (old, local) = (group.owner(), LocalReplies::default());
+    let mut batch = group.batch([run("GET seat; SET seat bob NX GET; INCR n; GET n")]);
+    batch.local_replies = Some(local.clone());
+    assert_eq!(group.send_again(&mut batch), "$7 annabel $7 annabel :1 $1 1");
+    let (_, decision, _) = group.wire.broadcasts.last().unwrap();
+    assert!(!decision.windows(7).any(|it| it == b"annabel"));
+
+    group.restart_from(&group.snapshot(old));
+    group.view.members.remove(old);
+    group.change_view();
+    batch.local_replies = None;
+    assert!(group.send_again(&mut batch).starts_with("Happened(1, "));
+    assert_eq!(local.take(1).unwrap().bytes(), "$7\r\nannabel\r\n$7\r\nannabel\r\n:1\r\n");
+    assert_eq!(group.ask(run("GET n")), "$1 1");
+}
+
+#[test]
 fn a_second_attempt_takes_the_place_of_one_that_is_under_way_and_a_late_one_is_refused() {
     let mut group = Group::new();
     let first = group.batch([run("INCR n")]);

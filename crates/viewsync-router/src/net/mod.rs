@@ -251,7 +251,7 @@ impl Net {
             }),
         }
         let reply = reply.unwrap_or_else(Reply::Failed);
-        if let Reply::Answer(Answer::Replies(..)) | Reply::News(_) = reply {
+        if let Reply::Answer(Answer::Replies(..) | Answer::Happened(..)) | Reply::News(_) = reply {
             self.paths.note_batch(&asked.to, self.clock.now);
         }
         let id = match asked.purpose {
