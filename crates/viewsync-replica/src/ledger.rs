@@ -82,14 +82,15 @@ impl Ledger {
         // A founder's last decisions may have reached nobody, and the lost members may have sold the same seats.
         let precedes_a_loss =
             entry.zip(self.covers_from).is_some_and(|(it, from)| it.view.epoch < from.epoch);
+        // Servers that have lost every disk number their epoch by the clock, so a lost one can rank higher.
+        let is_covered =
+            |view: ViewId| Some(view) >= self.covers_from && view.epoch <= batch.term.view.epoch;
         match entry.map(|it| &it.record) {
             Some(record) if record.number == batch.number && !precedes_a_loss => {
                 record.outcome().map_or(Fate::Forgotten, Fate::Happened)
             }
             Some(record) if record.number >= batch.number => Fate::Forgotten,
-            _ if batch.in_doubt_since.is_some_and(|it| Some(it) < self.covers_from) => {
-                Fate::Forgotten
-            }
+            _ if batch.in_doubt_since.is_some_and(|it| !is_covered(it)) => Fate::Forgotten,
             _ => Fate::DidNotHappen,
         }
     }

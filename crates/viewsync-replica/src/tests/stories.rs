@@ -129,6 +129,17 @@ fn a_sale_that_outlives_a_loss_is_not_confirmed_after_it() {
     assert_eq!(group.send_again(&mut sale), "Forgotten");
 }
 
+#[test]
+fn a_write_from_before_a_loss_is_not_repeated_though_the_new_epoch_ranks_lower() {
+    let mut group = Group::new();
+    let (empty, mut write) = (group.snapshot(0), group.batch([run("DECR left")]));
+    assert_eq!(group.send(&write), ":-1");
+
+    (group.view.id.epoch, group.view.origin) = (Epoch { round: 3, nonce: 1 }, Origin::MayHaveLost);
+    group.restart_from(&empty);
+    assert_eq!([group.resume(), group.send_again(&mut write)], ["+OK", "Forgotten"]);
+}
+
 /// Every view of an epoch repeats how that began, so a group that has been resumed must remember its epoch.
 #[test]
 fn a_loaded_state_keeps_its_halt_and_its_era_unless_there_is_a_new_loss() {
