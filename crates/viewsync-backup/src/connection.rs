@@ -64,10 +64,7 @@ impl Connection {
             self.0.flush().await?;
             let (mut lines, mut owed) = (Vec::new(), pipeline.commands);
             while lines.len() < owed {
-                let mut line = String::new();
-                (&mut self.0).take(MAX_LINE_BYTES).read_line(&mut line).await?;
-                ensure!(line.ends_with("\r\n"), "the server hung up");
-                line.truncate(line.len() - 2);
+                let line = self.read_line().await?;
                 match line.strip_prefix('*') {
                     Some(count) => owed = owed - 1 + count.parse::<u32>()? as usize,
                     None => lines.push(line),
@@ -76,5 +73,24 @@ impl Connection {
             Ok(lines)
         };
         tokio::time::timeout(ANSWER_WITHIN, exchange).await.context("the server does not answer")?
+    }
+
+    /// How many keys this server's copy of a group has.
+    pub async fn key_count(&mut self, group: &Name) -> anyhow::Result<u64> {
+        let head = self.exchange(Pipeline::default().add(&[b"INFO"])).await?.concat();
+        let length = head.strip_prefix('$').with_context(|| format!("INFO gave {head}"))?;
+        let (mut body, mut info) = ((&mut self.0).take(length.parse::<u64>()? + 2), String::new());
+        tokio::time::timeout(ANSWER_WITHIN, body.read_to_string(&mut info)).await??;
+        let figures = info.lines().find_map(|it| it.strip_prefix(&format!("group_{group}:")));
+        let count = figures.and_then(|it| it.split(',').find_map(|it| it.strip_prefix("keys=")));
+        Ok(count.with_context(|| format!("the server has left {group}"))?.parse()?)
+    }
+
+    async fn read_line(&mut self) -> anyhow::Result<String> {
+        let mut line = String::new();
+        (&mut self.0).take(MAX_LINE_BYTES).read_line(&mut line).await?;
+        ensure!(line.ends_with("\r\n"), "the server hung up");
+        line.truncate(line.len() - 2);
+        Ok(line)
     }
 }

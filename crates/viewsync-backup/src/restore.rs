@@ -33,7 +33,7 @@ pub struct Restore {
     // Gains: buyers are served with no second command. Off because a seat that was sold after the backup,
     // and that no member has kept, would be sold again. Turn it on when there is no such sale to put
     // back. See journal/2027-01-08-backups.md.
-    /// Open the groups to clients afterwards: your word that no later sale is missing
+    /// Afterwards open the groups that were new or empty: your word that no later sale is missing
     #[arg(long)]
     resume: bool,
     /// Take a backup of this other cluster
@@ -58,24 +58,38 @@ impl Restore {
         let (age_ms, held) = self.check_file(&client).with_context(unusable)?;
         let survey = client.survey().await;
         let new = check_groups(&client, &survey, &held).await.with_context(unusable)?;
-        let groups = start(&client, survey, &new, &held).await?;
+        let mut groups = start(&client, survey, &new, &held).await?;
         halt(&client, &groups).await?;
         let filled = self.fill(&client, &groups, &held).await;
-        filled.context("the restore was cut short, and its groups stay halted: run it again")?;
+        let mixed = filled
+            .context("the restore was cut short, and its groups stay halted: run it again")?;
 
+        // Nothing tells a key that is newer than the backup from one that a lagging survivor has kept.
+        groups.retain(|name, _| !mixed.contains(name));
         for (group, it) in groups.iter().filter(|_| self.resume) {
             it.order(&client, "RESUME", group)
                 .await
                 .with_context(|| format!("cannot open {group}"))?;
         }
         let (names, age) = (few(groups.keys(), 8), duration(age_ms));
-        print_line(match self.resume {
-            true => format!("open to clients: {names}. The backup was {age} old."),
-            false => format!(
+        match self.resume {
+            _ if groups.is_empty() => {}
+            true => print_line(format!("open to clients: {names}. The backup was {age} old.")),
+            false => print_line(format!(
                 "still halted: {names}. The backup is {age} old, so refill any later sales and send \
-                 RESUME, as `viewsync status` says. If there are none, run this again with --resume."
-            ),
-        });
+                 RESUME, as `viewsync status` says."
+            )),
+        }
+        if !mixed.is_empty() {
+            let warning = format!(
+                "still halted, with keys of their own that may be older than the backup: {}. Refill \
+                 all sales, from before the backup too, and send RESUME, as `viewsync status` says. \
+                 Or, to have the backup alone, send its REFILL and then FLUSHDB, and run this again.",
+                few(&mixed, 8)
+            );
+            ensure!(!self.resume, warning);
+            print_line(warning);
+        }
         Ok(())
     }
 
@@ -93,20 +107,21 @@ impl Restore {
         Ok(((UNIX_EPOCH.elapsed()?.as_millis() as u64).saturating_sub(header.taken_at_ms), held))
     }
 
+    /// Returns the groups that had keys already.
     async fn fill(
         &self,
         client: &Client,
         groups: &BTreeMap<Name, Destination>,
         held: &BTreeMap<Name, Held>,
-    ) -> anyhow::Result<()> {
-        let mut file = Reader::open(&self.file)?;
+    ) -> anyhow::Result<Vec<Name>> {
+        let (mut file, mut mixed) = (Reader::open(&self.file)?, Vec::new());
         let mut progress = Progress::new(Some(file.total_bytes));
         while let Some(record) = file.next()? {
             let Record::Group { name, app } = record else { continue };
             let Some(Destination { server, epoch, .. }) = groups.get(&name) else { continue };
             let mut connection = Connection::open(client, server).await?;
             connection.call(&["REFILL", &name, epoch]).await?;
-            let share = share_in(&app)?;
+            let (own_keys, share) = (connection.key_count(&name).await?, share_in(&app)?);
             let mut filler =
                 Filler::new(share.get("prefix").and_then(|it| it.as_str()).unwrap_or(""));
             let (mut loader, mut parts) = (Loader::default(), 0);
@@ -127,8 +142,9 @@ impl Restore {
             }
             let (keys, kept) = (held[&name].keys, filler.kept);
             print_line(format!("{name}: restored {} keys, and kept its own {kept}", keys - kept));
+            mixed.extend((own_keys + kept > 0).then_some(name));
         }
-        Ok(())
+        Ok(mixed)
     }
 }
 

@@ -92,7 +92,9 @@ fn the_sample_of_format_1_fills_an_empty_group_which_stays_halted_until_it_is_re
     std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
     run(&fleet, "restore copy", true, "still halted: g");
     fleet.client(0).transcript("SET seat:2 eve NX => HALTED...\nSET h:1 x => OK");
-    run(&fleet, "restore copy --resume", true, "restored 0 keys, and kept its own 6");
+    run(&fleet, "restore copy", true, "restored 0 keys, and kept its own 6");
+    let lines = ["AUTH operator client-secret", &fleet.resume(0, "g")];
+    assert_eq!(fleet.client(0).pipeline(lines), ["OK", "OK"]);
     fleet.client(0).transcript(READS);
 }
 
@@ -104,8 +106,27 @@ fn a_halted_group_keeps_what_is_newer_than_the_backup() {
     let refill = halt.replace("HALT g EPOCH", "REFILL g");
     let lines = ["AUTH operator client-secret", &halt, &refill, "SET seat:1 cat", "SADD free 8"];
     assert_eq!(fleet.client(0).pipeline(lines), ["OK", "OK", "OK", "OK", ":1"]);
-    run(&fleet, "restore copy g --resume", true, "restored 4 keys, and kept its own 2");
+    run(&fleet, "restore copy g --resume", false, "restored 4 keys, and kept its own 2");
+    fleet.client(1).transcript("GET seat:1 => HALTED...");
+    assert_eq!(fleet.client(0).pipeline([lines[0], &fleet.resume(0, "g")]), ["OK", "OK"]);
     fleet.client(1).transcript("GET seat:1 => cat\nSMEMBERS free => 8\nLLEN jobs => :3");
+}
+
+/// Its one key is what a lagging survivor would have: a set of free seats that was sold out before the backup.
+#[test]
+fn a_group_with_keys_of_its_own_is_not_opened_until_it_has_been_emptied() {
+    let fleet = running("");
+    std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
+    let halt = fleet.resume(0, "g").replace("RESUME", "HALT");
+    let (auth, refill) = ("AUTH operator client-secret", halt.replace("HALT g EPOCH", "REFILL g"));
+    fleet.client(0).transcript("SET h:1 x => OK");
+    assert_eq!(fleet.client(0).pipeline([auth, &halt, &refill, "SADD unsold 1"])[3], ":1");
+    run(&fleet, "restore copy --resume", false, "may be older than the backup: g.");
+    fleet.client(1).transcript("SPOP unsold => HALTED...");
+
+    fleet.client(0).pipeline([auth, &refill, "FLUSHDB"]);
+    run(&fleet, "restore copy --resume", true, "open to clients: g.");
+    fleet.client(1).transcript(&format!("{READS}\nSPOP unsold => nil\nGET h:1 => x"));
 }
 
 #[test]
