@@ -21,7 +21,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// The arguments of `backup`.
 #[derive(Debug, clap::Args)]
 pub struct Backup {
-    /// The file to write. An earlier backup there is replaced once the new one is whole
+    /// The file to write. An earlier backup there is replaced once the new one is whole, unless a group is halted
     file: PathBuf,
     /// The groups to copy [default: all]
     groups: Vec<Name>,
@@ -33,7 +33,8 @@ impl Backup {
     /// After an error, any earlier file is as it was.
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, shown) = (self.target.client()?, self.file.display());
-        if self.file.metadata().is_ok_and(|it| !it.is_file() || it.len() > 0) {
+        let replaces = self.file.metadata().is_ok_and(|it| !it.is_file() || it.len() > 0);
+        if replaces {
             Reader::open(&self.file).with_context(|| format!("will not replace {shown}"))?;
         }
         let groups = self.choose(&client).await?;
@@ -46,19 +47,25 @@ impl Backup {
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let mut writer =
             Writer::new(BufWriter::new(&draft), client.fleet().cluster().clone(), now_ms)?;
+        let mut halted = Vec::new();
         for group in &groups {
-            let copied = copy(&client, group, &mut writer).await;
-            copied
-                .with_context(|| format!("cannot copy {}, so nothing was written", group.group))?;
+            let (name, copied) = (&group.group, copy(&client, group, &mut writer).await);
+            let is_halted =
+                copied.with_context(|| format!("cannot copy {name}, so nothing was written"))?;
+            ensure!(
+                !(is_halted && replaces),
+                "will not replace {shown}, since {name} is halted and may have lost keys that only \
+                 that file has: restore from it, or give another name"
+            );
+            halted.push(is_halted);
         }
         writer.finish().and_then(|()| draft.as_file().sync_all()).with_context(cannot_write)?;
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
         let bytes = draft.persist(&path).with_context(cannot_write)?.metadata()?.len();
         File::open(dir)?.sync_all().with_context(cannot_write)?;
 
-        for GroupOverview { group, health, .. } in &groups {
-            let doubt =
-                if *health == Health::Halted { ", but it is halted and may lack some" } else { "" };
+        for (GroupOverview { group, .. }, is_halted) in groups.iter().zip(halted) {
+            let doubt = if is_halted { ", but it is halted and may lack some" } else { "" };
             print_line(format!("{group}: {} keys{doubt}", held[group].keys));
         }
         print_line(format!("wrote and checked {shown} ({})", size(bytes)));
@@ -83,19 +90,21 @@ impl Backup {
     }
 }
 
+/// Returns whether the group was halted.
 async fn copy(
     client: &Client,
     group: &GroupOverview,
     to: &mut Writer<impl Write>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<bool> {
     let app = group.agreed.as_ref().context("it has no settings")?.app.to_vec().into();
     to.write(Record::Group { name: group.group.clone(), app })?;
     let (server, mut answer) = begin(client, group).await?;
-    let (mut progress, mut bytes) = (Progress::new(None), 0);
+    let (mut progress, mut bytes, mut was_halted) = (Progress::new(None), 0, false);
     loop {
-        let Page { parts, next } = minicbor::decode(&answer)?;
+        let Page { parts, next, is_halted } = minicbor::decode(&answer)?;
+        was_halted |= is_halted;
         parts.into_iter().try_for_each(|part| to.write(Record::Part(part)))?;
-        let Some(ticket) = next else { return Ok(()) };
+        let Some(ticket) = next else { return Ok(was_halted) };
         bytes += answer.len() as u64;
         progress.show(format_args!("copying {}", group.group), bytes);
         let asked = client.ask_application(server, &Request::Next(ticket)).await;

@@ -31,6 +31,9 @@ pub struct Page {
     pub parts: Vec<ByteVec>,
     #[n(1)]
     pub next: Option<u64>,
+    /// In the first page: whether the group was halted when the snapshot was taken.
+    #[n(2)]
+    pub is_halted: bool,
 }
 
 /// The rest of each snapshot that is being read.
@@ -38,22 +41,23 @@ pub struct Page {
 struct Unread(Arc<Mutex<HashMap<u64, Snapshot>>>);
 
 /// Answers `backup`. `snapshot_of` gives a group's data with every write that was confirmed before the call,
-/// or says why this server cannot.
+/// and whether it is halted, or says why this server cannot.
 pub fn serve<F>(operations: &Operations, snapshot_of: impl Fn(Name) -> F + Send + Sync + 'static)
 where
-    F: Future<Output = Result<Snapshot, String>> + Send + 'static,
+    F: Future<Output = Result<(Snapshot, bool), String>> + Send + 'static,
 {
     let (unread, snapshot_of) = (Unread::default(), Arc::new(snapshot_of));
     operations.answer_with(move |request| {
         let (unread, snapshot_of) = (unread.clone(), snapshot_of.clone());
         async move {
-            let snapshot = match serde_json::from_value(request).map_err(|it| it.to_string())? {
+            let request = serde_json::from_value(request).map_err(|it| it.to_string())?;
+            let (snapshot, is_halted) = match request {
                 Request::Begin(group) => snapshot_of(group).await?,
                 Request::Next(ticket) => {
-                    unread.take(ticket).ok_or("it has dropped the snapshot")?
+                    (unread.take(ticket).ok_or("it has dropped the snapshot")?, false)
                 }
             };
-            let page = tokio::task::spawn_blocking(move || unread.page_of(snapshot));
+            let page = tokio::task::spawn_blocking(move || unread.page_of(snapshot, is_halted));
             page.await.map_err(|it| it.to_string())
         }
     });
@@ -64,10 +68,10 @@ impl Unread {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).remove(&ticket)
     }
 
-    fn page_of(self, mut snapshot: Snapshot) -> Vec<u8> {
+    fn page_of(self, mut snapshot: Snapshot, is_halted: bool) -> Vec<u8> {
         let parts = Vec::from_iter(snapshot.by_ref().take(PARTS_PER_PAGE).map(ByteVec::from));
         let next = (parts.len() == PARTS_PER_PAGE).then(|| self.keep(snapshot));
-        minicbor::to_vec(Page { parts, next }).expect("writing to a Vec cannot fail")
+        minicbor::to_vec(Page { parts, next, is_halted }).expect("writing to a Vec cannot fail")
     }
 
     fn keep(self, rest: Snapshot) -> u64 {

@@ -18,8 +18,10 @@ pub fn serve(operations: &Operations) -> mpsc::UnboundedReceiver<Visit> {
         async move {
             let read = visit(&visits, &group, Stay::begin_backup).await.ok_or(NOT_THE_OWNER)?;
             read.await.map_err(|why| why.to_string())?;
-            let data =
-                |stay: &mut Stay| stay.replica().summary().is_owner.then(|| stay.replica().data());
+            let data = |stay: &mut Stay| {
+                let summary = stay.replica().summary();
+                summary.is_owner.then(|| (stay.replica().data(), summary.is_halted))
+            };
             Ok(visit(&visits, &group, data).await.ok_or(NOT_THE_OWNER)?)
         }
     });

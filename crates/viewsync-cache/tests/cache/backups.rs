@@ -130,6 +130,18 @@ fn a_group_with_keys_of_its_own_is_not_opened_until_it_has_been_emptied() {
 }
 
 #[test]
+fn a_copy_of_a_halted_group_replaces_no_backup() {
+    let fleet = running("");
+    let copy = fleet.dir.path().join("copy");
+    std::fs::copy(SAMPLE, &copy).unwrap();
+    let lines = ["AUTH operator client-secret", &fleet.resume(0, "g").replace("RESUME", "HALT")];
+    assert_eq!(fleet.client(0).pipeline(lines), ["OK", "OK"]);
+    run(&fleet, "backup copy g", false, "will not replace copy, since g is halted");
+    assert!(std::fs::read(copy).unwrap() == std::fs::read(SAMPLE).unwrap());
+    run(&fleet, "backup another g", true, "g: 0 keys, but it is halted");
+}
+
+#[test]
 fn a_damaged_or_wrong_file_changes_nothing() {
     let old = running("");
     old.client(0).transcript(&format!("{WRITES}\nSET h:1 x => OK"));
