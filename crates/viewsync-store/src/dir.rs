@@ -20,6 +20,9 @@ pub trait Dir: Debug + Send + Sync {
     /// Opens a file for reading.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
 
+    /// Says that a file will soon be read whole, so that the disk can begin.
+    fn read_ahead(&self, _name: &str) {}
+
     /// Opens a file for reading and writing.
     fn edit(&self, name: &str) -> io::Result<Box<dyn File>>;
 

@@ -60,6 +60,13 @@ impl Dir for RealDir {
         Ok(Box::new(fs::File::open(self.0.join(name))?))
     }
 
+    fn read_ahead(&self, name: &str) {
+        // Whatever is wrong with the file, the read itself reports.
+        if let Ok(file) = fs::File::open(self.0.join(name)) {
+            _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::WillNeed);
+        }
+    }
+
     fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
         Ok(Box::new(OpenOptions::new().read(true).write(true).open(self.0.join(name))?))
     }

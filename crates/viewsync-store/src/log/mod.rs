@@ -29,6 +29,7 @@ pub use writer::Writer;
 use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::{damage, is_damage};
+use crate::record_file::Records;
 use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number};
 
 /// A group's log, which need not exist. Call nothing here while it is open.
@@ -50,6 +51,9 @@ pub enum Opened {
         kept_as: Vec<String>,
     },
 }
+
+/// The records that follow a checkpoint.
+pub type Appended<'a> = &'a mut dyn Iterator<Item = Vec<u8>>;
 
 /// What the two halves know of each other.
 #[derive(Debug)]
@@ -131,6 +135,17 @@ impl Log {
     ///
     /// After an error the server must not go on as if it had no log, which may be readable at the next start.
     pub fn open(&self) -> io::Result<Opened> {
+        self.open_scanning(|checkpoint, _| checkpoint.verify())
+    }
+
+    /// Likewise, but lets `scan` read the checkpoint, and the later records as they are checked. What it has seen
+    /// counts only if the log turns out to be whole.
+    ///
+    /// The checkpoint is checked only as far as `scan` reads it. Damage beyond that is an error of [`Upkeep::read`].
+    pub fn open_scanning(
+        &self,
+        scan: impl FnOnce(Records, Appended) -> io::Result<()>,
+    ) -> io::Result<Opened> {
         // The last process may have been killed between a rename and its sync.
         self.0.dir.sync()?;
         if self.0.has(VOID)? {
@@ -139,7 +154,7 @@ impl Log {
         if !self.0.kinds()?.iter().any(|it| holds_records(it)) {
             return Ok(Opened::Nothing);
         }
-        match self.verify() {
+        match self.verify(scan) {
             Ok((start, end)) => {
                 // Or it may have been killed between a batch and its sync.
                 for segment in start.layout.segments_around(end) {
@@ -157,14 +172,20 @@ impl Log {
     }
 
     /// Returns where the log starts and ends.
-    fn verify(&self) -> io::Result<(Start, Position)> {
+    fn verify(
+        &self,
+        scan: impl FnOnce(Records, Appended) -> io::Result<()>,
+    ) -> io::Result<(Start, Position)> {
         if !self.0.has(CHECKPOINT)? {
             return Err(damage("its checkpoint is missing"));
         }
-        let (start, records) = Start::read(&self.0)?;
-        records.verify()?;
+        let (start, checkpoint) = Start::read(&self.0)?;
         let segments_end = layout::first_gap(&layout::segments(&self.0)?, start);
         let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end));
+        let mut replayed = Ok(());
+        let batches = replay.by_ref().map_while(|it| it.map_err(|it| replayed = Err(it)).ok());
+        scan(checkpoint, &mut batches.flat_map(|batch| batch.records))?;
+        replayed?;
         replay.try_for_each(|batch| batch.map(drop))?;
         let end = replay.end();
         // No segment is written until the next exists, so the loss of the last ones shows.

@@ -7,6 +7,9 @@ use crate::dir::{Cursor, PAGE_BYTES};
 use crate::files::Files;
 use crate::record::damage;
 
+/// The kernel reads ahead only within a file, and segments are small.
+const SEGMENTS_READ_AHEAD: u64 = 16;
+
 /// Records that reached the disk together.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Batch {
@@ -88,6 +91,10 @@ impl Replay {
     }
 
     fn read_segment(&self, number: u64) -> io::Result<Vec<u8>> {
+        let ahead = number + SEGMENTS_READ_AHEAD;
+        if ahead < self.layout.segment_of(self.limit) {
+            self.files.dir.read_ahead(&self.files.name(&segment_kind(ahead)));
+        }
         let file = self.files.dir.open(&self.files.name(&segment_kind(number)))?;
         let mut bytes = vec![0; self.layout.segment_bytes as usize];
         Cursor::new(file).read_exact(&mut bytes).map(|()| bytes)

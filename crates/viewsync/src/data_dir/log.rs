@@ -60,27 +60,36 @@ impl GroupLog {
         GroupLog { group: group.clone(), dir, log, writer, upkeep, books, meter }
     }
 
-    /// Checks the log whole. `None` if it holds nothing.
+    /// Opens the log, before any other call. `None` if it holds nothing.
+    ///
+    /// Most of a checkpoint is checked only as it is loaded, so that the disk and the application work side by side.
+    /// No server votes or founds with a state that it has yet to load.
     pub fn summary(&self, server: &Name) -> io::Result<Option<Result<LogSummary, BadRecord>>> {
-        if !self.open(&mut lock(&self.writer), false)? {
+        let (mut writer, mut summary, mut bytes) = (lock(&self.writer), None, 0);
+        let opened = self.log.open_scanning(|mut checkpoint, appended| {
+            let appended = appended.inspect(|it| bytes += it.len() as u64);
+            let first = checkpoint.next().transpose()?;
+            summary = first.map(|first| LogSummary::of(server, &first, appended));
+            Ok(())
+        })?;
+        if !self.take_up(opened, &mut writer, false)? {
             return Ok(None);
         }
-        let (mut checkpoint, replay) = self.with_upkeep(|it| it.read())?;
-        let Some(first) = checkpoint.next().transpose()? else { return Ok(None) };
-        let (mut read, mut bytes) = (Ok(()), 0);
-        let records = records_of(replay).map_while(|it| it.map_err(|it| read = Err(it)).ok());
-        let summary =
-            LogSummary::of(server, &first, records.inspect(|it| bytes += it.len() as u64));
         lock(&self.books).sizes.appended_bytes = bytes;
-        read.map(|()| Some(summary))
+        Ok(summary)
     }
 
     /// Returns whether there is a log.
     fn open(&self, writer: &mut Option<Writer>, creates: bool) -> io::Result<bool> {
-        if writer.is_some() {
-            return Ok(true);
-        }
-        let opened = self.log.open()?;
+        Ok(writer.is_some() || self.take_up(self.log.open()?, writer, creates)?)
+    }
+
+    fn take_up(
+        &self,
+        opened: Opened,
+        writer: &mut Option<Writer>,
+        creates: bool,
+    ) -> io::Result<bool> {
         if let Opened::Damaged { why, kept_as } = &opened {
             let (group, kept_as) = (&self.group, kept_as.first());
             error!(%group, kept_as, "the log is damaged, and has been set aside: {why}");
