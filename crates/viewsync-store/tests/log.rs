@@ -342,6 +342,37 @@ fn is_reported(promised: &Promised, image: Image) -> bool {
 }
 
 #[test]
+fn a_scan_sees_the_records_of_a_replay_and_one_that_stops_early_hides_no_damage_to_them() {
+    let (dir, (_, mut image, _)) = (MemoryDir::default(), used_log());
+    dir.restore(image.clone());
+    let mut seen = Vec::new();
+    let opened = log(&dir).open_scanning(|_, appended| {
+        seen.extend(appended);
+        Ok(())
+    });
+    let Opened::Whole(halves) = opened.unwrap() else { panic!("the log is gone") };
+    assert!(halves.1.read().unwrap().1.flat_map(|it| it.unwrap().records).eq(seen.clone()));
+
+    let early = seen.iter().find(|it| it.len() > 100).unwrap();
+    for bytes in image.iter_mut().filter_map(|(name, it)| number(name).and(Some(it))) {
+        bytes.windows(early.len()).position(|it| it == early).inspect(|&at| bytes[at] ^= 1);
+    }
+    dir.restore(image);
+    assert!(matches!(log(&dir).open_scanning(|_, _| Ok(())).unwrap(), Opened::Damaged { .. }));
+}
+
+#[test]
+fn a_later_format_is_an_error_and_is_left_where_it_is() {
+    let (dir, (_, mut image, _)) = (MemoryDir::default(), used_log());
+    let checkpoint = image.get_mut("g.checkpoint").unwrap();
+    let mut run = viewsync_store::Run::new(u32::from_le_bytes(*b"view"));
+    run.write(&mut checkpoint.as_mut_slice(), b"viewsync 2 g").unwrap();
+    dir.restore(image.clone());
+    assert_eq!(log(&dir).open().unwrap_err().kind(), ErrorKind::Unsupported);
+    assert!(dir.image() == image);
+}
+
+#[test]
 fn a_flipped_bit_before_the_last_batch_is_reported_or_harmless() {
     let (promised, image, before_last_batch) = used_log();
     let mut reported = 0;

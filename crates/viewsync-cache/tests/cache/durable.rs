@@ -160,6 +160,26 @@ fn a_damaged_log_is_set_aside_and_loses_no_sale() {
     }
 }
 
+/// A start does not read so far, and the application has by then taken some of the state.
+#[test]
+fn a_checkpoint_whose_damage_shows_only_as_it_is_loaded_is_set_aside_and_loses_no_sale() {
+    let mut sale = Sale::open("");
+    sale.sell(0, 300);
+    let path = sale.fleet.dir.path().join("data/s0/g.checkpoint");
+    // A joiner writes a checkpoint.
+    sale.fleet.kill(0);
+    sale.fleet.until(1..3, "members=2");
+    sale.fleet.restart(0);
+    sale.fleet.until(0..3, "members=3");
+    sale.sell(0, 10);
+    sale.crash();
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[2_400_000] ^= 1;
+    std::fs::write(&path, &bytes).unwrap();
+    sale.restart_with_every_sale();
+    assert!(std::fs::read(path.with_file_name("g.checkpoint-aside-1")).unwrap() == bytes);
+}
+
 #[test]
 fn a_running_group_is_made_durable_and_back_with_nothing_lost() {
     let mut sale = Sale::open("groups.g.durable = false");

@@ -58,6 +58,22 @@ fn with_checksum(json: &str) -> String {
 mod tests {
     use super::*;
 
+    /// Servers have such bytes on disk, so never edit them.
+    #[test]
+    fn version_1_is_written_and_read_as_its_sample_and_a_later_one_is_refused() {
+        const SAMPLE: &str = "{\"version\":1,\"newcomers\":[\"x\",\"y\"]}\n24ee320a\n";
+        let (temp, group) = (tempfile::tempdir().unwrap(), "g".parse().unwrap());
+        let (dir, servers) =
+            (temp.path(), BTreeSet::from(["x", "y"].map(|it| it.parse().unwrap())));
+        write(dir, &group, servers.clone()).unwrap();
+        assert_eq!(std::fs::read_to_string(path(dir, &group)).unwrap(), SAMPLE);
+        assert_eq!(read(dir, &group).unwrap(), servers);
+
+        let later = with_checksum(r#"{"version":2,"newcomers":["x"]}"#);
+        std::fs::write(path(dir, &group), later).unwrap();
+        assert!(read(dir, &group).unwrap_err().to_string().contains("too new"));
+    }
+
     #[test]
     fn no_damage_passes_for_other_servers_or_for_none() {
         let (temp, group) = (tempfile::tempdir().unwrap(), "g".parse().unwrap());
