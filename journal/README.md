@@ -122,3 +122,4 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
 - **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md)
 - **The full outside check:** [making it hold](2027-01-08-making-the-outside-check-hold.md)
 - **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md), [twelve failures traced](2027-01-08-twelve-seeds-traced.md)
+- **The code's structure:** [one harness, imports that run one way, and the field's words](2027-01-08-structure.md)
