@@ -70,12 +70,12 @@ fn a_header_with_every_field_set_is_written_as_its_sample_and_restored_whole() {
 
 #[test]
 fn orders_announcements_and_records_without_replies_are_written_and_read_as_their_samples() {
-    let samples: [(_, &[u8]); 2] = [
-        (Order::Resume, b"\x02\xa2\x01\x81\xa2\0\x07\x01\x08\x02\0"),
-        (Order::Halt, b"\x02\xa2\x01\x81\xa2\0\x07\x01\x08\x02\x01"),
+    let samples: [(_, _, &[u8]); 2] = [
+        (Order::Resume, None, b"\x02\xa2\x01\x81\xa2\0\x07\x01\x08\x02\0"),
+        (Order::Halt, Some(9), b"\x02\xa2\x01\x81\xa3\0\x07\x01\x08\x03\x09\x02\x01"),
     ];
-    for (order, sample) in samples {
-        let records = vec![Record { session: 7, number: 8, replies: None }];
+    for (order, local_attempt, sample) in samples {
+        let records = vec![Record { session: 7, number: 8, replies: None, local_attempt }];
         assert_eq!(
             format::encode(&Decision { edits: None, records, order: Some(order) }, 0),
             sample
