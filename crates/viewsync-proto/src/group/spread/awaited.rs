@@ -35,11 +35,14 @@ impl Awaited {
         }
     }
 
-    /// If this member is awaited, it has been at least since then.
-    pub fn backdate(&mut self, member: Rank, time: Time) {
-        if self.owing.contains(member) {
-            let since = &mut self.members[member].1;
-            (*since, self.earliest) = (time.min(*since), time.min(self.earliest));
+    /// The first members in rank, if they are awaited, have been at least since these times. The time of one
+    /// that is not is forgotten.
+    pub fn backdate(&mut self, times: &mut [Time]) {
+        for ((_, since), time) in self.members.iter_mut().zip(times) {
+            if *since == Time::NEVER {
+                *time = Time::NEVER;
+            }
+            (*since, self.earliest) = ((*since).min(*time), self.earliest.min(*time));
         }
     }
 

@@ -15,7 +15,7 @@ use crate::timing::{LONG_BEAT, ROOT_SHUNNED_FOR};
 /// In a view no larger than this, a shared wave saves no more frames than its posts cost.
 const UNSHARED_UP_TO: usize = 3;
 /// If so many roots have failed a sender, the fault is probably not theirs.
-const SHARED_ROOTS: usize = 3;
+pub(super) const SHARED_ROOTS: usize = 3;
 /// Each chunk of another sender counts as company for a beat. This many beats of it make a crowd.
 const CROWD: u32 = 3;
 
