@@ -48,7 +48,7 @@ A tree's clock needs every stream on the same route, so the route became the vie
 
 ## Timed in full
 
-62c0c97 was timed in turn with the old tree, with faults, on a quiet host. [performance.md](../docs/performance.md) has the figures. Against hubs and rows, `hot-churn`'s median fell from 3.0 ms to 2.3, and its CPU from 11.4 cores to 9.3.
+62c0c97 was timed in turn with the old tree, with faults, on a quiet host. [The manual of the time](2027-01-05-the-first-releases-figures.md) has the figures. Against hubs and rows, `hot-churn`'s median fell from 3.0 ms to 2.3, and its CPU from 11.4 cores to 9.3.
 Committed p99.9 rose: from 4.6 ms to 6.1 in `hot-silent`, and from 7 to 10 in `hiccups`. **The short runs above misled us about the fleet.** With its faults, `fleet-peak`'s p99 is 56 to 78 ms on 30 cores, and the old tree's is 15 to 29 on 27 or 28.
 
 ## The figures of hubs and rows

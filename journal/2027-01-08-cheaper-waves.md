@@ -90,7 +90,7 @@ Two later changes were not timed apart: a view keeps the last one's beat, where 
 `fleet-peak`'s 20 cores would take a profile-guided build, the sleeping root and whole waves together, by the estimates above.
 In one sitting the host withheld a fifth of the CPU. A send in `fleet-peak` then waited 0.8 s, **and a healthy member of a group of three was evicted** at that moment. No promise was broken.
 
-[A beat of 14 ms](2027-01-08-cheaper-waves-beat-14.patch) may bring `fleet-quarter` under 13 cores. It passes the stories, and has not been timed, so it is not applied.
+[A beat of 14 ms](2027-01-08-cheaper-waves-beat-14.patch) may bring `fleet-quarter` under 13 cores. [It did not](2027-01-08-the-releases-speed.md#what-lost).
 
 ## `hot-churn` beside the first release
 

@@ -114,7 +114,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [judges and chance](2027-01-05-judges-and-chance.md), [the remainders together](2027-01-05-the-remainders-together.md)
 - **The data path:** [waves that any member may begin](2027-01-08-any-member-as-root.md), [what a silent root left](2027-01-08-what-a-silent-root-left.md)
 - **Deciding once, in any language:** [total order](2027-01-08-total-order.md), [clients and calls](2027-01-08-clients-and-calls.md)
-- **The data path:** [waves that any member may begin](2027-01-08-any-member-as-root.md), [what a silent root left](2027-01-08-what-a-silent-root-left.md), [cheaper waves](2027-01-08-cheaper-waves.md)
+- **The data path:** [waves that any member may begin](2027-01-08-any-member-as-root.md), [what a silent root left](2027-01-08-what-a-silent-root-left.md), [cheaper waves](2027-01-08-cheaper-waves.md), [the release's speed](2027-01-08-the-releases-speed.md), [the first release's figures](2027-01-05-the-first-releases-figures.md)
 - **Many machines:** [the cache's peak on 100](2027-01-08-the-peak-on-100-machines.md)
 - **Tests that stopped biting:** [five planted mistakes](2027-01-08-five-mistakes-uncaught.md), and [tests that bit by chance](2027-01-08-flaky-tests.md)
 - **A loss that seeds found:** [an old disk as a witness](2027-01-08-an-old-disk-as-witness.md)

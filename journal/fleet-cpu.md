@@ -20,7 +20,7 @@ Single runs of 8 s on 32 vCPUs, every answer checked. The knobs are in `c485584`
 **Chosen: the third row.** It costs a group nothing until its waves take over 1.3 ms to come round, which means busy machines or a long
 path. The last rows come nearer the limit and still miss it by a fifth. For that, a group of five with a few hundred messages a second
 would wait for two waves 6 ms apart, however idle the machine. It now takes 0.3 ms. Over the whole scenario the gain was smaller than in these short runs:
-[performance.md](../docs/performance.md) has the figure.
+[the manual of the time](2027-01-05-the-first-releases-figures.md) has the figure.
 
 **What failed.**
 

@@ -29,33 +29,33 @@ Nobody healthy was evicted in any.
 | code | p50 | p99 | p99.9 | floor's p99: `mesh@10000n` | `tree:3@1000` | `tree:4@2000n` | within 1.5x of the best of all, 86? |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | | | | | 635 | 208 | 92 | |
-| [a tree](../docs/results/machines-40-tree.json), `52ce127` | 37 | 207 | 307 | | | | no |
+| [a tree](results/machines-40-tree.json), `52ce127` | 37 | 207 | 307 | | | | no |
 | the first grid, `72d7710` | 21 | 100 | 145 | | | | yes |
 | | | | | 94 | 194 | 132 | |
 | a tree, `52ce127` | 42 | 320 | 479 | | | | no |
 | the first grid, `72d7710` | 31 | 133 | 188 | | | | no |
-| [**`1c97d9b`**](../docs/results/machines-40.json) | 27 | **77** | 178 | | | | yes |
+| [**`1c97d9b`**](results/machines-40.json) | 27 | **77** | 178 | | | | yes |
 | | | | | 105 | 118 | 119 | |
-| [**`1c97d9b`**](../docs/results/machines-40-worst.json) | 26 | **117** | 182 | | | | yes |
+| [**`1c97d9b`**](results/machines-40-worst.json) | 26 | **117** | 182 | | | | yes |
 | | | | | 86 | 163 | 127 | |
 | **`1c97d9b`** | 23 | **68** | 219 | | | | yes |
 
 A quiet second mostly has a p99 of 45 to 75, which is some machine's hiccup. A view change stalls sends for 90 to 290 ms. On faster sets the floor's best has been as low as 29, and the grid has not run on one.
 
-![p99 in each second on 40 machines](../docs/images/machines-40.svg)
+![p99 in each second on 40 machines](results/machines-40.svg)
 
 | run, at `1c97d9b` | limit | measured | met? |
 | --- | --- | --- | --- |
 | `slow-member` | longest stall 1,000; 8 views | 637; 4 views; 0 evicted | yes |
 | `flush-crash`, on 11 machines | recovery 2,000; stall 1,500 | 408; 434; 0 evicted | yes |
-| `hot-churn` with [1% loss and 5 ms of jitter](../docs/results/machines-40-loss.json) | promises hold | p50 75, p99 1,409 | yes |
+| `hot-churn` with [1% loss and 5 ms of jitter](results/machines-40-loss.json) | promises hold | p50 75, p99 1,409 | yes |
 | | nobody healthy evicted | **1 evicted** | **no** |
-| `hot-churn` on [two sites](../docs/results/machines-40-sites.json) 30 ms apart, cut twice | promises hold | p50 92; a quiet second's p99 about 130 | yes |
+| `hot-churn` on [two sites](results/machines-40-sites.json) 30 ms apart, cut twice | promises hold | p50 92; a quiet second's p99 about 130 | yes |
 
 That eviction was for a broken link, after sends had stalled for 1.7 s. The log did not say which link, which it now does. Three more runs were made to find out, and had a p99 of 442, 487 and 647. It did not recur, but
 one of them dropped a member for lagging as the traffic began, on a machine whose host was taking a third of its time. A run at `72d7710` had a p99 of 348 and no eviction. So two runs in five with loss evicted one healthy member.
 
-![p99 in each second with 1% loss](../docs/images/machines-loss.svg)
+![p99 in each second with 1% loss](results/machines-loss.svg)
 
 Between two sites, the first cut left 20 of 39 members on one side, which had its view in 1.0 s. The second left 20 of 40 on each, so sends were refused until it healed. One member was dropped then, and was back in 2 s.
 Neither a tree nor a grid knows of sites. On the same path the tree had a p99 of 5 s.
@@ -66,20 +66,20 @@ Neither a tree nor a grid knows of sites. On the same path the tree had a p99 of
 
 | run | limit | measured | met? |
 | --- | --- | --- | --- |
-| [`fleet-peak`](../docs/results/machines-100.json) | all 80,000 msg/s become stable | 79,878 a second, which is all but 187 of 4.8 million; p50 27, p99 160; 0.022 cores and 25 MiB a server; **1 evicted** | yes |
-| [the same for 370 s](../docs/results/machines-100-faults.json), with 12 faults on whole machines | promises hold | slowest view 2.5 s where a majority was left, longest stall 2.2 s; p99 401; 1 evicted while starting; **rejoins of up to 143 s** | yes |
-| [400 msg/s and 64 KiB of state](../docs/results/machines-100-audited.json), with the same faults | [the audit](../docs/results/machines-100-audit.txt) passes | 3.2 million deliveries; 3 seats of the replaced machine still empty at the end | [on a second look](#the-runs-that-failed) |
-| [a tenth of `tenfold`](../docs/results/machines-100-power-loss.json), in which 5 machines lose power at once | a view within 5 s; no storm of views | slowest 0.9 s; 39 views in 37 groups while they were down; 2 evicted in the warm-up | yes |
+| [`fleet-peak`](results/machines-100.json) | all 80,000 msg/s become stable | 79,878 a second, which is all but 187 of 4.8 million; p50 27, p99 160; 0.022 cores and 25 MiB a server; **1 evicted** | yes |
+| [the same for 370 s](results/machines-100-faults.json), with 12 faults on whole machines | promises hold | slowest view 2.5 s where a majority was left, longest stall 2.2 s; p99 401; 1 evicted while starting; **rejoins of up to 143 s** | yes |
+| [400 msg/s and 64 KiB of state](results/machines-100-audited.json), with the same faults | [the audit](results/machines-100-audit.txt) passes | 3.2 million deliveries; 3 seats of the replaced machine still empty at the end | [on a second look](#the-runs-that-failed) |
+| [a tenth of `tenfold`](results/machines-100-power-loss.json), in which 5 machines lose power at once | a view within 5 s; no storm of views | slowest 0.9 s; 39 views in 37 groups while they were down; 2 evicted in the warm-up | yes |
 | | the rest refuse, and return with their machines | one group lost its majority, refused within 0.6 s, and formed anew 0.5 s after the restart | yes |
 
 The faults were drawn at random beforehand: power losses and pauses of one machine or five, partitions of 1, 5 or 20 (one of them one-way), and a replacement.
 They came on top of the scenario's own kills and rolling restart. The member evicted in `fleet-peak` was on a machine that many others had not heard from for over half a second.
 
-![p99 in each second on 100 machines](../docs/images/machines-100.svg)
+![p99 in each second on 100 machines](results/machines-100.svg)
 
 ## 300 machines, in place of 1,000
 
-[`tenfold` with three copies](../docs/results/machines-300.json), at `8dc48bb`: 1,800 servers, 450 groups and 240,000 msg/s. It ran once. `viewsync-lab paths` had found dead paths at twelve
+[`tenfold` with three copies](results/machines-300.json), at `8dc48bb`: 1,800 servers, 450 groups and 240,000 msg/s. It ran once. `viewsync-lab paths` had found dead paths at twelve
 of the new machines, so spares took their places beforehand. A group cannot start until its whole roster answers.
 
 | limit | measured | met? |
@@ -91,7 +91,7 @@ of the new machines, so spares took their places beforehand. A group cannot star
 | groups with no majority refuse, and return | none lost its majority; five did on 100 machines, and all refused and returned | not tested here |
 | nobody healthy evicted | **1** in the measured 90 s, **8** in the warm-up, and **21** while the servers were starting | **no** |
 
-![p99 in each second on 300 machines](../docs/images/machines-300.svg)
+![p99 in each second on 300 machines](results/machines-300.svg)
 
 ## The runs that failed
 

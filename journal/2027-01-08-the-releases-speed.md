@@ -1,0 +1,67 @@
+# The release's speed: a silent root, waves that overlap, and every final run
+
+**The problem.** `judge harder` fell short in five scenarios, and one starved run of a durable `hot-churn` had left over 1% of its sends unstable, with no cause found.
+
+**Method.** Release builds on 32 vCPUs that ran nothing else. *Wait* is how long those waited for their host during a run, in seconds. The host was quiet or starved by turns, for a minute or two at a time.
+Times are in ms, and a triple is p50 / p99 / p99.9. No run was discarded.
+
+## The sends that never became stable were a backlog
+
+The lab's load is open, and it waits only 10 s after the last send is due. Under overload each sender gets about the same share, so the whole backlog collects at the few busiest.
+
+| 40 durable members, with a kill | offered | stable | unanswered | |
+| --- | --- | --- | --- | --- |
+| 32 cores and one disk, 30 s, wait 6 | 80,000 a second | all, in 18 / 112 / 176 | 0 | |
+| four busy cores and tmpfs, 30 s | 80,000 | about 52,000 a second | 15% | The last four senders were still being answered, at least every 0.9 s, in the run's last 8 s |
+| two cores, 18 s | 90,000 | under half | 934,566 | |
+| two cores, 7 s | 35,000 | all, the last after 10.1 s | 0 | The backlog just fitted into the wait |
+
+"All" leaves out the sends that were in doubt at the killed server. In the two runs that did not drain, one member was evicted, and the lab reported broken promises. I read the second's whole list.
+It has only `no-lost-sends`, and `same-deliveries` in the last view, whose members were ended at different moments with traffic still flowing. So this is overload, and no bug in the product. The lab was left as strict as it was.
+
+## A short timeout was not counted from the start of the silence
+
+`hot-impatient` has `evict_after_ms = 40`, and stalled for 58 ms at a silent member and 72 to 76 at a silent root, against a limit of 60. The logs gave the time of each alarm, accusation and ballot.
+Each row adds its change to those above. The scenario was shortened, with a fault every few seconds.
+
+| change | wait | stall at a silent root | at another member |
+| --- | --- | --- | --- |
+| A member's progress is what it has acknowledged. It had included stable chunks, so each sender that turned to the new root began the wait again. (This trial also counted unsealed sends as waiting, which the next row replaced.) | up to 13 | 67, 64, 61 | 56, 57 |
+| All 15 ms before the first probe count, where 10 had. The root looks for who is late each millisecond, not every three. A wave that promises another begins the wait for its root | 0.4 | 52, 50, 51, **60, 59** | 49, 50, 50 |
+| That promise is kept for each of the three shared roots. When two members took over at once, each one's wave had erased the other's record | | see the final runs | |
+
+The second row's three changes were not timed apart. The first two are the 7 ms in its last column, and the third is the other 6 ms at a root. The floor is the 40 ms, and about 7 for the view change.
+The default timeout is counted as before. Counting its first eighth too would save 25 ms, but a member whose application was slow could then be evicted for a pause of 175.
+
+## What lost
+
+**[Waves that overlap](2027-01-08-the-releases-speed-overlap.patch).** In heavy traffic a root waits for every answer before its next wave, so one late member delays the sends of three waves. I expected a third as many slow sends if the next wave left soon after a majority's answers.
+Commits did gain. But an outcome travels with the next wave, so an answer that just misses that wave costs a whole beat more, and such answers are far commoner than long pauses. Sending the outcome at once in that case was not tried.
+These are `hot-churn` for 10 s with no faults, in turn. The wait was under 0.4, but for the two runs marked *, where it was 45 to 49.
+
+| the next wave waits for | stable p50 | stable p99 | stable p99.9 | committed p99.9 | cores |
+| --- | --- | --- | --- | --- | --- |
+| **everyone (kept)** | 7.2*, 2.5, 2.5 | 21*, 3.5, 3.3 | 35*, 5.0, 4.2 | 27*, 4.8, 4.2 | 6.9*, 8.4, 8.2 |
+| twice a majority's time | 2.6, 2.5, 2.5 | 4.5, 3.8, 3.5 | 8.3, 5.4, 4.6 | 4.7, 4.0, 3.8 | 8.8, 8.6, 8.4 |
+| 1.5 times that time | 4.5*, 2.6, 2.5 | 25*, 4.2, 4.1 | 39*, 6.3, 7.9 | 32*, 4.3, 6.5 | 7.9*, 8.4, 8.3 |
+| … with three quarters of the beat | 2.5, 2.4, 2.3 | 4.5, 4.2, 4.1 | 9.2, 8.1, 6.8 | 4.4, 4.2, 4.1 | 9.2, 9.1, 9.1 |
+| … with five quarters of it | 3.2, 3.2, 3.2 | 4.8, 4.7, 4.4 | 7.7, 6.0, 6.0 | 4.6, 4.5, 4.5 | 7.8, 7.8, 7.5 |
+| … with the streams' logs prefetched | 2.6, 2.6, 2.5 | 4.4, 4.3, 3.9 | 7.9, 5.4, 4.7 | 4.5, 4.2, 3.8 | 8.7, 9.0, 8.2 |
+
+With 1.5, 15 s of `hiccups` committed in 2.5 / 3.7 / 8.0 in place of 2.5 / 4.5 / 9.9. And 16 s of `hot-400k` with four view changes took 3.2 / 6.4 / 14.6 on 15.2 cores (wait 0.5) in place of 3.5 / 7.0 / 18.4 on 15.5 (wait 3).
+
+- **The beat trades CPU for time.** A quarter more saves 0.7 cores and adds 0.6 ms. So `hot-churn` can meet its limit on CPU that way, but only by missing those on time by more.
+- **Prefetching.** On 32 cores `Streams::record` has 3.2% of the profile, mostly one cache miss for each stream. Loading them all beforehand gained nothing, as it had not on five cores. No other function of the product has 1.5%.
+- **[A beat of 14 ms](2027-01-08-cheaper-waves-beat-14.patch).** 15 s of `fleet-quarter` with one kill took 13.5 cores with a p99 of 14.3 (wait up to 13), where the whole scenario had taken 13.7 with 12.2. That is 2 ms for every light group, and still a miss.
+
+Other runs of these sittings, all on a starved host: `hot-churn` took 8.6 / 41 / 158 (wait 399), a short `hot-400k` 13 / 44 / 64 (wait 157), and `hot-impatient` with overlapping waves stalled for 614 ms (wait 318), since the timeout grows with the delay.
+
+## `fleet-peak` before these changes
+
+`judge harder fleet-peak` at c3368db7. Each wait also covers three runs of the cache. [The last entry](2027-01-08-cheaper-waves.md#hot-churn-beside-the-first-release) has `hot-churn` from the same hour, whose one quiet run had limits of 3.04 ms and 7.58 cores.
+
+| wait | p99 | p99.9 | longest stall | cores |
+| --- | --- | --- | --- | --- |
+| 13 | 13.3 | 18.4 | 54 | 26.5 |
+| 5.6 | 13.1 | 18.4 | 73 | 26.2 |
+| 59 | 14.0 | 20.2 | 48 | 26.3 |
