@@ -14,7 +14,10 @@ A server syncs its confirmation of a founder, so a log that has not confirmed th
 | Refuse whenever one disk is damaged, since another may be old | No. Old, damaged and sound look exactly like sound, damaged and sound when the first two committed a send. So no group could restart by itself with one bad disk |
 | Refuse where the answers show the age | Chosen. It costs no restart that has only one bad disk |
 
-So one old disk **beside** an empty or damaged one is still outside the promises, which say so. One of either kind, alone, is within them.
+That was not enough, as a reviewer showed. Give the `force`, and cut the power as its founder installs the view: the old log has now confirmed the noted epoch, and proved that nothing was lost.
+So a confirmation of a founder that reports a possible loss now rules out the proof, as that of a sole survivor already did. The cost is a second `force` if the first is cut short. The planted bug is 253.
+
+Where nothing shows its age, one old disk **beside** an empty or damaged one is still outside the promises, which say so. One of either kind, alone, is within them.
 
 ## Three delays, fixed
 

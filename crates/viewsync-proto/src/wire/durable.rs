@@ -55,7 +55,7 @@ impl Reach {
 pub(crate) struct Backed {
     #[n(0)]
     pub epoch: Epoch,
-    /// Its roster, if two disks of that have whatever it committed.
+    /// Its roster, if it began with no loss, and two disks of that have whatever it committed.
     #[n(1)]
     pub keepers: Option<Vec<Name>>,
 }

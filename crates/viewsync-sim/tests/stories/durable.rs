@@ -384,8 +384,7 @@ fn an_old_disk_of_an_earlier_identity_proves_nothing() {
 }
 
 /// The founder has a note of its epoch, and never had a log of it.
-#[test]
-fn a_disk_that_is_older_than_a_founding_which_it_confirmed_proves_nothing() {
+fn with_an_old_disk_beside_a_founder() -> (Stage, [usize; 2]) {
     let (mut stage, both @ [a, b], _) = after_a_sale();
     cut_power(&mut stage, &both);
     both.into_iter().for_each(|server| stage.start(server, Disk::LostSave));
@@ -395,6 +394,24 @@ fn a_disk_that_is_older_than_a_founding_which_it_confirmed_proves_nothing() {
     cut_power(&mut stage, &both);
     stage.start(founder, Disk::Kept);
     stage.start(a + b - founder, Disk::OldSave(9));
+    (stage, both)
+}
+
+#[test]
+fn a_disk_that_is_older_than_a_founding_which_it_confirmed_proves_nothing() {
+    let (mut stage, _) = with_an_old_disk_beside_a_founder();
+    stage.force_as_asked();
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_force_that_is_cut_short_still_leads_to_a_report_of_possible_loss() {
+    let (mut stage, both) = with_an_old_disk_beside_a_founder();
+    stage.wait(3 * SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until_anyone("installed a view");
+    cut_power(&mut stage, &both);
+    stage.start_all(&both);
     stage.force_as_asked();
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
