@@ -204,6 +204,7 @@ fn write_off(part: &mut Part, held: &[(Micros, Micros)]) {
             let at_faulted = second.sends.at_faulted + second.sends.offered;
             second.sends = Sends { at_faulted, ..Sends::default() };
             (second.latency, second.lost, second.made_stable) = (Histogram::default(), 0, 0);
+            (second.commit_latency, second.uncommitted) = (Histogram::default(), 0);
         }
     }
 }
