@@ -124,7 +124,7 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
         sentences.push(format!(
             "States were saved at {ages}. This order is your word that none of those disks was \
              restored from an older copy. If one was, stop its server and rename {group}.saved to \
-             {group}.spent first."
+             {group}.spent first or, if the group is durable, delete {group}.note."
         ));
     }
     if let Some(Order::Force { gone }) = &plan.order {
