@@ -88,3 +88,7 @@ The median has come down with each build, and the tail has not: it is now three 
 - With no deadline, a whole outage leaves the busiest event overloaded for as long as its buyers keep asking.
 
 The three clusters cost 113 core-hours.
+
+## Fourth: does it help that the owner's own replies are no longer broadcast?
+
+Bytes cost little on loopback, so only these machines can say whether that shortens the tail, and whether the busiest event now drains after a power cut with no deadline.
