@@ -80,3 +80,48 @@ Two series were stopped early to make way for newer code, and the run then under
 | the floor, `tree:3@1000` | 30 |  | 22 / 76 / 109 / 151 | 4.0 |
 | **ff5b363** | 75 | 17 / 34 / 66 / 154 | 29 / 102 / 145 / 204 | 5.2 |
 | the floor, `mesh@10000n` | 30 | 16 / 29 / 43 / 136 | 26 / 68 / 117 / 146 | 1.5 |
+
+## What the manual said of the first release
+
+**These figures are the first release's.** `hot-churn` ran on 40 machines of one core, with TLS and default settings. That is 80,000 msg/s in one group
+of 40, which loses or regains a member every 20 s. [The lab's guide](../docs/lab.md#on-many-machines) says how. No promise was broken, and every send had an outcome.
+
+[The floor](../bench/README.md#the-floor) is a bare program with no faults, no TLS and no fault tolerance, and with even senders and sizes. Its best plan here is `mesh@10000n`, in which
+everyone writes to everyone each 10 ms. It ran for 30 s after each run of 75 s. Times are in ms from the scheduled send.
+
+| run | stable p50 | **stable p99** | stable p99.9 | committed p50 | committed p99 | **committed p99.9** | longest stall | healthy evicted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [first](results/machines-40-rows-1.json) | 30 | **92** | 133 | 18 | 32 | **61** | 127 | 0 |
+| the floor | 26 | 93 | 151 | 16 | 30 | 45 | | |
+| [second](results/machines-40-rows-2.json) | 28 | **103** | 160 | 16 | 28 | **58** | 180 | 0 |
+| the floor | 26 | 57 | 100 | 16 | 28 | 39 | | |
+| [third](results/machines-40-rows-3.json) | 26 | **90** | 150 | 16 | 27 | **54** | 164 | 0 |
+| the floor | 27 | 73 | 109 | 16 | 31 | 55 | | |
+
+The floor's own runs differ, so the verdict depends on which of them is taken:
+
+| limit | against the floor's median run | against its best run |
+| --- | --- | --- |
+| stable p99 within 1.5x | 1.26, 1.41 and 1.23: met | **1.61, 1.81 and 1.58**: missed each time |
+| committed p99.9 within 2x | 1.4, 1.3 and 1.2: met | 1.6, 1.5 and 1.4: met |
+
+A kill is answered by a new view in 118 to 141 ms, and a restarted server sends again after 386 to 413 ms. A server takes 0.13 cores and 24 MiB.
+No path died in these runs, so they do not test the relays; `dead-paths` does that on one machine.
+
+![p99.9 to stable in each second of the three runs](results/machines-40-rows.svg)
+
+[The journal](2027-01-05-rows-on-small-machines.md) lists the alternatives that ran on such machines, and [every other run of the present design](2027-01-05-waves.md#on-40-machines).
+
+### Measured only with an earlier design
+
+**These figures are not of the present code.** That design moved chunks in rounds, had no relays, and evicted a member for a broken link.
+[Its runs](machines-with-trees.md) are in the journal, with those that failed. None broke a promise in the lab's checks.
+
+| run | stable p50 and p99, in ms | healthy members evicted |
+| --- | --- | --- |
+| `hot-churn` on 40 machines, with 1% loss and 5 ms of jitter | 75 and 1,409 in the worst of five runs | 1 in each of two runs |
+| `hot-churn` on two sites 30 ms apart, cut twice | 92, and about 130 in a quiet second | 1, as a cut healed |
+| `fleet-peak`: 600 servers on 100 machines | 27 and 160 | 1 |
+| three such fleets on 300 machines, 15 of which lose power | 40 and 211 | 1, and 29 while starting and warming up |
+
+1,000 machines could not be had, so `tenfold` has never run at its size.

@@ -35,3 +35,17 @@ Eight is so that an ordinary small fleet is asked exactly as before.
 
 What is left is about 5 s of CPU for each round of 6,000 statuses, of which 3 are TLS handshakes, all on one thread. `status` takes one round, `check` two, `reload` four and `init` five.
 Keeping connections open between rounds, and more threads, are the next steps. Neither was tried.
+
+## A release build, and more threads
+
+These are b8bb7256 with TLS, on three crowded cores that the mocks share. Each cell is seconds by the clock, and then of CPU.
+
+| | 600 | 6,000 | 6,000 with [a thread for each core](2027-01-08-a-file-of-6000-threads.patch) |
+| --- | --- | --- | --- |
+| `status` | 0.9, 0.4 | 6.9, 3.5 | 5.5, 5.2 |
+| `check` | 1.9, 0.9 | 14.0, 7.2 | 15.0, 11.6 |
+| `reload` | 3.3, 1.5 | 33.3, 15.0 | 28.3, 19.3 |
+| `init` | 7.8, 2.5 | 40.4, 17.2 | 35.2, 24.1 |
+
+The threads cost 30 to 60% more CPU for a gain that this bench cannot tell from noise, since its mocks are one Python process. They were left out.
+A server with 8 MiB of keys took 34.4 MiB and 46.6, and an empty one 22.2 and 33.6. So the limit of 1.25 times is missed, at 1.35 and 1.5.

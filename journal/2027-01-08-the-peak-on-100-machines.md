@@ -92,3 +92,17 @@ The three clusters cost 113 core-hours.
 ## Fourth: does it help that the owner's own replies are no longer broadcast?
 
 Bytes cost little on loopback, so only these machines can say whether that shortens the tail, and whether the busiest event now drains after a power cut with no deadline.
+
+The build was 1987c4bc, on a fourth set of machines, held for nine minutes.
+
+| run | p50 | p99 | p99.9 | servers' cores | |
+| --- | --- | --- | --- | --- | --- |
+| steady, 30 s | 29 | 208 | 598 | 33 | |
+| then a kill every 20 s | 29 | 338 | 580 | 33 | **two healthy members were evicted**, within 30 ms of each other |
+| then a roster edit | 30 | 309 | 401 | 35 | |
+| the floor, 40 s | 18 | 64 | 134 | 12 | |
+| the other seed, with no deadline: steady | 24 | 227 | 659 | 35 | |
+
+**The tail did not improve, so my guess that the bytes made it was wrong**, or the gain is smaller than the difference between sets of machines. It is 4.3 times the floor's. The median machine was half idle, and the busiest 90% busy.
+
+With no deadline, every event now sold within 3.2 s after all the machines had lost power, and within 0.2 s after five had. The slowest buyer waited 32 s. No sale was lost or made twice, of 918,226 and 881,275.
