@@ -12,7 +12,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
   [the grid](grid.md), [the earlier design on many machines](machines-with-trees.md), [hubs, rows and the tick on 40 machines](2027-01-05-rows-on-small-machines.md)
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
   [rejoining](rejoining.md), [quick return](2027-01-08-quick-return.md), [joins that finish](2027-01-08-joins-that-finish.md), [patience](patience.md)
-- **Clients:** [the sidecar](sidecar.md), [the cache's router](2027-01-08-the-router.md), [the fleet's peak and overload](2027-01-08-the-fleets-peak.md), [its one owner](2027-01-08-one-owner.md), [forwarding in the cache](cache-forwarding.md), [its batches](cache-batches.md), [its shedding](cache-shedding.md),
+- **Clients:** [the sidecar](sidecar.md), [the cache's router](2027-01-08-the-router.md), [the fleet's peak and overload](2027-01-08-the-fleets-peak.md), [three times the ceiling](2027-01-08-overload.md), [replies that need not be broadcast](2027-01-08-replies-stay-with-their-router.md), [its one owner](2027-01-08-one-owner.md), [forwarding in the cache](cache-forwarding.md), [its batches](cache-batches.md), [its shedding](cache-shedding.md),
   [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md),
   [misconfigured caches](cache-misconfigured.md), [taking a stalled owner's keys](2027-01-05-owners.md),
   [a million keys](2027-01-05-a-million-keys.md), [refilling a halted group](2027-01-05-refilling.md), [the cache on 600 servers](2027-01-05-cache-on-600-servers.md)
