@@ -12,8 +12,8 @@ const VIEWSYNC = path.resolve(process.env.BIN ?? "target/release", "viewsync");
 const SHOTS = "target/status-page";
 const [SERVERS, GROUPS] = [24, 150];
 const HELD = "seats-arena";
-// On a crowded machine the page rightly says that servers are stalling, too.
-const WHOLE = /All is well|Every group is whole/;
+// On a crowded machine the page rightly says that servers are slow, too.
+const WHOLE = /^(All is well|(\d+ \w+ (stalling|slow to reach|answering slowly)(, | · ))+Every group is whole)$/;
 
 const dir = fs.mkdtempSync(path.join(os.tmpdir(), "status-page-"));
 process.on("exit", () => fs.rmSync(dir, { recursive: true, force: true }));
