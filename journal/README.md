@@ -39,7 +39,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
 - **A power cut loses nothing:** [durable groups](2027-01-08-durable-groups.md), [driving the log](2027-01-08-driving-the-log.md), [a faster group](2027-01-08-a-faster-group.md), [backups](2027-01-08-backups.md), [slow starts](2027-01-08-slow-starts.md).
 - **A power cut loses nothing:** [durable groups](2027-01-08-durable-groups.md), [an independent test](2027-01-08-independent-test-2.md).
 - **A stop loses nothing:** [saving and resuming](2027-01-08-saving-and-resuming.md), [the files](2027-01-08-saving-at-a-stop.md), [the codec](2027-01-08-tagged-codec.md), [formats and upgrades](2027-01-08-formats.md), [snapshots on disk](2027-01-08-snapshots-on-disk.md), [a learner keeps its state](2027-01-08-a-learner-keeps-its-state.md),
-  [the simulator](2027-01-08-simulating-stops.md), [the outside check](2027-01-08-checking-stops-from-outside.md), [a review](2027-01-08-review-of-resuming.md), [the changed tests](2027-01-08-review-of-changed-tests.md), [the tests that the rewrites changed](2027-01-08-review-of-changed-tests-2.md), [those that changed after that](2027-01-08-review-of-changed-tests-3.md), [an independent test](2027-01-08-independent-test.md)
+  [the simulator](2027-01-08-simulating-stops.md), [the outside check](2027-01-08-checking-stops-from-outside.md), [a review](2027-01-08-review-of-resuming.md), [the changed tests](2027-01-08-review-of-changed-tests.md), [the tests that the rewrites changed](2027-01-08-review-of-changed-tests-2.md), [those that changed after that](2027-01-08-review-of-changed-tests-3.md), [those of the release](2027-01-08-review-of-changed-tests-4.md), [an independent test](2027-01-08-independent-test.md)
 - **Towards durable groups:** [the model](2027-01-08-modelling-restarts.md), [the log](2027-01-08-the-log.md)
 - **Refusals and assumptions:** [orders, moves and readiness](2027-01-08-refusing-what-cannot-be-known.md), [refills](2027-01-08-every-refill-names-its-halt.md), [what has no cure](2027-01-08-assumptions-not-cures.md)
 - **The world around a server:** [wrong clocks](2027-01-08-the-groups-time.md), [logs and files that block](2027-01-08-nothing-blocks-a-server.md), [parsing](2027-01-08-parsing-as-redis-does.md), [rollouts](2027-01-08-rollouts.md), [CI](2027-01-08-ci-in-lanes.md), [the manual](2027-01-08-the-manual.md)
