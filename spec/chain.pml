@@ -51,7 +51,7 @@ byte early_barrier;                             /* only without barrier_after_dr
 #define DRAINED(i, v)  (place[i] != outside && reached[i] >= v)
 #define HEARD(i, v)    (DRAINED(i, v) && (reached[i] > v || place[i] == inside))
 #define CHUNK_ONE(i, v) (RULE(chunk_one_after_gate) -> HEARD(i, v) : DRAINED(i, v))
-/* How advanced a server says that its state is, when the group is formed anew. */
+/* How advanced a server says that its state is, when the group is recovered. */
 #define PROGRESS(i)    (RULE(progress_is_the_applications) -> reached[i] - (place[i] != inside) : view[i])
 
 /* A member whose promise went unheard is like one that has not wedged, only with less freedom. */
@@ -142,7 +142,7 @@ end:
     od
 }
 
-/* The epoch might end in any state, so what forming anew relies on must hold in all of them. */
+/* The epoch might end in any state, so what recovery relies on must hold in all of them. */
 inline check_invariants() {
     CHECK(stable_means_saved, SUBSET(stable & (BIT(newest) - 1), in_cut));
     for (i : 0 .. SERVERS - 1) {

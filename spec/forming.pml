@@ -1,4 +1,4 @@
-/* Forming anew: all its cases racing each other and the old chain, with restarts that forget everything.
+/* Recovery: all its cases racing each other and the old chain, with restarts that forget everything.
  *
  * Anybody may start an attempt at any time. Whether the old chain looks dead is deliberately not asked: that test
  * only spares a live group, and no promise may rest on it. A server answers a round at any moment after it was
@@ -35,7 +35,7 @@
 #ifndef ACCEPTORS   /* 1: for the origin, a member that accepted a successor counts if half of that will never install it */
 #define ACCEPTORS 0
 #endif
-/* Ways to form anew while a roster server is absent. The protocol has none of them; checks.txt shows why. */
+/* Ways to recover while a roster server is absent. The protocol has none of them; checks.txt shows why. */
 #define plain      1    /* all but one of the roster answer */
 #define paired     2    /* and a first view has two members, so that no server is a primary by itself */
 #define cautious   3    /* and a witness is believed only if there is a second one */
@@ -357,7 +357,7 @@ end:
         REMOVE(me, unordered); plan[me] = EVERYONE & ~set;
         tidy() }
 
-    /* Forming anew. */
+    /* Recovery. */
     :: atomic {
         select(b : 1 .. BALLOTS);
         if

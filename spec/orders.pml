@@ -1,13 +1,13 @@
 /* A `force` that calls living servers gone, and the record of it that views carry.
  *
- * Unlike the other models, this one lets several epochs run at once. The roster is fixed, and view changes, forming anew
- * and the two ends of learning are one step each. Any servers may form anew at any time, and an order calls all the others
+ * Unlike the other models, this one lets several epochs run at once. The roster is fixed, and view changes, recovery
+ * and the two ends of learning are one step each. Any servers may recover at any time, and an order calls all the others
  * gone. A server that takes no steps is cut off. An order goes by the number of the epoch that it began.
  */
 #ifndef SERVERS
 #define SERVERS 3
 #endif
-#ifndef EPOCHS      /* times that the group is formed anew */
+#ifndef EPOCHS      /* times that the group is recovered */
 #define EPOCHS 2
 #endif
 #ifndef LIES        /* orders that may be false. The servers that any other calls gone have lost their memory */
@@ -137,7 +137,7 @@ inline call_the_others_gone() {
     }
 }
 
-/* The servers in `set` form anew. The founder must have a state of the highest epoch among them. */
+/* The servers in `set` recover. The founder must have a state of the highest epoch among them. */
 inline form_anew() {
     odds = false; best = true;
     for (i : 0 .. SERVERS - 1) {

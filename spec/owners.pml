@@ -1,11 +1,11 @@
 /* One partition of the keys through one view: its decisions, its changes of owner, and every way that the view can end.
  *
- * Member 0 owns the even terms and member 1 the odd ones. Member 2 is the witness, and any others are not deputies.
+ * Member 0 owns the even terms and member 1 the odd ones. Member 2 is the arbiter, and any others are not followers.
  * The broadcast is reduced to its promises: each owner has a stream, which every member takes in order and at any pace.
  * A read's barrier always passes, since the view has not ended. It is stale if anybody had applied more than it saw.
  *
  * A confirmation is given as early as it may be, and the owner may heed it at any later time or never. So is the
- * witness's reply. A decision counts as committed from the moment when its owner relies on that, and no sooner.
+ * arbiter's reply. A decision counts as committed from the moment when its owner relies on that, and no sooner.
  */
 #ifndef SERVERS
 #define SERVERS 3
@@ -31,16 +31,16 @@
 #include "common.h"
 
 mtype = {
-    settle_needs_confirmation, only_deputies_confirm, confirmation_names_term, settle_needs_commit,
-    successor_stops_confirming, witness_stops_confirming, owner_stops_deciding, fence_outlasts_term, fence_never_falls,
+    settle_needs_confirmation, only_followers_confirm, confirmation_names_term, settle_needs_commit,
+    successor_stops_confirming, arbiter_stops_confirming, owner_stops_deciding, fence_outlasts_term, fence_never_falls,
     successor_needs_reply, successor_catches_up, reply_follows_decisions, opening_needs_majority,
     opening_waits_for_log, opening_drops_the_rest, early_entries_wait, index_must_be_next,
-    opening_needs_deputy, skipper_has_opened, skipper_stops_settling, skip_needs_witness,
-    skip_follows_settled, read_needs_deputy, deputy_is_in_that_term
+    opening_needs_follower, skipper_has_opened, skipper_stops_settling, skip_needs_arbiter,
+    skip_follows_settled, read_needs_follower, follower_is_in_that_term
 };
 bit one_order, settled_survives, same_log, builds_on_last, refused_is_final, read_is_current, last_term_is_idle = !PROBE;
 
-#define WITNESS     2
+#define ARBITER     2
 #define OWNER(t)    ((t) % 2)
 #define CAN_MOVE    (SERVERS >= 3)
 #define TERMS       (TAKEOVERS + 1)
@@ -72,7 +72,7 @@ bool has_hole[2];
 #define NEVER_SENT 255
 
 byte needed[TERMS];         /* one more than the least length that a reply to this term's fence gave, or 0 */
-bool was_not_reached[TERMS];    /* the witness has fenced this term off without having been in it */
+bool was_not_reached[TERMS];    /* the arbiter has fenced this term off without having been in it */
 byte opened[2];             /* the highest term whose opening each has sent */
 byte decisions, refusals;
 byte chosen[LONGEST + 1];   /* what anybody has applied at each index */
@@ -202,7 +202,7 @@ inline handle_fence(its_term) {
     MY.fenced_below = its_term + 1;
     if
     :: me < 2 && RULE(reply_follows_decisions) -> broadcast(FENCED, its_term)
-    :: else -> k = (MY.term == its_term -> MY.length : 0); reply(its_term, k); was_not_reached[its_term] = (me == WITNESS && k == 0)
+    :: else -> k = (MY.term == its_term -> MY.length : 0); reply(its_term, k); was_not_reached[its_term] = (me == ARBITER && k == 0)
     fi
 }
 
@@ -210,7 +210,7 @@ inline deliver(s) {
     MY.taken[s]++;
     m = ID(s, MY.taken[s]);
     if
-    :: sent[m].kind == FENCE && me != s && me <= WITNESS && (sent[m].term >= MY.fenced_below || !RULE(fence_never_falls)) ->
+    :: sent[m].kind == FENCE && me != s && me <= ARBITER && (sent[m].term >= MY.fenced_below || !RULE(fence_never_falls)) ->
         handle_fence(sent[m].term)
     :: sent[m].kind == FENCED && me == 1 - s -> reply(sent[m].term, 0)
     :: sent[m].kind <= OPENING -> append(m); open_terms()
@@ -218,7 +218,7 @@ inline deliver(s) {
     fi;
     if
     :: me != OWNER(MY.term) &&
-        (!FENCED_HERE || (me == WITNESS -> !RULE(witness_stops_confirming) : !RULE(successor_stops_confirming))) ->
+        (!FENCED_HERE || (me == ARBITER -> !RULE(arbiter_stops_confirming) : !RULE(successor_stops_confirming))) ->
         MY.confirmed[MY.term] = MY.length
     :: else
     fi;
@@ -262,12 +262,12 @@ end:
     :: d_step { /* settle the opening, and so all that the term has inherited */
         IS_OWNER && MY.settled < MY.opened_at && !IS_SKIPPING ->
         count = 1;
-        n = !RULE(opening_needs_deputy);
+        n = !RULE(opening_needs_follower);
         for (m : 0 .. SERVERS - 1) {
             k = 0;
             for (t : 0 .. TAKEOVERS) { k = k || HAS_CONFIRMED(m, t) }
             count = count + k;
-            n = n || k && m <= WITNESS
+            n = n || k && m <= ARBITER
         }
         if
         :: n && (2 * count > SERVERS || count > 1 && !RULE(opening_needs_majority)) -> settle_to(MY.opened_at)
@@ -276,7 +276,7 @@ end:
     :: d_step { /* settle a decision */
         IS_OWNER && MY.settled >= MY.opened_at && MY.settled < MY.length && (!IS_SKIPPING || !RULE(skipper_stops_settling)) ->
         count = 0;
-        for (m : 0 .. (RULE(only_deputies_confirm) && CAN_MOVE -> WITNESS : SERVERS - 1)) {
+        for (m : 0 .. (RULE(only_followers_confirm) && CAN_MOVE -> ARBITER : SERVERS - 1)) {
             count = count + (at[m].confirmed[MY.term] > MY.settled)
         }
         if
@@ -292,11 +292,11 @@ end:
         READS && !has_read && IS_OWNER && MY.settled >= MY.opened_at && !FENCED_HERE && !has_hole[me] ->
         has_read = true; read_term = MY.term; read_after = last[me];
         read_is_stale = read_after < LONGEST && chosen[read_after + 1] }
-    :: d_step { /* as a deputy, answer its question */
-        has_read && !read_is_checked && me <= WITNESS && !IS_OWNER && (MY.term == read_term && !FENCED_HERE || !RULE(deputy_is_in_that_term)) ->
+    :: d_step { /* as a follower, answer its question */
+        has_read && !read_is_checked && me <= ARBITER && !IS_OWNER && (MY.term == read_term && !FENCED_HERE || !RULE(follower_is_in_that_term)) ->
         read_is_checked = true }
     :: d_step { /* answer the read */
-        has_read && IS_OWNER && MY.term == read_term && MY.settled >= read_after && (read_is_checked || !CAN_MOVE || !RULE(read_needs_deputy)) ->
+        has_read && IS_OWNER && MY.term == read_term && MY.settled >= read_after && (read_is_checked || !CAN_MOVE || !RULE(read_needs_follower)) ->
         CHECK(read_is_current, !read_is_stale) }
 
     :: d_step { /* begin to take over, for any reason or none */
@@ -315,7 +315,7 @@ end:
         MY.fenced_below = MY.term + 2;
         broadcast(FENCE, MY.term + 1) }
     :: d_step { /* skip it */
-        IS_OWNER && IS_SKIPPING && opened[me] <= MY.term && (was_not_reached[MY.term + 1] || needed[MY.term + 1] && !RULE(skip_needs_witness)) ->
+        IS_OWNER && IS_SKIPPING && opened[me] <= MY.term && (was_not_reached[MY.term + 1] || needed[MY.term + 1] && !RULE(skip_needs_arbiter)) ->
         opened[me] = MY.term + 2;
         k = (RULE(skip_follows_settled) -> (MY.settled > MY.opened_at -> MY.settled : MY.opened_at) : MY.length);
         broadcast(OPENING, opened[me]);

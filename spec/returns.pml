@@ -1,4 +1,4 @@
-/* A dropped member returns from its own state and a donor's trail of retained chunks, with no snapshot.
+/* A dropped member returns from its own state and a donor's retained chunks, with no snapshot.
  *
  * Server 0 is dropped as view 0 ends, perhaps with others, and goes on sending, receiving and delivering until it hears of that.
  * Servers 0 to 2 each send one chunk in view 0, and each later view has one chunk, so a set of chunks is a mask.
@@ -12,7 +12,7 @@
 #endif
 #include "common.h"
 
-mtype = { inside_cut, position_is_taken, trail_has_unstable, trail_follows_views, trail_goes_whole, own_when_committed };
+mtype = { inside_cut, position_is_taken, retained_has_unstable, retained_follows_views, retained_goes_whole, own_when_committed };
 bit same_state, lone_member_returns;
 
 #define SENDERS 3
@@ -22,8 +22,8 @@ byte held[SENDERS];                 /* for each chunk of view 0, the servers tha
 byte committed, stable, cut;
 byte queued, taken;                 /* for server 0's application */
 byte kept = EVERYONE, view;
-byte state, trail;                  /* at the donor */
-bit has_trail;
+byte state, retained;                  /* at the donor */
+bit has_retained;
 
 byte c, i, set;     /* scratch */
 inline tidy() { c = 0; i = 0; set = 0 }
@@ -47,8 +47,8 @@ inline drop() {
         /* Only whether it exists, and whether server 0 holds it, matter from here on. */
         held[c] = (held[c] != 0 -> held[c] & BIT(0) | BIT(c) : 0)
     }
-    state = cut; view = 1; has_trail = 1;
-    trail = (RULE(trail_has_unstable) -> cut & ~stable : cut & ~committed)
+    state = cut; view = 1; has_retained = 1;
+    retained = (RULE(retained_has_unstable) -> cut & ~stable : cut & ~committed)
 }
 
 init {
@@ -59,16 +59,16 @@ end:
     :: d_step { /* the donor delivers the chunk of a later view, which then ends */
         0 < view && view <= LATER_VIEWS ->
         ADD(SENDERS + view, state);
-        trail = trail | (view == 1 || RULE(trail_follows_views) -> BIT(SENDERS + view) : 0);
+        retained = retained | (view == 1 || RULE(retained_follows_views) -> BIT(SENDERS + view) : 0);
         view++ }
-    :: d_step { /* the trail outgrows its room */
-        has_trail && trail != 0 ->
-        has_trail = !RULE(trail_goes_whole); trail = trail & (trail - 1) }
+    :: d_step { /* the retained log outgrows its room */
+        has_retained && retained != 0 ->
+        has_retained = !RULE(retained_goes_whole); retained = retained & (retained - 1) }
     :: d_step { /* server 0 asks to return; if it is turned down, it gets a snapshot */
-        has_trail ->
+        has_retained ->
         set = (RULE(position_is_taken) -> taken : queued);
         if
-        :: SUBSET(set, cut) || !RULE(inside_cut) -> CHECK(same_state, (taken | trail & ~set) == state)
+        :: SUBSET(set, cut) || !RULE(inside_cut) -> CHECK(same_state, (taken | retained & ~set) == state)
         :: else -> CHECK(lone_member_returns, kept != (EVERYONE & ~BIT(0)))
         fi;
         tidy() }

@@ -1,6 +1,6 @@
-/* What becomes of committed sends when a view loses its majority and the group is formed anew.
+/* What becomes of committed sends when a view loses its majority and the group is recovered.
  *
- * There is one view, N, and one attempt to form anew; forming.pml covers attempts that race. The flush is reduced to
+ * There is one view, N, and one attempt to recover; forming.pml covers attempts that race. The flush is reduced to
  * its votes, with the smallest cut that flush.pml allows. Member c sends one chunk, called c, so a set of chunks is a
  * mask. A longer stream only rules some sets out. An acknowledgement is given as early as it may be and is never
  * forgotten, so a chunk counts as committed from the first moment at which anybody could say so.

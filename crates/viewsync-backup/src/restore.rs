@@ -238,7 +238,7 @@ impl Destination {
         let Some((view, member)) = group.view.as_ref().zip(member) else {
             bail!("{0} has no primary: see `viewsync status {0}`", group.group);
         };
-        // A group that has only just formed anew may not have reported its halt yet.
+        // A group that has only just recovered may not have reported its halt yet.
         let was_halted =
             group.health == Health::Halted || view.origin == viewsync::Origin::MayHaveLost;
         let (server, epoch) = (member.server.clone(), view.epoch.clone());

@@ -1,6 +1,6 @@
 //! The lab: runs viewsync as real processes under load and faults, and checks its promises.
 //!
-//! A run goes through these modules in order. `plan` reads the scenario and deals the seats.
+//! A run goes through these modules in order. `plan` reads the scenario and deals the slots.
 //! `supervisor` starts a `server` process for each server and fires the faults, and all of them
 //! write to `record`. `account` boils one machine's records down to a part. `report` joins the
 //! parts, has `judge` hold them against the promises, and works out the figures.

@@ -109,7 +109,7 @@ fn an_application_that_blocks_its_thread_is_evicted_and_the_others_go_on() {
 }
 
 #[test]
-fn a_lost_majority_refuses_sends_and_then_forms_anew() {
+fn a_lost_majority_refuses_sends_and_then_recovers() {
     let folder = scenario(3, 6, r#"{ at_s = 0.5, do = "kill", count = 2, for_s = 4 }"#);
     let report = report_of(&folder, "run", "");
     assert!(count(&report, "/sends/refused") > 0 && report["all_sends_ms"]["p999"].is_null());

@@ -18,7 +18,7 @@ pub struct Load {
     pub at_least: u64,
     pub front_ends: usize,
     /// How long a front end waits for each reply.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Load {
@@ -31,7 +31,7 @@ impl Load {
         mut record: impl FnMut(T),
     ) -> anyhow::Result<()> {
         let front_ends: Vec<_> =
-            (0..self.front_ends).map(|_| Arc::new(FrontEnd::new(self.patience))).collect();
+            (0..self.front_ends).map(|_| Arc::new(FrontEnd::new(self.timeout))).collect();
         let mut faults = std::pin::pin!(faults);
         let (mut running, mut started, mut calm) = (JoinSet::new(), 0, false);
         let began = Instant::now();

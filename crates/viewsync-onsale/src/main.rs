@@ -147,15 +147,15 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
         faults::inflict(&mut cluster, args.faults, mix, args.seed, &victim).await
     };
-    let load = |front_ends, patience| Load {
+    let load = |front_ends, timeout| Load {
         threads: clients.clone(),
         rate: args.flat_out.is_none().then_some(args.rate),
         at_once: args.flat_out.unwrap_or(100_000),
         at_least: args.operations,
         front_ends,
-        patience,
+        timeout,
     };
-    let buyers = load(if is_roll { roll::FRONT_ENDS } else { sale::FRONT_ENDS }, sale::PATIENCE);
+    let buyers = load(if is_roll { roll::FRONT_ENDS } else { sale::FRONT_ENDS }, sale::TIMEOUT);
     match kind {
         Clients::Sale | Clients::Roll(_) => {
             let failed = sale::run(&buyers, args.seed, args.cold, &victim, faults).await?;
@@ -164,7 +164,7 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         Clients::Checkout => checkout::run(&buyers, args.seed, faults).await?,
         Clients::History(workload) => {
             let (load, path) =
-                (load(history::FRONT_ENDS, history::PATIENCE), args.dir.join("history.jsonl"));
+                (load(history::FRONT_ENDS, history::TIMEOUT), args.dir.join("history.jsonl"));
             history::run(&load, args.seed, workload, &path, faults).await?;
         }
     }

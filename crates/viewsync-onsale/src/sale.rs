@@ -17,7 +17,7 @@ use crate::load::Load;
 
 pub const FRONT_ENDS: usize = 8;
 /// How long a buyer waits before trying another server.
-pub const PATIENCE: Duration = Duration::from_secs(1);
+pub const TIMEOUT: Duration = Duration::from_secs(1);
 pub const RETRY_AFTER: Duration = Duration::from_millis(50);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 /// Begins the value of a seat that is held and not yet bought.
@@ -184,7 +184,7 @@ pub async fn run(
     load.run(faults, start, record).await?;
     let seconds = began.elapsed().as_secs_f64();
 
-    let (mut verdict, reader) = (Verdict::default(), &FrontEnd::new(PATIENCE));
+    let (mut verdict, reader) = (Verdict::default(), &FrontEnd::new(TIMEOUT));
     let mut holders = stream::iter(&seats)
         .map(|(&seat, told)| async move { anyhow::Ok((told, holder(reader, seat).await?)) })
         .buffer_unordered(512);

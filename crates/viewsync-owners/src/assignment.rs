@@ -148,7 +148,7 @@ impl Assignment {
 
     /// Who would take over from that owner, if anyone could before the view ends.
     pub fn successor(&self, term: Term) -> Option<&Member> {
-        self.panel(term).deputies.map(|(successor, _)| &self.view.members[successor])
+        self.panel(term).followers.map(|(successor, _)| &self.view.members[successor])
     }
 
     /// Takes whatever another assignment knows that is newer. Returns whether there was anything.
@@ -175,8 +175,8 @@ impl Assignment {
 #[derive(Clone, Copy)]
 pub(super) struct Panel {
     pub owner: usize,
-    /// The successor and the witness. There are none if the partition cannot change hands.
-    pub deputies: Option<(usize, usize)>,
+    /// The successor and the arbiter. There are none if the partition cannot change hands.
+    pub followers: Option<(usize, usize)>,
 }
 
 impl Panel {
@@ -187,12 +187,12 @@ impl Panel {
         let can_move = members >= 3 && settle_at == Stage::Committed;
         Panel {
             owner: after_home(away),
-            deputies: can_move.then(|| (after_home(1 - away), after_home(2))),
+            followers: can_move.then(|| (after_home(1 - away), after_home(2))),
         }
     }
 
-    pub fn has_deputy(&self, rank: usize) -> bool {
-        self.deputies.is_some_and(|(successor, witness)| rank == successor || rank == witness)
+    pub fn has_follower(&self, rank: usize) -> bool {
+        self.followers.is_some_and(|(successor, arbiter)| rank == successor || rank == arbiter)
     }
 }
 
@@ -208,7 +208,7 @@ pub fn likely_owner<'a>(
 
 /// A member's place in a view.
 #[derive(Clone, Copy)]
-pub(super) struct Seat {
+pub(super) struct Membership {
     pub me: usize,
     pub members: usize,
     pub first_home: usize,

@@ -22,4 +22,4 @@ pub use assignment::{Assignment, Policy, Stage, Term, likely_owner};
 pub use decision::{Apply, Decision};
 pub use network::{Network, Receipt};
 pub use ownership::{Input, MAX_SPANNING_BYTES, Ownership, Update};
-pub use wire::{MAX_DECISION_BYTES, NOTE_TAG};
+pub use wire::{MAX_DECISION_BYTES, NOTICE_TAG};

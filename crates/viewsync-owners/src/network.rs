@@ -25,8 +25,8 @@ pub trait Network {
     /// Begins a barrier. Once that has passed, its receipt has reached every stage.
     fn barrier(&mut self, view: ViewId) -> Box<dyn Receipt>;
 
-    /// Sends a note to one server, for its part in the same group. It may be lost.
-    fn tell(&mut self, server: &Name, note: Bytes);
+    /// Sends a notice to one server, for its part in the same group. It may be lost.
+    fn tell(&mut self, server: &Name, notice: Bytes);
 
     /// The round trip that the path to a server needs.
     fn distance(&self, server: &Name) -> Duration;

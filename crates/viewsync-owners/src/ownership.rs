@@ -11,14 +11,14 @@ use viewsync_proto::{
     MAX_MESSAGE_BYTES, Member, Name, Refusal, SendError, Time, Uncommitted, View, ViewId,
 };
 
-use crate::assignment::{Assignment, Policy, Seat, Term};
+use crate::assignment::{Assignment, Membership, Policy, Term};
 use crate::audit::{self, Audit};
 use crate::decision::{Apply, Decision};
 use crate::log::Log;
 use crate::logs::Logs;
 use crate::network::Network;
 use crate::partition::Partition;
-use crate::wire::{Header, Members, Note};
+use crate::wire::{Header, Members, Notice};
 
 /// The most that a decision may hold, if it spans messages. Beside a full log, it fits what a member may keep.
 pub const MAX_SPANNING_BYTES: usize = 24 << 20;
@@ -215,7 +215,7 @@ impl Ownership {
                 Some(Update::Minority)
             }
             Input::Primary => Some(Update::Primary),
-            // The logs stay with the state, since the group may have to be formed anew from them.
+            // The logs stay with the state, since the group may have to be recovered from them.
             Input::Excluded => {
                 self.stay = None;
                 Some(Update::Excluded)
@@ -243,22 +243,22 @@ impl Ownership {
         self.ready.pop_front()
     }
 
-    /// Takes another server's [note](Network::tell). `is_behind` is whether the application has long had a backlog.
-    pub fn handle_note(
+    /// Takes another server's [notice](Network::tell). `is_behind` is whether the application has long had a backlog.
+    pub fn handle_notice(
         &mut self,
         network: &mut dyn Network,
         now: Time,
         from: &Name,
-        note: &[u8],
+        notice: &[u8],
         is_behind: bool,
     ) {
         if let Some((assignment, _)) = &self.stay
             && let Some(from) = assignment.view().members.iter().position(|it| it.server == *from)
-            && let Some(note) = Note::decode(note)
+            && let Some(notice) = Notice::decode(notice)
         {
-            self.with_partition(network, note.0, |partition, _, out| {
+            self.with_partition(network, notice.0, |partition, _, out| {
                 partition.is_behind = is_behind;
-                partition.handle_note(out, from, note, now);
+                partition.handle_notice(out, from, notice, now);
             });
         }
     }
@@ -394,9 +394,10 @@ impl Ownership {
             (self.policy)(view),
         );
         let (first_home, settle_at) = (assignment.first_home(), assignment.settle_at());
-        let seat = Seat { me, members: view.members.len(), first_home, settle_at };
-        let partition =
-            |term: Term| Partition::new(seat, term, self.logs.reach(term.partition.into()), now);
+        let membership = Membership { me, members: view.members.len(), first_home, settle_at };
+        let partition = |term: Term| {
+            Partition::new(membership, term, self.logs.reach(term.partition.into()), now)
+        };
         let partitions = assignment.terms().map(partition).collect();
         self.stay = Some((assignment, partitions));
         Update::View(view.clone())

@@ -1,28 +1,28 @@
 //! One member's part in one partition: confirming its owner's decisions, and changing its owner.
 //!
 //! It is Raft's change of leader among three members, with the broadcast doing the replication. The
-//! owner needs one of its two deputies to confirm each decision. The successor needs one of the other
+//! owner needs one of its two followers to confirm each decision. The successor needs one of the other
 //! two to stop, and starts from a log that is as long as that one's. If it stalls before it has opened
-//! its term, the old owner and the witness skip that term. `docs/protocol.md` has the argument.
+//! its term, the old owner and the arbiter skip that term. `docs/protocol.md` has the argument.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{SendError, Time};
 
-use crate::assignment::{Panel, Seat, Term};
+use crate::assignment::{Membership, Panel, Term};
 use crate::decision::{Apply, Decision};
 use crate::log::Log;
 use crate::network::Receipt;
 use crate::tenure::Tenure;
 use crate::watch::{Turnover, Watch};
-use crate::wire::{Header, Kind, Note, Outlet, Place};
+use crate::wire::{Header, Kind, Notice, Outlet, Place};
 
 /// How soon a broadcast that found no room, or was refused, is tried again.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
 pub(super) struct Partition {
-    seat: Seat,
+    membership: Membership,
     term: Term,
     panel: Panel,
     /// This member decides and confirms nothing in terms with lower numbers than this.
@@ -46,7 +46,7 @@ pub(super) struct Partition {
 struct Takeover {
     /// The number of the term that it ends: the present one, or the next.
     ends: u32,
-    /// The witness had not reached that term when it was fenced, so has confirmed nothing of it.
+    /// The arbiter had not reached that term when it was fenced, so has confirmed nothing of it.
     may_skip: bool,
     fence: Once,
     /// How long the log must be, once someone has replied.
@@ -69,14 +69,16 @@ impl Once {
 }
 
 impl Partition {
-    pub fn new(seat: Seat, term: Term, log: &Log, now: Time) -> Partition {
-        let panel = Panel::of(term, seat.members, seat.first_home, seat.settle_at);
-        let tenure = (panel.owner == seat.me).then(|| Tenure::new(term, log, seat, panel, now));
-        let watch = (panel.deputies.filter(|&(successor, _)| successor == seat.me))
-            .map(|(_, witness)| Watch::new(term, panel.owner, witness, now));
+    pub fn new(membership: Membership, term: Term, log: &Log, now: Time) -> Partition {
+        let panel =
+            Panel::of(term, membership.members, membership.first_home, membership.settle_at);
+        let tenure =
+            (panel.owner == membership.me).then(|| Tenure::new(term, log, membership, panel, now));
+        let watch = (panel.followers.filter(|&(successor, _)| successor == membership.me))
+            .map(|(_, arbiter)| Watch::new(term, panel.owner, arbiter, now));
         let (fenced_below, confirmed, reply, takeover, turnover, is_behind) = Default::default();
         Partition {
-            seat,
+            membership,
             term,
             panel,
             fenced_below,
@@ -127,15 +129,19 @@ impl Partition {
 
     /// Call it once the log has taken the broadcast in. Returns whether a new term has begun.
     pub fn handle_broadcast(&mut self, log: &Log, from: usize, header: Header, now: Time) -> bool {
-        let me = self.seat.me;
+        let me = self.membership.me;
         match header {
             Header::Entry(term, _) if term == self.term => {
                 self.watch.iter_mut().for_each(Watch::hear_from_owner);
             }
             Header::Fence(term) if from != me && term.number >= self.fenced_below => {
-                let panel =
-                    Panel::of(term, self.seat.members, self.seat.first_home, self.seat.settle_at);
-                if panel.owner == me || panel.has_deputy(me) {
+                let panel = Panel::of(
+                    term,
+                    self.membership.members,
+                    self.membership.first_home,
+                    self.membership.settle_at,
+                );
+                if panel.owner == me || panel.has_follower(me) {
                     self.fenced_below = term.number.saturating_add(1);
                     // The owner's decisions all go ahead of its reply, so its length does not matter.
                     let length = if log.term == term.number { log.len() } else { 0 };
@@ -148,9 +154,9 @@ impl Partition {
             Header::Fenced(term, length) => {
                 if let Some(takeover) = self.takeover.as_mut().filter(|it| it.ends == term.number) {
                     takeover.length = Some(takeover.length.map_or(length, |it| it.min(length)));
-                    let is_witness =
-                        self.panel.deputies.is_some_and(|(_, witness)| from == witness);
-                    takeover.may_skip |= is_witness && length == 0;
+                    let is_arbiter =
+                        self.panel.followers.is_some_and(|(_, arbiter)| from == arbiter);
+                    takeover.may_skip |= is_arbiter && length == 0;
                 }
             }
             _ => {}
@@ -158,7 +164,7 @@ impl Partition {
         let is_new = log.term != self.term.number;
         if is_new {
             let mut next =
-                Partition::new(self.seat, Term { number: log.term, ..self.term }, log, now);
+                Partition::new(self.membership, Term { number: log.term, ..self.term }, log, now);
             let turnover = *next.turnover.insert(Turnover::next(self.turnover, now));
             next.watch.iter_mut().for_each(|watch| watch.turnover = turnover);
             // The term that it meant to skip has opened after all. Its fence stands.
@@ -170,22 +176,22 @@ impl Partition {
         is_new
     }
 
-    pub fn handle_note(
+    pub fn handle_notice(
         &mut self,
         out: &mut impl Outlet,
         from: usize,
-        (term, note): (Term, Note),
+        (term, notice): (Term, Notice),
         now: Time,
     ) {
-        match note {
-            Note::Ping if self.is_behind && self.tenure.is_some() => {
-                out.tell(from, term, Note::Behind)
+        match notice {
+            Notice::Ping if self.is_behind && self.tenure.is_some() => {
+                out.tell(from, term, Notice::Behind)
             }
-            Note::Ping => out.tell(from, term, Note::Pong),
+            Notice::Ping => out.tell(from, term, Notice::Pong),
             _ if term != self.term => {}
             // That is as good as silence, unless this member would do no better.
-            Note::Behind if !self.is_behind => {}
-            Note::Pong | Note::Behind => {
+            Notice::Behind if !self.is_behind => {}
+            Notice::Pong | Notice::Behind => {
                 let Some(watch) = &mut self.watch else { return };
                 if self.is_behind {
                     watch.restart_probation(now);
@@ -194,14 +200,14 @@ impl Partition {
                     self.take_over();
                 }
             }
-            Note::Confirm(length) => {
+            Notice::Confirm(length) => {
                 if let Some(tenure) = &mut self.tenure {
                     tenure.handle_confirm(from, length);
                 }
             }
-            Note::Check(_) if self.is_fenced() => {}
-            Note::Check(number) => out.tell(from, term, Note::Checked(number)),
-            Note::Checked(number) => {
+            Notice::Check(_) if self.is_fenced() => {}
+            Notice::Check(number) => out.tell(from, term, Notice::Checked(number)),
+            Notice::Checked(number) => {
                 self.tenure.iter_mut().for_each(|it| it.handle_checked(number))
             }
         }
@@ -211,7 +217,7 @@ impl Partition {
         match &mut self.watch {
             Some(watch) => watch.suspect(out, now),
             // The group evicts a member that keeps a direct message waiting.
-            None if self.tenure.is_none() => out.tell(self.panel.owner, self.term, Note::Ping),
+            None if self.tenure.is_none() => out.tell(self.panel.owner, self.term, Notice::Ping),
             None => {}
         }
     }
@@ -231,8 +237,8 @@ impl Partition {
             self.tenure.is_some() && self.is_fenced() && log.settled >= log.opened_at;
         if is_fenced_owner && self.watch.is_none() && self.takeover.is_none() {
             let watch =
-                |(successor, witness)| Watch::on_successor(self.term, successor, witness, now);
-            self.watch = self.panel.deputies.map(watch);
+                |(successor, arbiter)| Watch::on_successor(self.term, successor, arbiter, now);
+            self.watch = self.panel.followers.map(watch);
         }
     }
 
@@ -253,12 +259,12 @@ impl Partition {
         [remind_at, watch_at, (!is_sent).then(|| now + RETRY_AFTER)].into_iter().flatten().min()
     }
 
-    /// Deputies confirm every decision, and everyone confirms a term's opening.
+    /// Followers confirm every decision, and everyone confirms a term's opening.
     fn confirm(&mut self, out: &mut impl Outlet, log: &Log) {
-        let is_asked = self.panel.has_deputy(self.seat.me) || log.settled < log.opened_at;
+        let is_asked = self.panel.has_follower(self.membership.me) || log.settled < log.opened_at;
         if is_asked && self.tenure.is_none() && !self.is_fenced() && self.confirmed < log.len() {
             self.confirmed = log.len();
-            out.tell(self.panel.owner, self.term, Note::Confirm(log.len()));
+            out.tell(self.panel.owner, self.term, Notice::Confirm(log.len()));
         }
     }
 
@@ -266,7 +272,7 @@ impl Partition {
     fn advance_takeover(&mut self, out: &mut impl Outlet, log: &Log) -> bool {
         let Some(takeover) = &mut self.takeover else { return true };
         let start = match takeover.ends == self.term.number {
-            // With a shorter log than the witness's, it would drop decisions that have been answered.
+            // With a shorter log than the arbiter's, it would drop decisions that have been answered.
             true => takeover
                 .length
                 .is_some_and(|it| log.len() >= it)

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_proto::{Refusal, SendError, Time, Uncommitted};
 
-use crate::assignment::{Panel, Seat, Stage, Term};
+use crate::assignment::{Membership, Panel, Stage, Term};
 use crate::decision::{Apply, Decision};
 use crate::log::Log;
 use crate::network::Receipt;
-use crate::wire::{Header, Kind, MAX_DECISION_BYTES, Note, Outlet, Place};
+use crate::wire::{Header, Kind, MAX_DECISION_BYTES, Notice, Outlet, Place};
 
 /// An owner that has sent nothing for this long sends an empty decision, if the others have yet to hear
 /// that its last is settled, or if a confirmation may have been lost. It repeats a read's question as often.
@@ -48,14 +48,14 @@ fn pieces(payload: &[u8]) -> usize {
 struct Read {
     after: u64,
     barrier: Box<dyn Receipt>,
-    /// The number of its question to the deputies.
+    /// The number of its question to the followers.
     check: u64,
     decision: Decision,
 }
 
 pub(super) struct Tenure {
     term: Term,
-    seat: Seat,
+    membership: Membership,
     panel: Panel,
     /// Both until they may be answered.
     sent: VecDeque<Sent>,
@@ -65,9 +65,9 @@ pub(super) struct Tenure {
     sent_at: Time,
     /// The log's own mark is further on, if entries are applied on delivery.
     settled: u64,
-    /// The longest log that a deputy has confirmed.
+    /// The longest log that a follower has confirmed.
     confirmed: u64,
-    /// The latest question to the deputies, when it was last put, and the latest that one of them has answered.
+    /// The latest question to the followers, when it was last put, and the latest that one of them has answered.
     checks: u64,
     asked_at: Time,
     checked: u64,
@@ -83,11 +83,11 @@ pub(super) struct Tenure {
 }
 
 impl Tenure {
-    pub fn new(term: Term, log: &Log, seat: Seat, panel: Panel, now: Time) -> Tenure {
-        let unasked = if panel.deputies.is_some() { 0 } else { u64::MAX };
+    pub fn new(term: Term, log: &Log, membership: Membership, panel: Panel, now: Time) -> Tenure {
+        let unasked = if panel.followers.is_some() { 0 } else { u64::MAX };
         Tenure {
             term,
-            seat,
+            membership,
             panel,
             sent: VecDeque::new(),
             reads: VecDeque::new(),
@@ -115,7 +115,7 @@ impl Tenure {
         now: Time,
     ) -> Result<Decision, SendError> {
         // At stable, a first entry that is stable shows that the views before are too.
-        let is_proven = self.seat.settle_at == Stage::Committed || self.last_index > 0;
+        let is_proven = self.membership.settle_at == Stage::Committed || self.last_index > 0;
         if payload.is_empty() && is_proven {
             return Ok(self.read(out, now));
         }
@@ -124,7 +124,7 @@ impl Tenure {
 
     fn read(&mut self, out: &mut impl Outlet, now: Time) -> Decision {
         self.checks += 1;
-        self.ask_deputies(out, now);
+        self.ask_followers(out, now);
         let (after, decision) = (self.end(), Decision::pending());
         let (barrier, check) = (out.barrier(), self.checks);
         self.reads.push_back(Read { after, barrier, check, decision: decision.clone() });
@@ -136,10 +136,10 @@ impl Tenure {
         self.sent.back().map_or(0, |last| last.index).max(self.last_index)
     }
 
-    fn ask_deputies(&mut self, out: &mut impl Outlet, now: Time) {
+    fn ask_followers(&mut self, out: &mut impl Outlet, now: Time) {
         self.asked_at = now;
-        for rank in self.panel.deputies.into_iter().flat_map(<[_; 2]>::from) {
-            out.tell(rank, self.term, Note::Check(self.checks));
+        for rank in self.panel.followers.into_iter().flat_map(<[_; 2]>::from) {
+            out.tell(rank, self.term, Notice::Check(self.checks));
         }
     }
 
@@ -168,7 +168,7 @@ impl Tenure {
         let Some(last) = self.sent.back_mut() else { return Ok(()) };
         while last.receipts.len() < last.pieces() {
             let (index, start) = (self.last_index + 1, last.receipts.len() * MAX_DECISION_BYTES);
-            let is_held_back = self.seat.settle_at == Stage::Committed
+            let is_held_back = self.membership.settle_at == Stage::Committed
                 || last.apply != Apply::OnDelivery
                 || self.held_back > self.settled;
             let settled = if is_held_back { self.settled } else { index };
@@ -191,7 +191,7 @@ impl Tenure {
 
     pub fn handle_confirm(&mut self, from: usize, length: u64) {
         self.opened_for |= 1 << from;
-        if self.panel.has_deputy(from) {
+        if self.panel.has_follower(from) {
             self.confirmed = self.confirmed.max(length);
         }
     }
@@ -204,9 +204,9 @@ impl Tenure {
     pub fn settle(&mut self, waker: &Waker, log: &mut Log) {
         self.drop_refused();
         // What this term inherited may be held by too few to outlive the view, until a majority has it.
-        // And until a deputy has, the last owner may skip this term.
+        // And until a follower has, the last owner may skip this term.
         if log.settled < log.opened_at
-            && ((self.opened_for.count_ones() as usize) < self.seat.members / 2
+            && ((self.opened_for.count_ones() as usize) < self.membership.members / 2
                 || self.confirmed < log.opened_at)
         {
             return;
@@ -214,7 +214,7 @@ impl Tenure {
         self.settled = self.settled.max(log.opened_at);
         for sent in &mut self.sent {
             // Being committed also proves that no later view had been decided when it was sent.
-            let has_spread = sent.has_reached(self.seat.settle_at, waker);
+            let has_spread = sent.has_reached(self.membership.settle_at, waker);
             if !has_spread || sent.index > self.confirmed.min(log.len()) {
                 break;
             }
@@ -272,7 +272,7 @@ impl Tenure {
         let _ = self.send_pieces(out, now);
         let is_unchecked = self.reads.back().is_some_and(|last| last.check > self.checked);
         if is_unchecked && now >= self.asked_at + REMIND_AFTER {
-            self.ask_deputies(out, now);
+            self.ask_followers(out, now);
         }
         let ask_at = is_unchecked.then_some(self.asked_at + REMIND_AFTER);
         let is_unconfirmed = log.settled < log.opened_at

@@ -7,7 +7,7 @@ use std::time::Duration;
 use viewsync_proto::Time;
 
 use crate::assignment::Term;
-use crate::wire::{Note, Outlet};
+use crate::wire::{Notice, Outlet};
 
 /// How long a suspected owner has to answer, beyond what the path to it needs.
 const STALLED_AFTER: Duration = Duration::from_millis(15);
@@ -37,7 +37,7 @@ impl Turnover {
         }
     }
 
-    fn patience(self, now: Time) -> Duration {
+    fn timeout(self, now: Time) -> Duration {
         STALLED_AFTER * if now - self.began < PROBATION { 1 << self.short_terms } else { 1 }
     }
 }
@@ -46,7 +46,7 @@ pub(super) struct Watch {
     pub turnover: Turnover,
     term: Term,
     owner: usize,
-    witness: usize,
+    arbiter: usize,
     suspicion: Suspicion,
     probation: Option<Probation>,
     /// When it next suspects the owner of its own accord.
@@ -59,8 +59,8 @@ enum Suspicion {
     AskedOwner {
         until: Time,
     },
-    /// If the witness answers first, then it is the owner that has stalled, and not this member.
-    AskedWitness,
+    /// If the arbiter answers first, then it is the owner that has stalled, and not this member.
+    AskedArbiter,
 }
 
 struct Probation {
@@ -70,7 +70,7 @@ struct Probation {
 }
 
 impl Watch {
-    pub fn new(term: Term, owner: usize, witness: usize, now: Time) -> Watch {
+    pub fn new(term: Term, owner: usize, arbiter: usize, now: Time) -> Watch {
         let is_home = term.number % 2 == 1;
         let probation =
             is_home.then_some(Probation { well_since: now, heard_at: now, ping_at: now });
@@ -78,7 +78,7 @@ impl Watch {
             turnover: Turnover::default(),
             term,
             owner,
-            witness,
+            arbiter,
             suspicion: Suspicion::None,
             probation,
             suspects_at: None,
@@ -86,9 +86,9 @@ impl Watch {
     }
 
     /// For an owner that has been fenced. The keys wait for its successor, which it treats as their owner.
-    pub fn on_successor(term: Term, successor: usize, witness: usize, now: Time) -> Watch {
+    pub fn on_successor(term: Term, successor: usize, arbiter: usize, now: Time) -> Watch {
         let (probation, suspects_at) = (None, Some(now + PING_EVERY));
-        Watch { probation, suspects_at, ..Watch::new(term, successor, witness, now) }
+        Watch { probation, suspects_at, ..Watch::new(term, successor, arbiter, now) }
     }
 
     /// This member is not well, though it may hear pongs in time.
@@ -97,14 +97,14 @@ impl Watch {
     }
 
     pub fn suspect(&mut self, out: &mut impl Outlet, now: Time) {
-        out.tell(self.owner, self.term, Note::Ping);
+        out.tell(self.owner, self.term, Notice::Ping);
         match self.suspicion {
             Suspicion::None => {
-                let until = now + self.turnover.patience(now) + out.distance(self.owner);
+                let until = now + self.turnover.timeout(now) + out.distance(self.owner);
                 self.suspicion = Suspicion::AskedOwner { until };
             }
             Suspicion::AskedOwner { .. } => {}
-            Suspicion::AskedWitness => out.tell(self.witness, self.term, Note::Ping),
+            Suspicion::AskedArbiter => out.tell(self.arbiter, self.term, Notice::Ping),
         }
     }
 
@@ -115,7 +115,7 @@ impl Watch {
     /// Returns whether to take over.
     pub fn handle_pong(&mut self, from: usize, now: Time) -> bool {
         if from != self.owner {
-            return self.suspicion == Suspicion::AskedWitness;
+            return self.suspicion == Suspicion::AskedArbiter;
         }
         self.hear_from_owner();
         let Some(probation) = &mut self.probation else { return false };
@@ -129,7 +129,7 @@ impl Watch {
     pub fn poll(&mut self, out: &mut impl Outlet, now: Time) -> Option<Time> {
         if let Some(probation) = self.probation.as_mut().filter(|it| now >= it.ping_at) {
             probation.ping_at = now + PING_EVERY;
-            out.tell(self.owner, self.term, Note::Ping);
+            out.tell(self.owner, self.term, Notice::Ping);
         }
         if self.suspects_at.is_some_and(|at| now >= at) {
             self.suspects_at = Some(now + PING_EVERY);
@@ -141,10 +141,10 @@ impl Watch {
                 return Some(ping_at.map_or(until, |at| at.min(until)));
             }
             Suspicion::AskedOwner { .. } => {
-                self.suspicion = Suspicion::AskedWitness;
-                out.tell(self.witness, self.term, Note::Ping);
+                self.suspicion = Suspicion::AskedArbiter;
+                out.tell(self.arbiter, self.term, Notice::Ping);
             }
-            Suspicion::None | Suspicion::AskedWitness => {}
+            Suspicion::None | Suspicion::AskedArbiter => {}
         }
         ping_at
     }
@@ -159,7 +159,7 @@ mod tests {
     use crate::wire::Header;
 
     const OWNER: usize = 0;
-    const WITNESS: usize = 2;
+    const ARBITER: usize = 2;
     const DISTANCE: Duration = Duration::from_millis(7);
     const MOMENT: Duration = Duration::from_millis(1);
 
@@ -176,7 +176,7 @@ mod tests {
             unreachable!("a watch only pings")
         }
 
-        fn tell(&mut self, rank: usize, _: Term, _: Note) {
+        fn tell(&mut self, rank: usize, _: Term, _: Notice) {
             self.0.push(rank);
         }
 
@@ -187,11 +187,11 @@ mod tests {
 
     fn watch(number: u32) -> (Watch, Pings, Time) {
         let (term, now) = (Term { view: ViewId::default(), partition: 0, number }, Time::default());
-        (Watch::new(term, OWNER, WITNESS, now), Pings::default(), now)
+        (Watch::new(term, OWNER, ARBITER, now), Pings::default(), now)
     }
 
     #[test]
-    fn an_owner_is_replaced_only_if_it_is_late_and_the_witness_answers_first() {
+    fn an_owner_is_replaced_only_if_it_is_late_and_the_arbiter_answers_first() {
         for is_owner_first in [false, true] {
             let (mut watch, mut pings, now) = watch(2);
             assert_eq!(watch.poll(&mut pings, now), None);
@@ -199,13 +199,13 @@ mod tests {
             let due = now + STALLED_AFTER + DISTANCE;
             watch.suspect(&mut pings, now + MOMENT);
             assert_eq!(watch.poll(&mut pings, due - MOMENT), Some(due));
-            assert!(!watch.handle_pong(WITNESS, due - MOMENT));
+            assert!(!watch.handle_pong(ARBITER, due - MOMENT));
 
             assert_eq!(watch.poll(&mut pings, due), None);
             watch.suspect(&mut pings, due);
-            assert_eq!(pings.0, [OWNER, OWNER, WITNESS, OWNER, WITNESS]);
+            assert_eq!(pings.0, [OWNER, OWNER, ARBITER, OWNER, ARBITER]);
             assert!(!(is_owner_first && watch.handle_pong(OWNER, due)));
-            assert_eq!(watch.handle_pong(WITNESS, due), !is_owner_first);
+            assert_eq!(watch.handle_pong(ARBITER, due), !is_owner_first);
         }
     }
 
@@ -219,7 +219,7 @@ mod tests {
             watch.turnover = *turnover.insert(Turnover::next(turnover, now));
             watch.suspect(&mut pings, now);
             assert_eq!(watch.poll(&mut pings, now), Some(now + times * STALLED_AFTER + DISTANCE));
-            assert_eq!(watch.turnover.patience(now + PROBATION), STALLED_AFTER);
+            assert_eq!(watch.turnover.timeout(now + PROBATION), STALLED_AFTER);
         }
     }
 

@@ -1,7 +1,7 @@
 //! What the members of a group say to each other about its partitions.
 //!
 //! Broadcasts reach the disk, from where a later build may load them, so they have a version, as
-//! [the logs](crate::stored) have. Notes do not reach it.
+//! [the logs](crate::stored) have. Notices do not reach it.
 
 use std::task::Waker;
 use std::time::Duration;
@@ -21,8 +21,8 @@ pub(super) const HEADER_BYTES: usize = 80;
 /// The most that a decision or an announcement may hold.
 pub const MAX_DECISION_BYTES: usize = MAX_MESSAGE_BYTES - HEADER_BYTES;
 
-/// The first byte of each of this crate's notes. An application's own notes begin with another.
-pub const NOTE_TAG: u8 = 0;
+/// The first byte of each of this crate's notices. An application's own notices begin with another.
+pub const NOTICE_TAG: u8 = 0;
 
 /// Begins each broadcast, in a pair with the version. The application's bytes follow, if there are any.
 #[derive(Debug, Clone, Copy, Encode, Decode)]
@@ -33,7 +33,7 @@ pub(super) enum Header {
     /// From the successor: confirm nothing more of this term. It may be one that has yet to open.
     #[n(1)]
     Fence(#[n(0)] Term),
-    /// From the owner or the witness, which has stopped. Its log was this long.
+    /// From the owner or the arbiter, which has stopped. Its log was this long.
     #[n(2)]
     Fenced(#[n(0)] Term, #[n(1)] u64),
     /// The application's own, and in no log.
@@ -85,7 +85,7 @@ pub(super) enum Kind {
 
 /// A direct message, about one term. Any may be lost.
 #[derive(Debug, Clone, Copy, Encode, Decode)]
-pub(super) enum Note {
+pub(super) enum Notice {
     /// The author's log is this long, and it has not been fenced.
     #[n(0)]
     Confirm(#[n(0)] u64),
@@ -96,7 +96,7 @@ pub(super) enum Note {
     /// In place of a pong, from an owner whose application has long had a backlog.
     #[n(3)]
     Behind,
-    /// From an owner that has read, to its deputies.
+    /// From an owner that has read, to its followers.
     #[n(4)]
     Check(#[n(0)] u64),
     /// The reply, from one that has not been fenced.
@@ -104,15 +104,15 @@ pub(super) enum Note {
     Checked(#[n(0)] u64),
 }
 
-impl Note {
+impl Notice {
     pub fn encode(self, term: Term) -> Bytes {
-        let mut note = Vec::with_capacity(HEADER_BYTES);
-        note.push(NOTE_TAG);
-        tagged::append(note, &(term, self)).into()
+        let mut notice = Vec::with_capacity(HEADER_BYTES);
+        notice.push(NOTICE_TAG);
+        tagged::append(notice, &(term, self)).into()
     }
 
-    pub fn decode(note: &[u8]) -> Option<(Term, Note)> {
-        minicbor::decode(note.strip_prefix(&[NOTE_TAG])?).ok()
+    pub fn decode(notice: &[u8]) -> Option<(Term, Notice)> {
+        minicbor::decode(notice.strip_prefix(&[NOTICE_TAG])?).ok()
     }
 }
 
@@ -121,7 +121,7 @@ pub(super) trait Outlet {
     /// Tied to the view.
     fn broadcast(&mut self, header: Header, payload: &[u8]) -> Result<Box<dyn Receipt>, SendError>;
     fn barrier(&mut self) -> Box<dyn Receipt>;
-    fn tell(&mut self, rank: usize, term: Term, note: Note);
+    fn tell(&mut self, rank: usize, term: Term, notice: Notice);
     /// The round trip that the path to a member needs, with both ends as late as they have been.
     fn distance(&self, rank: usize) -> Duration;
     fn waker(&self) -> &Waker {
@@ -148,8 +148,8 @@ impl Outlet for Members<'_> {
         self.network.barrier(self.view.id)
     }
 
-    fn tell(&mut self, rank: usize, term: Term, note: Note) {
-        self.network.tell(&self.view.members[rank].server, note.encode(term));
+    fn tell(&mut self, rank: usize, term: Term, notice: Notice) {
+        self.network.tell(&self.view.members[rank].server, notice.encode(term));
     }
 
     fn distance(&self, rank: usize) -> Duration {
@@ -169,18 +169,21 @@ mod tests {
     #[test]
     fn notes_are_written_and_read_as_their_samples() {
         let term = Term { view: Default::default(), partition: 1, number: 2 };
-        let samples: [(Note, &[u8]); 6] = [
-            (Note::Confirm(7), b"\0\x81\x07"),
-            (Note::Ping, b"\x01\x80"),
-            (Note::Pong, b"\x02\x80"),
-            (Note::Behind, b"\x03\x80"),
-            (Note::Check(7), b"\x04\x81\x07"),
-            (Note::Checked(7), b"\x05\x81\x07"),
+        let samples: [(Notice, &[u8]); 6] = [
+            (Notice::Confirm(7), b"\0\x81\x07"),
+            (Notice::Ping, b"\x01\x80"),
+            (Notice::Pong, b"\x02\x80"),
+            (Notice::Behind, b"\x03\x80"),
+            (Notice::Check(7), b"\x04\x81\x07"),
+            (Notice::Checked(7), b"\x05\x81\x07"),
         ];
-        for (note, end) in samples {
+        for (notice, end) in samples {
             let sample = [b"\0\x82\x83\xa2\0\xa2\0\0\x01\0\x01\0\x01\x02\x82", end].concat();
-            assert_eq!(note.encode(term), sample);
-            assert_eq!(format!("{:?}", Note::decode(&sample)), format!("{:?}", Some((term, note))));
+            assert_eq!(notice.encode(term), sample);
+            assert_eq!(
+                format!("{:?}", Notice::decode(&sample)),
+                format!("{:?}", Some((term, notice)))
+            );
         }
     }
 }

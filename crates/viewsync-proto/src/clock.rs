@@ -68,19 +68,19 @@ impl Clock {
 
     /// Whether this server has run only for moments, for longer than any one silence may last. Each is
     /// enough to answer a question, so the others cannot tell. The first stall does not count, since
-    /// they have judged that by itself. Nor does a quota that lets it run in every beat.
+    /// they have judged that by itself. Nor does a quota that lets it run in every tick.
     pub fn hardly_runs(&self, timing: Timing) -> bool {
         self.stutters_since.zip(self.stall).is_some_and(|(first, (latest, length))| {
-            length > timing.beat && latest - first >= timing.longest_timeout()
+            length > timing.tick && latest - first >= timing.longest_timeout()
         })
     }
 }
 
 /// For how long something has been true without a break.
 #[derive(Default)]
-pub(crate) struct Spell(Option<Uptime>);
+pub(crate) struct Since(Option<Uptime>);
 
-impl Spell {
+impl Since {
     /// Notes whether it `holds` now. Returns since when it has, or never.
     pub fn observe(&mut self, now: Uptime, holds: bool) -> Uptime {
         self.0 = holds.then(|| self.0.unwrap_or(now));

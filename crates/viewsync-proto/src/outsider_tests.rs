@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::puppet::{PROCESS, Victim, name, names};
-use crate::wire::{Claim, InView, Learn, Message, Place, Recovery, Split, Standing, Transfer};
+use crate::wire::{
+    Announcement, InView, Learn, Message, Place, Recovery, Split, Standing, Transfer,
+};
 use crate::*;
 
 const BALLOT: Epoch = Epoch { round: 1 << 41, nonce: 1 };
@@ -96,34 +98,38 @@ fn word_of_a_split_counts_only_from_a_server_that_is_named() {
 }
 
 #[test]
-fn an_outsiders_claim_is_answered_so_that_it_can_stop_but_stops_nothing_here() {
-    let claim = |server, outlived: bool| {
+fn an_outsiders_announcement_is_answered_so_that_it_can_stop_but_stops_nothing_here() {
+    let announcement = |server, outlived: bool| {
         let (mut a, view) = running();
         let on = a.connect(server);
-        let claim =
-            Claim { epoch: BALLOT, outlived: outlived.then_some(view.id.epoch), misses_for: None };
-        a.hear(on, Recovery::Claim(claim));
+        let announcement = Announcement {
+            epoch: BALLOT,
+            outlived: outlived.then_some(view.id.epoch),
+            misses_for: None,
+        };
+        a.hear(on, Recovery::Announcement(announcement));
         a.wait(Duration::from_millis(500));
         let is_proof =
-            |it: &Recovery| matches!(it, Recovery::Claim(it) if it.outlived == Some(BALLOT));
+            |it: &Recovery| matches!(it, Recovery::Announcement(it) if it.outlived == Some(BALLOT));
         (a.hear(on, Recovery::Inquire).iter().any(is_proof), phase(&mut a))
     };
-    assert_eq!(claim("b", true).1, Phase::Seeking);
-    assert_eq!([claim("x", false), claim("x", true)], [(true, Phase::Primary); 2]);
+    assert_eq!(announcement("b", true).1, Phase::Seeking);
+    assert_eq!([announcement("x", false), announcement("x", true)], [(true, Phase::Primary); 2]);
 }
 
 #[test]
-fn an_outsiders_claims_neither_hide_a_real_split_nor_put_the_outsider_in_it() {
+fn an_outsiders_announcements_neither_hide_a_real_split_nor_put_the_outsider_in_it() {
     let higher = (1..=8).map(|nonce| Epoch { round: u64::MAX, nonce });
     for made_up in [Vec::from_iter(higher), vec![BALLOT]] {
         let (mut a, view) = running();
         let (b, x) = (a.connect("b"), a.connect("x"));
-        let claim = |epoch| {
-            let claim = Claim { epoch, outlived: Some(view.id.epoch), misses_for: None };
-            Victim::frame(&Message::Recovery(Recovery::Claim(claim)))
+        let announcement = |epoch| {
+            let announcement =
+                Announcement { epoch, outlived: Some(view.id.epoch), misses_for: None };
+            Victim::frame(&Message::Recovery(Recovery::Announcement(announcement)))
         };
-        a.deliver(b, claim(BALLOT));
-        made_up.into_iter().for_each(|epoch| a.deliver(x, claim(epoch)));
+        a.deliver(b, announcement(BALLOT));
+        made_up.into_iter().for_each(|epoch| a.deliver(x, announcement(epoch)));
         a.wait(Duration::from_millis(500));
         let split = a.node.standing(a.now, &name("g")).split;
         assert_eq!(split.map(|it| it.servers), Some([name("a"), name("b")]));
@@ -307,7 +313,10 @@ fn missed_by(file: &str, callers: &str) -> (Victim, Vec<Name>) {
     a.node.know_of([(name("g"), Some(Configuration::new(names(file))), SavedNote::Blank)]);
     for caller in callers.chars() {
         let (on, misses_for) = (a.connect(&caller.to_string()), Some(Duration::MAX));
-        a.hear(on, Recovery::Claim(Claim { epoch: BALLOT, outlived: None, misses_for }));
+        a.hear(
+            on,
+            Recovery::Announcement(Announcement { epoch: BALLOT, outlived: None, misses_for }),
+        );
     }
     let believed = a.node.missed_by(a.now);
     (a, believed)

@@ -74,7 +74,7 @@ impl Settings {
     }
 
     /// What a member retains for one that was dropped. It has a feed's room, and borrows half a window.
-    pub(crate) fn trail_bytes(&self) -> usize {
+    pub(crate) fn retained_log_bytes(&self) -> usize {
         self.group_budget_bytes / 8 * 3
     }
 

@@ -1,4 +1,4 @@
-//! The one measure of how slow this server and its peers have lately been. Every patience follows it.
+//! The one measure of how slow this server and its peers have lately been. Every timeout follows it.
 //!
 //! A delay that repeats is load, on a processor or a network, and longer ones are to be expected. A
 //! delay that comes once is a pause, and says only that another as long may follow.

@@ -3,7 +3,7 @@
 //! - **`evict_after`** says how long to wait for a member before going on without it. A group's
 //!   [**timeout**](Timing::timeout) is that, or more while things are [slow](crate::slowness). The failure
 //!   detector's waits are fractions of the timeout.
-//! - The **beat** says how soon to repeat any other request. It is 100 ms unless `evict_after` is long,
+//! - The **tick** says how soon to repeat any other request. It is 100 ms unless `evict_after` is long,
 //!   so a short one costs nothing while nobody is silent.
 //!
 //! The figures in brackets are those of the defaults.
@@ -20,7 +20,7 @@ pub(crate) const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
 /// How long an operator's `init` or `force` stays in effect.
 pub const ORDER_LASTS: Duration = Duration::from_secs(10);
 /// How long members retain what a dropped member has missed, if they have the room.
-pub(crate) const TRAIL_LASTS: Duration = Duration::from_secs(60);
+pub(crate) const RETAINED_LOG_LASTS: Duration = Duration::from_secs(60);
 /// How long a server rests before it asks again for a write to a saved file that has failed.
 pub(crate) const FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a durable member that has restarted waits for outsiders to object. It counts against promise 5.
@@ -60,7 +60,7 @@ pub(crate) const LONGEST_UNANSWERED: Duration = Duration::from_millis(2500);
 /// A slow frame that has not moved for this long has stopped.
 pub(crate) const FRAME_STOPPED_AFTER: Duration = REDIAL_UNANSWERED;
 /// A peer that there is data for is pinged once nothing has come from it for this long. It does not
-/// grow with patience, since it leads to a relay and not to an eviction.
+/// grow with the timeout, since it leads to a relay and not to an eviction.
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
 /// It is pinged this often even if it is heard, since a slow path is never silent.
 pub(crate) const UNTESTED_IN_USE: Duration = Duration::from_secs(1);
@@ -85,7 +85,7 @@ pub(crate) const REASSURE_EVERY: Duration = Duration::from_millis(100);
 pub(crate) const PASS_LASTS: Duration = Duration::from_secs(5);
 /// How long two processes with one name are reported after they last met. They take each other's
 /// connection about once a second, for as long as both run.
-pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);
+pub(crate) const DUPLICATES_REPORTED_FOR: Duration = Duration::from_secs(10);
 
 /// For how long a process counts as starting, and a path that has left a relay as unsettled.
 pub(crate) const SETTLES_IN: Duration = Duration::from_secs(4);
@@ -111,20 +111,20 @@ pub(crate) const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
 /// late on average went silent for up to a second.
 pub(crate) const BORNE_LATENESS: Duration = Duration::from_millis(5);
 
-/// A root that carries light traffic for several senders takes a beat that leaves two rounds of this.
+/// A root that carries light traffic for several senders takes a batch interval that leaves two rounds of this.
 pub(crate) const LIGHT_SEND_TAKES: Duration = Duration::from_millis(12);
-/// That beat is no shorter than this. It is also how long any root waits for answers before it sends more.
-pub(crate) const LONG_BEAT: Duration = Duration::from_millis(8);
-/// With a beat no longer than this, sends go with the answers to waves, and take three beats to be stable.
-pub(crate) const LONGEST_CARRYING_BEAT: Duration = Duration::from_micros(2500);
-/// For how long traffic is counted before the beat is set by it.
+/// That interval is no shorter than this. It is also how long any root waits for answers before it sends more.
+pub(crate) const LONG_BATCH_INTERVAL: Duration = Duration::from_millis(8);
+/// With a batch interval no longer than this, sends go with the answers to waves, and take three intervals to be stable.
+pub(crate) const LONGEST_CARRYING_INTERVAL: Duration = Duration::from_micros(2500);
+/// For how long traffic is counted before the batch interval is set by it.
 pub(crate) const TRAFFIC_PERIOD: Duration = Duration::from_millis(40);
 /// The least time between one sender's posts for the same wave.
 pub(crate) const POST_INTERVAL: Duration = Duration::from_micros(500);
 /// How long the answer to a wave waits for the application to deliver it.
 pub(crate) const ANSWER_HELD_FOR: Duration = Duration::from_millis(1);
 /// A member has at least this long to answer a wave.
-pub(crate) const SHORTEST_PATIENCE: Duration = Duration::from_micros(2500);
+pub(crate) const SHORTEST_TIMEOUT: Duration = Duration::from_micros(2500);
 /// The wait before another way to a silent member is tried grows from the first of these to the second.
 pub(crate) const SHORTEST_RETRY: Duration = Duration::from_millis(8);
 pub(crate) const LONGEST_RETRY: Duration = Duration::from_millis(500);
@@ -132,7 +132,7 @@ pub(crate) const LONGEST_RETRY: Duration = Duration::from_millis(500);
 pub(crate) const DETOUR_LASTS: Duration = Duration::from_secs(1);
 /// For how long after a root was last found late it is given no chunks.
 pub(crate) const ROOT_SHUNNED_FOR: Duration = Duration::from_millis(50);
-/// How long a late member is silent before others are asked for what it carried. That doubles with each question.
+/// How long a late member is silent before others are asked for what it carried. That doubles with each probe.
 pub(crate) const SALVAGE_AFTER: Duration = Duration::from_millis(16);
 /// How often a sender that shares waves in a small view tests its other paths.
 pub(crate) const PATH_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
@@ -149,7 +149,7 @@ pub(crate) struct Timing {
     /// How long a member may take to answer, where nothing has earned it more (200 ms).
     pub evict_after: Duration,
     /// How often an unanswered request is repeated (100 ms).
-    pub beat: Duration,
+    pub tick: Duration,
 }
 
 impl Default for Timing {
@@ -159,15 +159,15 @@ impl Default for Timing {
 }
 
 impl Timing {
-    /// The beat has a ceiling, so that much patience does not also put off every join.
+    /// The tick has a ceiling, so that a long timeout does not also put off every join.
     pub fn new(evict_after: Duration) -> Timing {
-        let beat = (evict_after / 5).clamp(Duration::from_millis(100), Duration::from_secs(1));
-        Timing { evict_after, beat }
+        let tick = (evict_after / 5).clamp(Duration::from_millis(100), Duration::from_secs(1));
+        Timing { evict_after, tick }
     }
 
     /// How long to wait for what takes some work, and not only an answer (500 ms).
     pub fn long_wait(self) -> Duration {
-        self.evict_after.max(5 * self.beat)
+        self.evict_after.max(5 * self.tick)
     }
 
     /// How long a member may take to answer (200 ms to 1.5 s). That is twice the `longest` pause that a
@@ -188,12 +188,12 @@ impl Timing {
 impl Timing {
     /// How often every link is looked over (500 ms). That may wait for a group's next wake-up.
     pub fn link_review_interval(self) -> Duration {
-        5 * self.beat
+        5 * self.tick
     }
 
     /// How long a ping may wait before a relay is sought (50 ms more than three times the `lateness`).
     pub fn pong_overdue_after(self, lateness: Duration) -> Duration {
-        self.beat / 2 + (3 * lateness).min(SLOWEST_REDIAL)
+        self.tick / 2 + (3 * lateness).min(SLOWEST_REDIAL)
     }
 
     /// How long most peers may be silent before a server dials them afresh (100 ms).
@@ -204,35 +204,35 @@ impl Timing {
     /// How long a dial may take to connect if it is to replace a connection with this round trip
     /// (25 ms more). That is sooner than a ping is overdue, so a slow path does not come and go.
     pub fn prompt_dial(self, round_trip: Duration) -> Duration {
-        self.beat / 4 + round_trip
+        self.tick / 4 + round_trip
     }
 
     /// How long its handshake may then take (200 ms more than two round trips).
     pub fn prompt_handshake(self, round_trip: Duration) -> Duration {
-        2 * (self.beat + round_trip)
+        2 * (self.tick + round_trip)
     }
 
     /// How long a dial through a relay may take, if the offer took `way_round` to come (500 ms more
     /// than four times that). Two connects, TLS and the hello take three times as long as an offer. An
     /// offer may also have waited for a pause, so there is a limit to what that adds.
-    pub fn relayed_dial(self, patience: Duration, way_round: Duration) -> Duration {
-        self.long_wait().max(patience).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
+    pub fn relayed_dial(self, timeout: Duration, way_round: Duration) -> Duration {
+        self.long_wait().max(timeout).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
     }
 
     /// How much older than a seek a relay's ping may be, for its pong to bring an offer (25 ms).
     pub fn negligible_head_start(self) -> Duration {
-        self.beat / 4
+        self.tick / 4
     }
 
     /// How long an offer to relay waits, in case a pong that is so long `owed` is just behind it
     /// (25 to 500 ms).
     pub fn offer_settles_after(self, owed: Duration) -> Duration {
-        (owed / 2).min(5 * self.beat).min(SLOWEST_REDIAL)
+        (owed / 2).min(5 * self.tick).min(SLOWEST_REDIAL)
     }
 
     /// When a seek that came to nothing is repeated, for a pong that is so long `owed` (50 to 500 ms).
     pub fn seek_again_after(self, owed: Duration) -> Duration {
-        (owed / 4).max(self.beat / 2).min(SLOWEST_REDIAL)
+        (owed / 4).max(self.tick / 2).min(SLOWEST_REDIAL)
     }
 }
 
@@ -243,13 +243,13 @@ impl Timing {
     /// group costs. Promise 5 has room for the longer one only while the timeout has grown little.
     pub fn ring_interval(self, quiet_for: Duration) -> Duration {
         let least = if quiet_for < PAUSE_REMEMBERED_FOR { 0 } else { 900 };
-        (3 * self.beat).max(Duration::from_millis(least))
+        (3 * self.tick).max(Duration::from_millis(least))
     }
 
     /// How long a barrier, a greeting or a view change may be outstanding before it counts as held up
     /// (100 ms). Each should take only a round trip or two.
     pub fn held_up_after(self) -> Duration {
-        self.beat
+        self.tick
     }
 
     /// When an answer that may take `timeout` is overdue, and its asker raises the alarm (a quarter of that).
@@ -259,12 +259,12 @@ impl Timing {
 
     /// Less for a long `evict_after`, whose alarm need not wait in proportion.
     fn quarter_of(self, timeout: Duration) -> Duration {
-        self.question_interval(Duration::ZERO)
+        self.probe_interval(Duration::ZERO)
             .mul_f64(timeout.div_duration_f64(self.evict_after) / 2.0)
     }
 
     /// How long a member can hold up a chunk before it is asked whether it is there, and how often it is
-    /// then asked (an eighth of the `timeout`). Healthy chunks may take 10 ms, and must cause no questions.
+    /// then asked (an eighth of the `timeout`). Healthy chunks may take 10 ms, and must cause no probes.
     pub fn awaited_after(self, timeout: Duration) -> Duration {
         (self.quarter_of(timeout) / 2).max(Duration::from_millis(15).min(timeout / 2))
     }
@@ -274,33 +274,33 @@ impl Timing {
         lateness.min(Duration::from_millis(125)) * members.max(24) as u32 / 24
     }
 
-    /// How often a question is repeated (100 ms, or four times the `load`).
-    pub fn question_interval(self, load: Duration) -> Duration {
-        let usual = self.beat.min(self.evict_after / 2).max(SHORTEST_EVICT_AFTER);
+    /// How often a probe is repeated (100 ms, or four times the `load`).
+    pub fn probe_interval(self, load: Duration) -> Duration {
+        let usual = self.tick.min(self.evict_after / 2).max(SHORTEST_EVICT_AFTER);
         usual.max(4 * load)
     }
 
     /// How old an answer may be and still end a minority (500 ms), if it has come a long `distance`
     /// (200 ms more than that).
     pub fn answer_lasts(self, distance: Duration) -> Duration {
-        let interval = self.question_interval(Duration::ZERO);
+        let interval = self.probe_interval(Duration::ZERO);
         let usual = self.evict_after.max(5 * interval);
         (distance + 2 * interval).clamp(usual, 3 * usual)
     }
 
-    /// How long an opinion counts (300 ms, or three intervals between questions).
-    pub fn opinion_lasts(self, load: Duration) -> Duration {
-        3 * self.beat.max(self.question_interval(load))
+    /// How long a health report counts (300 ms, or three intervals between probes).
+    pub fn health_report_lasts(self, load: Duration) -> Duration {
+        3 * self.tick.max(self.probe_interval(load))
     }
 
-    /// A member that is asked each beat, and is not heard for this long, is not merely far away (250 ms).
+    /// A member that is asked each tick, and is not heard for this long, is not merely far away (250 ms).
     /// One such gap before its last frame and one after it add up to a long wait.
     pub fn break_in_hearing(self) -> Duration {
         self.answer_lasts(Duration::ZERO) / 2
     }
 
     /// How long a member may lack direct paths before that counts against it (500 ms). Relays are
-    /// found meanwhile, and mended paths are returned to. More patience does not lengthen it, since
+    /// found meanwhile, and mended paths are returned to. A longer timeout does not lengthen it, since
     /// that is for a member that may only be paused.
     pub fn paths_settle_after(self) -> Duration {
         self.long_wait().min(5 * QUICKEST_RETURN)
@@ -314,17 +314,17 @@ impl Timing {
 
     /// An application with more lag than this is close to falling behind (25 ms).
     pub fn strained_lag(self) -> Duration {
-        self.beat / 4
+        self.tick / 4
     }
 
     /// How long a member that came close to falling behind says so (300 ms).
     pub fn strain_lasts(self) -> Duration {
-        3 * self.beat
+        3 * self.tick
     }
 
     /// An application with more lag than this is behind (100 ms).
     pub fn behind_lag(self) -> Duration {
-        self.beat
+        self.tick
     }
 
     /// How long a member may stay behind (400 ms), on top of the lag that put it there.
@@ -335,7 +335,7 @@ impl Timing {
     /// How much longer it may stay behind if the others are busy too, but do catch up (2 s). One that has
     /// been behind does not count as keeping up for as long.
     pub fn streak_borne(self) -> Duration {
-        20 * self.beat
+        20 * self.tick
     }
 
     /// How long a member may acknowledge none of a sender's chunks, while a majority does (10 s).
@@ -348,7 +348,7 @@ impl Timing {
 impl Timing {
     /// How long a large view's barrier waits for its chunk before everyone is asked (50 ms).
     pub fn barrier_asks_after(self) -> Duration {
-        self.beat / 2
+        self.tick / 2
     }
 
     /// How long a barrier waits for the members that answered the last one, which `took` so long (4 to 50 ms).
@@ -359,13 +359,13 @@ impl Timing {
     /// How long a member lets `ahead` able members of lower rank start a ballot first (100 ms for
     /// each, and at most 800 ms).
     pub fn turn_to_coordinate(self, ahead: usize) -> Duration {
-        ahead.min(8) as u32 * self.beat
+        ahead.min(8) as u32 * self.tick
     }
 
     /// How long even a ballot that follows another waits for every promise (100 ms, or 50 ms more than twice
     /// the `distance`). A promise follows its author's chunks, which may cost it a round trip.
     pub fn promise_due_after(self, distance: Duration) -> Duration {
-        (2 * distance + self.beat / 2).clamp(self.beat, self.longest_timeout())
+        (2 * distance + self.tick / 2).clamp(self.tick, self.longest_timeout())
     }
 
     /// How long a request that went through relays may be unanswered before it is written directly (10 ms).
@@ -375,156 +375,156 @@ impl Timing {
 
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).
     pub fn phase_timeout_without_holder(self) -> Duration {
-        self.beat / 4
+        self.tick / 4
     }
 
     /// How long a coordinator rests after it has been outbid or unanswered `setbacks` times before
     /// (100 ms, doubling to 800 ms).
     pub fn ballot_back_off(self, setbacks: u32) -> Duration {
-        (1 << setbacks.min(3)) * self.beat
+        (1 << setbacks.min(3)) * self.tick
     }
 
     /// How lately all who are to stay must have been heard, for a coordinator that has `waited` to
     /// begin (10 to 200 ms). It grows, or a slow network would never have them all heard at once.
     pub fn just_answered(self, waited: Duration) -> Duration {
-        (self.beat / 10 + waited / 2).min(2 * self.beat)
+        (self.tick / 10 + waited / 2).min(2 * self.tick)
     }
 
     /// The most that is added at random to the rest after a ballot is abandoned (25 ms).
     pub fn ballot_jitter(self) -> Duration {
-        self.beat / 4
+        self.tick / 4
     }
 
     /// How long an installer's fetch may get nowhere before it counts as in a minority (1 s).
     pub fn fetch_timeout(self) -> Duration {
-        10 * self.beat
+        10 * self.tick
     }
 
     /// How long that fetch may get nowhere before the installer no longer counts as alive (2 s).
     pub fn fetch_hopeless_after(self) -> Duration {
-        20 * self.beat
+        20 * self.tick
     }
 }
 
 /// Joining and leaving.
 impl Timing {
     /// The least that a server rests after a failed attempt to join or to found a group (50 ms).
-    /// Up to a beat is added at random.
+    /// Up to a tick is added at random.
     pub fn rest_between_attempts(self) -> Duration {
-        self.beat / 2
+        self.tick / 2
     }
 
     /// How long a donor's application may take over the next part of a snapshot (60 s).
     pub fn snapshot_part_timeout(self) -> Duration {
-        600 * self.beat
+        600 * self.tick
     }
 
     /// How long a donor may say nothing in this group (1 s). Its link is no guide, since another
     /// group may keep that alive after it has left this one.
     pub fn donor_timeout(self) -> Duration {
-        10 * self.beat
+        10 * self.tick
     }
 
     /// How long a learner may be silent (2 s).
     pub fn learner_timeout(self) -> Duration {
-        20 * self.beat
+        20 * self.tick
     }
 
     /// How long a donor holds its group up for a learner that does no work (200 ms, and two round trips).
-    pub fn patience_with_learner(self, lateness: Duration, distance: Duration) -> Duration {
-        (2 * (self.beat + lateness + distance)).min(self.learner_timeout())
+    pub fn timeout_for_learner(self, lateness: Duration, distance: Duration) -> Duration {
+        (2 * (self.tick + lateness + distance)).min(self.learner_timeout())
     }
 
     /// What a learner can add to that by having worked for so long, since to start over costs as long again
     /// (a quarter of all but the first second, up to 800 ms).
     pub fn grace_after_learning(self, worked: Duration) -> Duration {
-        (worked.saturating_sub(10 * self.beat) / 4).min(8 * self.beat)
+        (worked.saturating_sub(10 * self.tick) / 4).min(8 * self.tick)
     }
 
     /// How long a learner waits for its disk to take more of a snapshot (1.5 s).
     pub fn stash_timeout(self) -> Duration {
-        15 * self.beat
+        15 * self.tick
     }
 
     /// How often a learner asks whether its spill has been read back from disk (1 ms).
     pub fn spill_poll_interval(self) -> Duration {
-        self.beat / 100
+        self.tick / 100
     }
 
     /// A learner's or a donor's application with this much lag has no time to spare (50 ms).
     pub fn overloaded_lag(self) -> Duration {
-        self.beat / 2
+        self.tick / 2
     }
 
     /// How long an overloaded donor goes on excusing a learner that is overloaded too (500 ms).
     pub fn overload_lasts(self) -> Duration {
-        5 * self.beat
+        5 * self.tick
     }
 
     /// How long a learner must stay level before it is put forward (100 ms, doubled for each of its
     /// recent `failures`).
     pub fn probation(self, failures: u32) -> Duration {
-        (1 << failures) * self.beat
+        (1 << failures) * self.tick
     }
 
     /// A view of one or two cannot afford to be choosy, so its probation is at most this (800 ms).
     pub fn longest_probation_without_slack(self) -> Duration {
-        8 * self.beat
+        8 * self.tick
     }
 
     /// How long each failure counts against a server (10 s).
     pub fn failure_forgiven_after(self) -> Duration {
-        100 * self.beat
+        100 * self.tick
     }
 
     /// How long a server that was evicted for lagging stays out unless it becomes quicker (15 s).
     /// There is a limit because the load may have fallen for good.
     pub fn slowness_forgiven_after(self) -> Duration {
-        150 * self.beat
+        150 * self.tick
     }
 
     /// How long a leaver waits for the next of its sends to become stable (1 s).
     pub fn drain_timeout(self) -> Duration {
-        (10 * self.beat).min(Duration::from_secs(5))
+        (10 * self.tick).min(Duration::from_secs(5))
     }
 
     /// How long in all it takes the others' word that their applications are catching up, and how long
     /// its own may take over the next part of the snapshot that it saves (20 s). It never grows, since whoever stops a server waits for it.
     pub fn catching_up_believed(self) -> Duration {
-        (200 * self.beat).min(Duration::from_secs(20))
+        (200 * self.tick).min(Duration::from_secs(20))
     }
 
     /// How long it waits after the last, before it saves its place and goes (3 s).
     pub fn leave_timeout(self) -> Duration {
-        self.drain_timeout() + (20 * self.beat).min(Duration::from_secs(2))
+        self.drain_timeout() + (20 * self.tick).min(Duration::from_secs(2))
     }
 }
 
-/// Finding a group, and forming it anew.
+/// Finding a group, and recovering it.
 impl Timing {
     /// How often members tell the servers outside their view that the group is here (1 s).
-    pub fn claim_interval(self) -> Duration {
-        10 * self.beat
+    pub fn announcement_interval(self) -> Duration {
+        10 * self.tick
     }
 
-    /// How long a claim keeps a server of the roster unready, if that knows nothing of the group (3 s).
+    /// How long an announcement keeps a server of the roster unready, if that knows nothing of the group (3 s).
     pub fn missed_for(self) -> Duration {
-        (3 * self.claim_interval()).max(Duration::from_secs(3))
+        (3 * self.announcement_interval()).max(Duration::from_secs(3))
     }
 
     /// How long a server with no primary goes on asking one that has called it (1.5 s).
     pub fn caller_remembered_for(self) -> Duration {
-        15 * self.beat
+        15 * self.tick
     }
 
     /// How often a server with no primary asks the others for their standings (200 ms).
     pub fn inquiry_interval(self) -> Duration {
-        2 * self.beat
+        2 * self.tick
     }
 
     /// How long such an answer counts (500 ms).
     pub fn standing_lasts(self) -> Duration {
-        5 * self.beat
+        5 * self.tick
     }
 
     /// How many times longer those two are while a new group waits for `init` (10 s and 25 s). Each
@@ -543,18 +543,18 @@ impl Timing {
 
     /// How long a server with no primary gives its roster to answer, before it follows a mere caller (300 ms).
     pub fn look_before_heeding_callers(self) -> Duration {
-        3 * self.beat
+        3 * self.tick
     }
 
     /// How long each of a founder's two rounds may take (1 s).
     pub fn founding_round_timeout(self) -> Duration {
-        10 * self.beat
+        10 * self.tick
     }
 
     /// How long a server that has given up its view waits for its application to hear so (500 ms).
     /// That keeps events in a natural order, but nothing rests on it, and the application may be hung.
     pub fn exclusion_notice_timeout(self) -> Duration {
-        5 * self.beat
+        5 * self.tick
     }
 }
 
@@ -568,18 +568,15 @@ mod tests {
 
     /// From a member's going silent, on the most congested link, until every member has a verdict.
     fn detection(timing: Timing) -> Duration {
-        let patience = timing.longest_timeout();
-        timing.ring_interval(Duration::ZERO)
-            + timing.overdue_after(patience)
-            + patience
-            + timing.beat
+        let timeout = timing.longest_timeout();
+        timing.ring_interval(Duration::ZERO) + timing.overdue_after(timeout) + timeout + timing.tick
     }
 
     /// From a verdict to a decision, in a ballot that has to wait for a straggler.
     fn flush(timing: Timing) -> Duration {
         // The wait for everyone to answer overlaps with the wait for its turn.
         let turn = timing.turn_to_coordinate(MAX_MEMBERS).max(timing.long_wait());
-        (turn + timing.long_wait()).max(timing.longest_timeout()) + timing.beat
+        (turn + timing.long_wait()).max(timing.longest_timeout()) + timing.tick
     }
 
     /// These sums count the waiting, and take round trips to be short. The simulator holds whole
@@ -605,7 +602,7 @@ mod tests {
             let waits = timing.ring_interval(Duration::ZERO)
                 + timing.overdue_after(timeout)
                 + timeout
-                + timing.beat;
+                + timing.tick;
             let total = (waits + flush(timing)).mul_f64(stall.div_duration_f64(counted));
             assert!(total <= PROMISED, "{total:?} at a timeout of {timeout:?}");
         }
@@ -624,8 +621,8 @@ mod tests {
         let timing = Timing::default();
         // The cut swallows a dial or its handshake just before it heals, and the next waits out its back-off.
         let reconnection = CONNECT_TIMEOUT + SLOWEST_REDIAL;
-        // Questions are answered, and the majority that has come back waits for the rest.
-        let regrouping = timing.beat + timing.long_wait();
+        // Probes are answered, and the majority that has come back waits for the rest.
+        let regrouping = timing.tick + timing.long_wait();
         let total = reconnection + regrouping + flush(timing);
         assert_eq!([reconnection, regrouping].map(|it| it.as_millis()), [2500, 600]);
         assert!(total <= PROMISED, "{total:?}");
@@ -639,21 +636,24 @@ mod tests {
     }
 
     #[test]
-    fn timeouts_outlast_what_they_wait_for_even_with_less_patience() {
+    fn timeouts_outlast_what_they_wait_for_even_with_a_short_evict_after() {
         for timing in [50, 200, 500, 5000, 60_000].map(|ms| Timing::new(Duration::from_millis(ms)))
         {
-            assert!(timing.opinion_lasts(Duration::ZERO) > 2 * timing.beat, "one may be lost");
-            assert!(timing.long_wait() > 2 * timing.beat, "a vote is asked for again");
             assert!(
-                timing.evict_after >= 2 * timing.question_interval(Duration::ZERO),
+                timing.health_report_lasts(Duration::ZERO) > 2 * timing.tick,
+                "one may be lost"
+            );
+            assert!(timing.long_wait() > 2 * timing.tick, "a vote is asked for again");
+            assert!(
+                timing.evict_after >= 2 * timing.probe_interval(Duration::ZERO),
                 "the accused is asked twice"
             );
-            assert!(timing.behind_borne() > timing.beat, "the others hear of it first");
+            assert!(timing.behind_borne() > timing.tick, "the others hear of it first");
             assert!(timing.standing_lasts() > 2 * timing.inquiry_interval(), "one may be lost");
-            assert!(timing.caller_remembered_for() > timing.claim_interval());
+            assert!(timing.caller_remembered_for() > timing.announcement_interval());
             assert!(timing.founding_round_timeout() > timing.exclusion_notice_timeout());
             assert!(timing.fetch_hopeless_after() > timing.fetch_timeout());
-            assert!(timing.leave_timeout() > timing.drain_timeout() + timing.beat);
+            assert!(timing.leave_timeout() > timing.drain_timeout() + timing.tick);
             assert!(timing.catching_up_believed() <= Duration::from_secs(20));
         }
     }

@@ -30,7 +30,7 @@ pub struct Member {
     pub stay: u32,
 }
 
-/// One unbroken chain of views. It changes only when a group is formed anew.
+/// One unbroken chain of views. It changes only when a group is recovered.
 #[derive(
     Clone,
     Copy,

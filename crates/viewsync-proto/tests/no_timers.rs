@@ -1,4 +1,4 @@
-//! Retries hide lost messages: nothing breaks, but every send waits a beat. So here the clock stops.
+//! Retries hide lost messages: nothing breaks, but every send waits a tick. So here the clock stops.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

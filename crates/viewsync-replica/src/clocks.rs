@@ -1,19 +1,19 @@
 //! Asks other servers what their wall clocks say, and answers them, for the [group's time](crate::group_time).
 
 use minicbor::{Decode, Encode};
-use viewsync_owners::{NOTE_TAG, Network};
+use viewsync_owners::{NOTICE_TAG, Network};
 use viewsync_proto::{Name, View, tagged};
 
 use crate::group_time::{GroupTime, Moment};
 
-const TAG: u8 = NOTE_TAG + 1;
+const TAG: u8 = NOTICE_TAG + 1;
 
 /// A question or its answer may be lost, so it is repeated this often. A server outside the view that has not
 /// answered by then is taken to be down.
 const REPEAT_AFTER_US: i64 = 200_000;
 
 #[derive(Encode, Decode)]
-enum Note {
+enum Notice {
     /// It is named by the asker's steady clock.
     #[n(0)]
     Question {
@@ -63,19 +63,19 @@ impl Clocks {
     }
 
     /// Returns whether it was one of the clocks' notes.
-    pub fn handle_note(
+    pub fn handle_notice(
         &mut self,
         network: &mut dyn Network,
         now: Moment,
         from: &Name,
-        note: &[u8],
+        notice: &[u8],
     ) -> bool {
-        let Some(note) = note.strip_prefix(&[TAG]) else { return false };
-        match minicbor::decode(note) {
-            Ok(Note::Question { asked_us }) => {
-                tell(network, from, Note::Answer { asked_us, wall_us: now.wall_us });
+        let Some(notice) = notice.strip_prefix(&[TAG]) else { return false };
+        match minicbor::decode(notice) {
+            Ok(Notice::Question { asked_us }) => {
+                tell(network, from, Notice::Answer { asked_us, wall_us: now.wall_us });
             }
-            Ok(Note::Answer { asked_us, wall_us }) => {
+            Ok(Notice::Answer { asked_us, wall_us }) => {
                 let is_answered =
                     |it: &mut Question| it.peer == *from && it.asked.steady_us == asked_us;
                 for question in self.under_way.extract_if(.., is_answered) {
@@ -103,11 +103,11 @@ impl Clocks {
         }));
         for question in self.under_way.iter_mut().filter(|it| now.steady_us >= it.repeat_at_us) {
             question.repeat_at_us = now.steady_us + REPEAT_AFTER_US;
-            tell(network, &question.peer, Note::Question { asked_us: question.asked.steady_us });
+            tell(network, &question.peer, Notice::Question { asked_us: question.asked.steady_us });
         }
     }
 }
 
-fn tell(network: &mut dyn Network, peer: &Name, note: Note) {
-    network.tell(peer, tagged::append(vec![TAG], &note).into());
+fn tell(network: &mut dyn Network, peer: &Name, notice: Notice) {
+    network.tell(peer, tagged::append(vec![TAG], &notice).into());
 }

@@ -73,7 +73,7 @@ pub struct Announcement {
     pub digest: u64,
 }
 
-/// A snapshot is a header, the ledger's records from the oldest on, and the engine's parts.
+/// A snapshot is a header, the reply cache's records from the oldest on, and the engine's parts.
 #[derive(Encode, Decode)]
 #[cbor(map)]
 pub enum Part<'a> {
@@ -90,7 +90,7 @@ pub enum Part<'a> {
         #[n(4)]
         skipped: Skipped,
         #[n(5)]
-        ledger_covers_from: Option<ViewId>,
+        reply_cache_covers_from: Option<ViewId>,
     },
     #[n(1)]
     Record(#[n(0)] ViewId, #[n(1)] Record),

@@ -7,15 +7,16 @@
 //! ```text
 //! replica.rs     the interface: handle_* and submit in, poll, poll_output out
 //! owner.rs       the owner's rounds, and expiry
-//! pace.rs        how far apart those rounds begin
+//! batching.rs    how far apart those rounds begin
 //! execution.rs   one batch: what may be run, and the replies
 //! state.rs       what is the same on every member, and applying a decision to it
-//! ledger.rs      the replies to each session's latest write, so that a batch happens once
+//! reply_cache.rs the replies to each session's latest write, so that a batch happens once
 //! format.rs      decisions and snapshots, as they are sent and stored
 //! clocks.rs      asking other members the time, for group_time.rs
 //! ```
 
 mod batch;
+mod batching;
 mod clocks;
 mod era;
 mod execution;
@@ -23,12 +24,11 @@ mod format;
 mod group_time;
 mod host;
 mod interface;
-mod ledger;
 mod long_requests;
 mod owner;
-mod pace;
 pub mod refusal;
 mod replica;
+mod reply_cache;
 pub mod request;
 mod route;
 mod settings;

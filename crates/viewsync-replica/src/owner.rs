@@ -12,13 +12,13 @@ use viewsync_owners::{Apply, MAX_SPANNING_BYTES, Network, Ownership, Term};
 use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
 use crate::batch::{Answer, Batch, Outcome, Replies};
+use crate::batching::Batching;
 use crate::execution::{BRIEF, Executed, Execution};
 use crate::format::{self, Decision, Order, Record};
 use crate::group_time::{GroupTime, Moment};
 use crate::interface::Output;
-use crate::ledger::{Fate, reply_bytes};
 use crate::long_requests::LongRequests;
-use crate::pace::Pace;
+use crate::reply_cache::{Fate, reply_bytes};
 use crate::state::State;
 
 /// One poll begins no more work after this long, so that the server's other tasks run.
@@ -94,7 +94,7 @@ pub struct Owner {
     /// Until then it changes nothing, and refuses writes.
     disk_full_until: Time,
     long_requests: LongRequests,
-    pace: Pace,
+    batching: Batching,
     next_sweep_at: Time,
 }
 
@@ -123,13 +123,13 @@ impl Owner {
             has_settled_a_round: false,
             disk_full_until,
             long_requests: LongRequests::default(),
-            pace: Pace::new(members),
+            batching: Batching::new(members),
             next_sweep_at,
         }
     }
 
     pub fn next_round_at(&self) -> Time {
-        self.pace.next_at()
+        self.batching.next_at()
     }
 
     pub fn submit(&mut self, token: u64, batch: Batch) {
@@ -170,7 +170,7 @@ impl Owner {
         {
             self.has_settled_a_round = true;
             if let Some(began) = round.paced_at {
-                self.pace.end_round(began, now, round.held.len() + self.open.held.len());
+                self.batching.end_round(began, now, round.held.len() + self.open.held.len());
             }
             let era = state.era.age(now);
             let answer = |held: Held| Output::Answer(held.token, held.outcome.into_answer(era));
@@ -215,7 +215,7 @@ impl Owner {
             if turn.state.host.stopwatch() >= ends_at {
                 again_at = turn.now.steady();
                 if !self.waiting.is_empty() {
-                    self.pace.expect_more(again_at);
+                    self.batching.expect_more(again_at);
                 }
                 break;
             }
@@ -257,7 +257,7 @@ impl Owner {
         if let Some(earlier) = self.earlier_attempt(batch) {
             return answer(std::mem::replace(&mut earlier.token, token), Answer::InDoubt);
         }
-        let outcome = match turn.state.ledger.fate(batch) {
+        let outcome = match turn.state.reply_cache.fate(batch) {
             Fate::Forgotten => return answer(token, Answer::Forgotten),
             // A connection that keeps breaking may never outlast a round.
             Fate::Happened(outcome) if self.has_settled_a_round => {
@@ -275,7 +275,7 @@ impl Owner {
             }
         };
         if let Outcome::Replies(replies) = &outcome {
-            self.pace.note_requests(turn.now.steady() - batch.kept_back, replies.lengths.len());
+            self.batching.note_requests(turn.now.steady() - batch.kept_back, replies.lengths.len());
             self.open.reply_bytes += replies.size();
         }
         self.open.held.push(Held { token, session, number, outcome });
@@ -334,10 +334,10 @@ impl Owner {
         }
         if !is_full {
             let under_way = self.rounds.iter().filter(|it| it.paced_at.is_some()).count();
-            if let Some(due_at) = self.pace.put_off(now, under_way) {
+            if let Some(due_at) = self.batching.put_off(now, under_way) {
                 return due_at;
             }
-            self.pace.begin_round(now, turn.network.lateness());
+            self.batching.begin_round(now, turn.network.lateness());
         }
         self.seal(turn.state, (!is_full).then_some(now));
         self.send_last(turn);

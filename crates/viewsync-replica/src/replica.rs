@@ -101,17 +101,17 @@ impl Replica {
         self.take_updates(network, now.steady());
     }
 
-    /// Takes a note from another server's replica. `is_behind` is whether events have long been waiting here.
-    pub fn handle_note(
+    /// Takes a notice from another server's replica. `is_behind` is whether events have long been waiting here.
+    pub fn handle_notice(
         &mut self,
         network: &mut dyn Network,
         now: Moment,
         from: &Name,
-        note: &[u8],
+        notice: &[u8],
         is_behind: bool,
     ) {
-        if !self.clocks.handle_note(network, now, from, note) {
-            self.ownership.handle_note(network, now.steady(), from, note, is_behind);
+        if !self.clocks.handle_notice(network, now, from, notice) {
+            self.ownership.handle_notice(network, now.steady(), from, notice, is_behind);
         }
     }
 
@@ -147,7 +147,7 @@ impl Replica {
             self.clocks.poll(network, now);
             self.announce_what_is_skipped(network);
         }
-        self.state.ledger.drop_replies(steady);
+        self.state.reply_cache.drop_replies(steady);
         // Rounded, so that a server's groups share one wake-up.
         again_at.min(Time::from_micros((steady.as_micros() / TICK_US + 1) * TICK_US))
     }
@@ -282,7 +282,7 @@ impl Replica {
                 self.clocks.forget_readings();
                 self.stand_down(now);
             }
-            // The state stays, since the group may have to be formed anew from it.
+            // The state stays, since the group may have to be recovered from it.
             Update::Excluded => {
                 (self.is_in_minority, self.state.max_memory_bytes) = (false, None);
                 self.clocks.forget_readings();

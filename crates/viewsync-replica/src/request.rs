@@ -30,7 +30,7 @@ pub fn watch(out: &mut impl BufMut, keys: &[impl AsRef<[u8]>]) {
     put_words(out, keys);
 }
 
-/// `EXEC`. The reply is nil if a watched key has changed, or the group has been formed anew since it was watched.
+/// `EXEC`. The reply is nil if a watched key has changed, or the group has been recovered since it was watched.
 pub fn transaction<W: AsRef<[u8]>>(
     out: &mut impl BufMut,
     watched: &[(impl AsRef<[u8]>, Watch)],

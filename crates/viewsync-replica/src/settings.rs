@@ -28,7 +28,7 @@ pub struct GroupSettings {
     pub share: Share,
 }
 
-/// What a group does when it is formed anew and may have lost data.
+/// What a group does when it is recovered and may have lost data.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OnLoss {

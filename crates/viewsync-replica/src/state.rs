@@ -12,7 +12,7 @@ use crate::era::Era;
 use crate::format::{self, Decision, Order, Part};
 use crate::host::Host;
 use crate::interface::{Changes, Position, Surroundings};
-use crate::ledger::{Ledger, reply_bytes};
+use crate::reply_cache::{ReplyCache, reply_bytes};
 use crate::settings::{GroupSettings, OnLoss};
 use crate::skipped::Skipped;
 
@@ -21,7 +21,7 @@ pub type Unreadable = Box<dyn Error>;
 pub struct State {
     pub engine: Engine,
     pub host: Arc<Host>,
-    pub ledger: Ledger,
+    pub reply_cache: ReplyCache,
     /// Data may have been lost, and no operator has yet said to go on.
     pub is_halted: bool,
     pub era: Era,
@@ -45,7 +45,7 @@ impl State {
         State {
             engine: Engine::new(host.clone()),
             host,
-            ledger: Ledger::default(),
+            reply_cache: ReplyCache::default(),
             is_halted: false,
             era: Era::default(),
             skipped: Skipped::default(),
@@ -69,17 +69,17 @@ impl State {
             self.host.share.get_or_init(|| settings.share.clone());
         }
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
-        let formed_anew = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
+        let recovered = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
         // An old note may say to carry on although every file has since been changed to halt.
         let halts =
             settings.is_none_or(|it| it.on_loss == OnLoss::Halt) || view.app_settings_in_doubt;
-        if formed_anew && view.origin == Origin::MayHaveLost {
+        if recovered && view.origin == Origin::MayHaveLost {
             self.is_halted |= halts;
             // Also with no halt, or a state that is empty again would be back in its first era.
             self.era = Era::of_loss(view.id.epoch, now);
         }
-        if formed_anew && view.origin != Origin::NothingLost {
-            self.ledger.covers_from = Some(view.id);
+        if recovered && view.origin != Origin::NothingLost {
+            self.reply_cache.covers_from = Some(view.id);
         }
         self.skipped.enter_view(view.members.len());
     }
@@ -102,7 +102,7 @@ impl State {
                 self.applied = end;
             }
         }
-        records.into_iter().for_each(|record| self.ledger.insert(view, record, now));
+        records.into_iter().for_each(|record| self.reply_cache.insert(view, record, now));
         self.is_halted |= order == Some(Order::Halt);
         if order == Some(Order::Resume) {
             self.is_halted &= self.skipped.may_differ_from_others();
@@ -134,9 +134,9 @@ impl State {
             is_halted: self.is_halted,
             era: self.era.age(now),
             skipped: self.skipped.clone(),
-            ledger_covers_from: self.ledger.covers_from,
+            reply_cache_covers_from: self.reply_cache.covers_from,
         };
-        let records = self.ledger.records().into_iter().map(|(view, record)| {
+        let records = self.reply_cache.records().into_iter().map(|(view, record)| {
             let bytes = reply_bytes(&record);
             format::encode(&Part::Record(view, record), bytes)
         });
@@ -149,7 +149,7 @@ impl State {
     pub fn restore(&mut self, piece: &[u8], now: Time) -> Result<(), Unreadable> {
         let Some(part) = format::join_pieces(&mut self.arriving, piece)? else { return Ok(()) };
         match format::decode(&part)? {
-            Part::Header { share, epoch, is_halted, era, skipped, ledger_covers_from } => {
+            Part::Header { share, epoch, is_halted, era, skipped, reply_cache_covers_from } => {
                 if let Some(share) = share {
                     let share = Some(share).filter(|it| it.is_possible());
                     let _ = self.host.share.set(share.ok_or("no fleet has its share")?);
@@ -157,9 +157,9 @@ impl State {
                 (self.epoch, self.era) = (epoch, Era::heard(era, now));
                 self.is_halted |= is_halted;
                 self.skipped.inherit(&skipped);
-                self.ledger.covers_from = ledger_covers_from;
+                self.reply_cache.covers_from = reply_cache_covers_from;
             }
-            Part::Record(view, record) => self.ledger.insert(view, record, now),
+            Part::Record(view, record) => self.reply_cache.insert(view, record, now),
             Part::Data(part) => self.loader.add(part)?,
         }
         Ok(())

@@ -152,11 +152,11 @@ impl Line {
         Ok(())
     }
 
-    /// Completes once nothing has been written for a whole `patience`.
-    pub async fn fallen_silent(&self, patience: impl Fn() -> Duration) {
+    /// Completes once nothing has been written for a whole `timeout`.
+    pub async fn fallen_silent(&self, timeout: impl Fn() -> Duration) {
         self.state().has_written = true;
         while std::mem::take(&mut self.state().has_written) {
-            sleep(patience()).await;
+            sleep(timeout()).await;
         }
     }
 

@@ -49,23 +49,23 @@ impl<'a, W: AsyncWrite + Unpin> Spool<'a, W> {
             return self.output_within_stall(fresh).await;
         }
         loop {
-            let patience = self.patience().saturating_sub(self.waited);
-            let is_done = match patience.is_zero() {
+            let wait_limit = self.wait_limit().saturating_sub(self.waited);
+            let is_done = match wait_limit.is_zero() {
                 true => if_ready(self.step(&mut fresh)).await,
-                false => timeout(patience, self.step(&mut fresh)).await.ok(),
+                false => timeout(wait_limit, self.step(&mut fresh)).await.ok(),
             };
             match is_done.transpose()? {
                 Some(true) => return Ok(()),
                 Some(false) => {}
                 None => {
-                    self.waited += patience;
+                    self.waited += wait_limit;
                     return self.keep(fresh);
                 }
             }
         }
     }
 
-    fn patience(&self) -> Duration {
+    fn wait_limit(&self) -> Duration {
         let is_scarce = self.account.as_ref().is_some_and(|it| it.is_room_scarce());
         if is_scarce { SURELY_DEAF_AFTER } else { DEAF_AFTER }
     }

@@ -14,11 +14,11 @@ use tokio::sync::Notify;
 /// most is closed.
 pub struct Unread {
     max_bytes: usize,
-    books: Mutex<Books>,
+    accounting: Mutex<Accounting>,
 }
 
 #[derive(Default)]
-struct Books {
+struct Accounting {
     total_bytes: usize,
     /// The bytes that each open account holds, and how to close its connection.
     accounts: HashMap<u64, (usize, Arc<Notify>)>,
@@ -43,24 +43,24 @@ struct Held {
 impl Unread {
     /// With no accounts yet.
     pub fn new(max_bytes: usize) -> Arc<Unread> {
-        Arc::new(Unread { max_bytes, books: Mutex::default() })
+        Arc::new(Unread { max_bytes, accounting: Mutex::default() })
     }
 
     /// An account for one connection.
     pub fn open(self: &Arc<Self>) -> Arc<Account> {
-        let (mut books, closed) = (self.books(), Arc::new(Notify::new()));
-        books.opened += 1;
-        let id = books.opened;
-        books.accounts.insert(id, (0, closed.clone()));
+        let (mut accounting, closed) = (self.accounting(), Arc::new(Notify::new()));
+        accounting.opened += 1;
+        let id = accounting.opened;
+        accounting.accounts.insert(id, (0, closed.clone()));
         Arc::new(Account { unread: self.clone(), id, closed })
     }
 
-    fn books(&self) -> MutexGuard<'_, Books> {
-        self.books.lock().expect("nothing panics while holding this lock")
+    fn accounting(&self) -> MutexGuard<'_, Accounting> {
+        self.accounting.lock().expect("nothing panics while holding this lock")
     }
 }
 
-impl Books {
+impl Accounting {
     fn close(&mut self, id: u64) {
         if let Some((bytes, closed)) = self.accounts.remove(&id) {
             self.total_bytes -= bytes;
@@ -77,20 +77,21 @@ impl Account {
     }
 
     pub(crate) fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
-        let mut books = self.unread.books();
-        books.accounts.get_mut(&self.id)?.0 += bytes;
-        books.total_bytes += bytes;
-        if books.total_bytes > self.unread.max_bytes {
-            let (&id, &(bytes, _)) = books.accounts.iter().max_by_key(|(_, (bytes, _))| bytes)?;
+        let mut accounting = self.unread.accounting();
+        accounting.accounts.get_mut(&self.id)?.0 += bytes;
+        accounting.total_bytes += bytes;
+        if accounting.total_bytes > self.unread.max_bytes {
+            let (&id, &(bytes, _)) =
+                accounting.accounts.iter().max_by_key(|(_, (bytes, _))| bytes)?;
             tracing::warn!(bytes, "too many replies are unread: closing the client with the most");
-            books.close(id);
+            accounting.close(id);
         }
         Some(Charge(bytes, self.clone()))
     }
 
     /// Whether all accounts together hold over half of what they may.
     pub(crate) fn is_room_scarce(&self) -> bool {
-        self.unread.books().total_bytes > self.unread.max_bytes / 2
+        self.unread.accounting().total_bytes > self.unread.max_bytes / 2
     }
 
     pub(crate) async fn closed(&self) {
@@ -100,7 +101,7 @@ impl Account {
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.unread.books().close(self.id);
+        self.unread.accounting().close(self.id);
     }
 }
 
@@ -112,10 +113,10 @@ impl AsRef<[u8]> for Held {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let mut books = self.1.unread.books();
-        if let Some((bytes, _)) = books.accounts.get_mut(&self.1.id) {
+        let mut accounting = self.1.unread.accounting();
+        if let Some((bytes, _)) = accounting.accounts.get_mut(&self.1.id) {
             *bytes -= self.0;
-            books.total_bytes -= self.0;
+            accounting.total_bytes -= self.0;
         }
     }
 }

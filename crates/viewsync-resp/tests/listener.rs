@@ -14,7 +14,7 @@ use viewsync_resp::{
     Value, encode_command,
 };
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 struct Counts {
@@ -81,7 +81,7 @@ async fn until(counter: &AtomicUsize, at_least: usize) {
             sleep(Duration::from_millis(5)).await;
         }
     };
-    timeout(PATIENCE, reached).await.unwrap();
+    timeout(TIMEOUT, reached).await.unwrap();
 }
 
 struct Client(TcpStream, BytesMut);
@@ -101,7 +101,7 @@ impl Client {
             if let Some(value) = Value::parse(&mut self.1, 1 << 20).unwrap() {
                 return Some(value);
             }
-            let read = timeout(PATIENCE, self.0.read_buf(&mut self.1)).await.unwrap();
+            let read = timeout(TIMEOUT, self.0.read_buf(&mut self.1)).await.unwrap();
             read.ok().filter(|&bytes| bytes > 0)?;
         }
     }
@@ -220,7 +220,7 @@ async fn strangers_get_little_time_and_memory() {
 #[tokio::test]
 async fn a_crowd_of_strangers_cannot_lock_clients_out() {
     let limits =
-        Limits { strangers: 4, clients: 1, authenticate_within: PATIENCE * 2, ..Limits::default() };
+        Limits { strangers: 4, clients: 1, authenticate_within: TIMEOUT * 2, ..Limits::default() };
     let (address, ..) = serve(limits, Some("secret")).await;
     let mut crowd = Vec::new();
     for _ in 0..20 {
@@ -321,7 +321,7 @@ async fn hogs_are_held_to_the_shared_budget_and_small_commands_go_on() {
         let wire = command(&["never", &"x".repeat(100 << 10)]).repeat(40);
         tokio::spawn(async move {
             hog.write(wire).await;
-            sleep(PATIENCE).await;
+            sleep(TIMEOUT).await;
         });
     }
     until(&counts.started, 14).await;

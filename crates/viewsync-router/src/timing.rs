@@ -12,8 +12,8 @@ const fn ms(milliseconds: u64) -> Duration {
 pub const TICK: Duration = ms(100);
 
 /// How long a request is held while its group's owner answers nothing: twice what a view change may take.
-pub const PATIENCE: Duration = ms(10_000);
-/// The same for a group that has no view, and may be about to start or to form anew.
+pub const TIMEOUT: Duration = ms(10_000);
+/// The same for a group that has no view, and may be about to start or to recover.
 pub const LOADING_WAIT: Duration = ms(3000);
 /// The same for one that is out of reach. A path may have been mended for this long before a dial shows it.
 pub const CUT_OFF_WAIT: Duration = ms(1500);
@@ -46,7 +46,7 @@ pub const DETOUR_LASTS: Duration = ms(5000);
 pub const CAUGHT_UP_AFTER: Duration = ms(50);
 
 /// An owner with no news answers its followers this often.
-pub const FEED_BEAT: Duration = ms(1000);
+pub const FEED_HEARTBEAT: Duration = ms(1000);
 /// A follower that has had no answer for this long tells its clients that they may have missed something.
 pub const FEED_LOST: Duration = ms(3000);
 

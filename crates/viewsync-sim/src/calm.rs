@@ -45,7 +45,7 @@ impl Calm {
         match self {
             Calm::Overload => {
                 let pace = dice.spread(15 * MS, 100 * MS);
-                for (server, group) in world.seats() {
+                for (server, group) in world.slots() {
                     world.set_pace(server, group, pace);
                 }
                 world.set_load(Some(heavy));

@@ -12,7 +12,7 @@ use crate::world::World;
 pub(crate) const GLANCE: Micros = 40 * MS;
 
 /// Joining has no promised deadline, and a server that keeps failing is made to wait.
-pub(crate) const PATIENCE: Micros = 120 * SECOND;
+pub(crate) const TIMEOUT: Micros = 120 * SECOND;
 
 /// Runs the world until nothing is missing.
 pub(crate) fn await_that(
@@ -37,7 +37,7 @@ pub(crate) fn overdue(promise: &'static str, after: Micros, what: &str) -> Viola
 
 /// Waits until every group has its whole roster in one view.
 pub(crate) fn await_everyone(world: &mut World, operators: &mut [Operator]) -> Checked {
-    await_that(world, "everyone-returns", PATIENCE, |world| {
+    await_that(world, "everyone-returns", TIMEOUT, |world| {
         operators.iter_mut().for_each(|operator| operator.look_in(world));
         absentee(world, operators)
     })
@@ -49,7 +49,7 @@ pub(crate) fn await_plan(
     promise: &'static str,
     operators: &[Operator],
 ) -> Checked {
-    await_that(world, promise, PATIENCE, |world| absentee(world, operators))
+    await_that(world, promise, TIMEOUT, |world| absentee(world, operators))
 }
 
 /// Stops the load, waits until every question has its answer, and checks the end of the run.
@@ -59,7 +59,7 @@ pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked
         operators.iter().for_each(|operator| operator.discard_old_history(world));
         absentee(world, operators).or_else(|| unfinished(world)).or_else(|| in_flux(world))
     };
-    await_that(world, "no-lost-sends", PATIENCE, missing)?;
+    await_that(world, "no-lost-sends", TIMEOUT, missing)?;
     world.check_at_rest()
 }
 
@@ -91,7 +91,7 @@ pub(crate) fn not_settled_in(
 }
 
 pub(crate) fn unfinished(world: &World) -> Option<String> {
-    world.seats().find_map(|(server, group)| {
+    world.slots().find_map(|(server, group)| {
         let app = world.app(server, group)?;
         let what = if let Some(message) = app.open_sends().next() {
             format!("the outcome of {message:?}")
@@ -110,7 +110,7 @@ pub(crate) fn unfinished(world: &World) -> Option<String> {
 
 /// Applications hear of a view change last, so they may all be content in the middle of one.
 fn in_flux(world: &mut World) -> Option<String> {
-    world.seats().find_map(|(server, group)| {
+    world.slots().find_map(|(server, group)| {
         let status = world.status(server, group)?;
         let current = status.view.as_ref() == world.latest_view(group).map(|view| &**view);
         let settled = current && status.phase == Phase::Primary;

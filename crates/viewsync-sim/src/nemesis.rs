@@ -18,7 +18,7 @@ use crate::world::World;
 enum Fault {
     Crash,
     Vanish,
-    /// Several servers crash together, which is what makes a group form anew.
+    /// Several servers crash together, which is what makes a group recover.
     Outage,
     Pause,
     SlowApp,

@@ -158,7 +158,7 @@ impl Operator {
         let paused: Vec<_> = world.servers().filter(|it| !world.is_running(*it)).collect();
         let last_roster = world.agreed_roster(self.group);
         let is_at_work = |server| {
-            // A survivor on the last roster forms the group anew when it wakes.
+            // A survivor on the last roster recovers the group when it wakes.
             let may_found =
                 |it: &GroupStatus| it.state_as_of.is_some() && last_roster.contains(&server);
             world.holds_order(server, self.group)

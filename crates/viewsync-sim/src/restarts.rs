@@ -85,7 +85,7 @@ fn restart_some(
 
 /// Earlier faults can leave a retired server with a note that could be of a later epoch. That calls for `force`.
 fn scrap_foreign_notes(world: &mut World, epochs: &[Epoch]) {
-    for (server, group) in world.seats() {
+    for (server, group) in world.slots() {
         if world.note(server, group).legible().is_none_or(|it| it.as_of.epoch != epochs[group]) {
             world.scrap_disk(server, group);
         }

@@ -219,7 +219,7 @@ impl Trouble {
     }
 }
 
-/// One spell of trouble, and the healing of it. Returns how long recovery took.
+/// One period of trouble, and the healing of it. Returns how long recovery took.
 fn bout(
     world: &mut World,
     operators: &mut [Operator],
@@ -281,7 +281,7 @@ fn restore(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> Ch
         operator.give_up_on(Vec::new());
         operator.settle(world);
     }
-    world.seats().for_each(|(server, group)| world.join(server, group));
+    world.slots().for_each(|(server, group)| world.join(server, group));
     await_everyone(world, operators)?;
     world.declare_whole();
     // It may have lent some of them another file on the way.

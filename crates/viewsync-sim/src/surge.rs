@@ -5,7 +5,7 @@ use viewsync_proto::{MessageOrder, Outcome};
 
 use crate::agenda::{MS, Micros, NEVER, SECOND};
 use crate::dice::Dice;
-use crate::expectations::{PATIENCE, await_that, unfinished};
+use crate::expectations::{TIMEOUT, await_that, unfinished};
 use crate::layout::LARGE_VIEW;
 use crate::marks::{server_name, tell};
 use crate::network::Path;
@@ -131,7 +131,7 @@ impl Surge<'_> {
         let deadline =
             PROMPT_HOPS * layout.longest_hop() + 3 * SHORTEST_TICK + layout.longest_sync();
         for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
-            await_that(self.world, "no-lost-sends", PATIENCE, |world| unfinished(world))?;
+            await_that(self.world, "no-lost-sends", TIMEOUT, |world| unfinished(world))?;
             let (sender, world) = (self.anyone(), &mut *self.world);
             let flushes_before = flushes(world);
             world.set_pace(laggard, 0, NEVER);

@@ -98,7 +98,7 @@ enum Task {
 struct Server {
     pub name: Name,
     pub process: Option<Process>,
-    pub seats: Vec<Seat>,
+    pub slots: Vec<MemberSlot>,
     /// Its protocol has installed a view that the oracles have not been shown.
     pub has_installed: bool,
     /// Its disk has at some time been unable to hold a snapshot.
@@ -109,7 +109,7 @@ struct Server {
 }
 
 /// What outlives a server's processes, for one group.
-struct Seat {
+struct MemberSlot {
     pub records: Records,
     pub drive: Drive,
     /// When the drive takes its next step.
@@ -127,11 +127,11 @@ struct Seat {
     pub work_at: Option<Micros>,
 }
 
-impl Seat {
-    fn new(group: usize, records: Records) -> Seat {
+impl MemberSlot {
+    fn new(group: usize, records: Records) -> MemberSlot {
         let (drive_at, backups, rollback, wanted, pace, work_at) = Default::default();
         let drive = Drive::new(&group_name(group));
-        Seat {
+        MemberSlot {
             records,
             drive,
             drive_at,
@@ -203,7 +203,7 @@ impl World {
                 has_held_in_memory: false,
                 clock_error: 0,
                 majority: MajorityWatch::default(),
-                seats: files.enumerate().map(|(group, it)| Seat::new(group, it)).collect(),
+                slots: files.enumerate().map(|(group, it)| MemberSlot::new(group, it)).collect(),
             }
         };
         let mut agenda = Agenda::new();
@@ -250,7 +250,7 @@ impl World {
     }
 
     /// Every pair of a server and a group.
-    pub(crate) fn seats(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+    pub(crate) fn slots(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
         let groups = self.groups();
         self.servers().flat_map(move |server| groups.clone().map(move |group| (server, group)))
     }
@@ -288,7 +288,7 @@ impl World {
 
     /// How long the server's application takes over an event; 0 if it is prompt.
     pub fn pace(&self, server: usize, group: usize) -> Micros {
-        self.servers[server].seats[group].pace
+        self.servers[server].slots[group].pace
     }
 
     /// The state of the network from one server to another.

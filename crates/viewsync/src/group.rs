@@ -10,9 +10,9 @@ use viewsync_proto::{GroupId, Member, Name, Outcome, Refusal, SendError, View, V
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
-use crate::pace;
 use crate::receipt::{Barrier, Receipt};
 use crate::state::{Hold, Signals, State};
+use crate::yielding;
 
 /// This server's place in one group. Clones share it, and can be used from any task or thread.
 ///
@@ -260,7 +260,7 @@ impl Group {
         &self,
         send: impl FnOnce(&mut State) -> Result<Answer<Outcome>, SendError>,
     ) -> Result<Receipt, SendError> {
-        pace::count_message();
+        yielding::count_message();
         let not_member = SendError::Refused(Refusal::NotMember);
         let state = self.0.server.lock().ok_or(not_member);
         match state.and_then(|mut state| send(&mut state)) {
@@ -288,7 +288,7 @@ impl Group {
         let _queued = Queued::at(&self.0.queued);
         // Unconstrained, or a task that is out of budget would yield before taking its place.
         let _turn = coop::unconstrained(self.0.turnstile.lock()).await;
-        poll_fn(pace::poll_turn).await;
+        poll_fn(yielding::poll_turn).await;
         loop {
             let room = self.0.signals.room.notified();
             match self.send_now(payload, tie) {

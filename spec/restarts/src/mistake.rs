@@ -74,6 +74,6 @@ pub enum Mistake {
     OverlooksLoneFounder,
     /// Rule 7: a server with only a spent file counts as having a state.
     SpentCounts,
-    /// Rule 8: any majority in place keeps the group from forming anew.
+    /// Rule 8: any majority in place keeps the group from recovering.
     MajorityBlocks,
 }

@@ -29,10 +29,10 @@ pub struct Options {
     /// Ballots in one view.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=6))]
     pub rounds: u8,
-    /// How often the group may form anew, at any moment.
+    /// How often the group may recover, at any moment.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(0..=3))]
     pub epochs: u8,
-    /// It may also form anew with the origin "may have lost".
+    /// It may also recover with the origin "may have lost".
     #[arg(long)]
     pub lossy: bool,
     /// A founder may restart after everyone has confirmed, and before its first view is on its disk.
@@ -41,7 +41,7 @@ pub struct Options {
     /// Any view change may add servers to the roster, and take others off it.
     #[arg(long)]
     pub moves: bool,
-    /// A roster of two may shrink to one, by forming anew.
+    /// A roster of two may shrink to one, by recovery.
     #[arg(long)]
     pub to_one: bool,
     /// Any view change may turn `durable` on or off.

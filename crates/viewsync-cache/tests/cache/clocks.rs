@@ -144,7 +144,7 @@ fn in_a_view_of_two_a_wrong_clock_ends_no_hold() {
 }
 
 #[test]
-fn a_lone_survivor_with_a_fast_clock_keeps_the_holds_as_it_forms_the_group_anew() {
+fn a_lone_survivor_with_a_fast_clock_keeps_the_holds_as_it_recovers_the_group() {
     let mut fleet = start(&[HOUR, 0, 0], &format!("{THREE}\ngroups.g.app.on_loss = 'carry_on'"));
     fleet.until(0..3, "members=3");
     hold(&fleet, 0, "row");

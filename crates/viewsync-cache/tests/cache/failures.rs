@@ -134,7 +134,7 @@ fn an_owner_that_is_briefly_in_a_minority_fails_no_write_that_was_forwarded_to_i
 }
 
 #[test]
-fn a_write_whose_witnesses_are_all_gone_does_not_hold_up_the_next() {
+fn a_write_whose_followers_are_all_gone_does_not_hold_up_the_next() {
     let mut fleet = Fleet::start(2, "groups.g = { roster = ['s0'], app.on_loss = 'carry_on' }");
     let mut outsider = fleet.client(1);
     outsider.transcript("SET seat ann => OK");

@@ -21,7 +21,7 @@ fn a_stalled_owner_loses_its_keys_but_not_its_place() {
     let view = || {
         fleet.client(0).say("INFO").split(',').find(|it| it.starts_with("view=")).map(String::from)
     };
-    // It and s1 take turns, and s2 is their witness.
+    // It and s1 take turns, and s2 is their arbiter.
     fleet.until([0], "owns=1");
     let first_view = view();
     let (stop, rounds) = (&AtomicBool::new(false), &[0; 3].map(AtomicU64::new));

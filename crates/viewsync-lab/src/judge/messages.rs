@@ -38,10 +38,10 @@ pub(super) fn check(story: &Story<'_>, safe: bool, findings: &mut Findings) {
 }
 
 fn same_deliveries(chapter: &Chapter<'_>, safe: bool, findings: &mut Findings) {
-    let Some(witness) = chapter.survivors().next() else { return };
-    let first = &witness.actor.stay.me;
+    let Some(observer) = chapter.survivors().next() else { return };
+    let first = &observer.actor.stay.me;
     for visit in &chapter.visits {
-        for ((sender, mine), (_, theirs)) in visit.tallies().zip(witness.tallies()) {
+        for ((sender, mine), (_, theirs)) in visit.tallies().zip(observer.tallies()) {
             let promise = if mine.seqs == theirs.seqs && mine.hash != theirs.hash {
                 "integrity"
             } else if visit.survived && mine.seqs != theirs.seqs {

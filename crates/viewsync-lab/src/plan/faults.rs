@@ -64,7 +64,7 @@ impl Firing {
             (Pick::Random, _) => shuffle(&mut present),
             (Pick::Busiest, Some(group)) => {
                 let roster = &layout.groups[group].roster;
-                present.sort_by_key(|server| roster.iter().position(|seated| seated == server));
+                present.sort_by_key(|server| roster.iter().position(|listed| listed == server));
             }
             // Rates are positive, so their bits sort as they do.
             (Pick::Busiest, None) => {

@@ -24,7 +24,7 @@ pub struct Holdup {
 
 impl Holdup {
     pub fn of(layout: &Layout, group: usize, server: usize) -> Option<Holdup> {
-        let place = layout.groups[group].roster.iter().position(|&seated| seated == server)?;
+        let place = layout.groups[group].roster.iter().position(|&listed| listed == server)?;
         let length = if layout.machines == 1 { LENGTH } else { LENGTH_ACROSS_MACHINES };
         // It is no fault, so it must stay well short of what gets a member evicted.
         // A lagging application is borne for two and a half times `evict_after_ms` at the default.

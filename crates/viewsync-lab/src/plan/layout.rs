@@ -80,7 +80,7 @@ impl Layout {
 
     pub fn traffic(&self, group: usize, server: usize) -> Traffic {
         let (plan, load) = (&self.groups[group], &self.scenario.load);
-        let rank = plan.roster.iter().position(|&seated| seated == server).expect("it has a seat");
+        let rank = plan.roster.iter().position(|&listed| listed == server).expect("it has a seat");
         let share = plan.share * zipf(plan.roster.len(), load.sender_skew)[rank];
         Traffic {
             seed: derive_seed(self.scenario.seed, &group_name(group), rank),
@@ -92,8 +92,8 @@ impl Layout {
 
     /// All that a server sends in a second. In a closed loop, how many groups it sends to.
     pub fn rate_of(&self, server: usize) -> f64 {
-        let seats = self.groups_of[server].iter();
-        seats.map(|&group| self.traffic(group, server).rate.unwrap_or(1.0)).sum()
+        let slots = self.groups_of[server].iter();
+        slots.map(|&group| self.traffic(group, server).rate.unwrap_or(1.0)).sum()
     }
 }
 
@@ -155,7 +155,7 @@ mod tests {
     use crate::plan::load::parse;
 
     #[test]
-    fn seats_are_even_and_spread_over_machines_and_carry_the_whole_rate() {
+    fn slots_are_even_and_spread_over_machines_and_carry_the_whole_rate() {
         for (text, machines, rate) in [
             (include_str!("../../../../scenarios/fleet-peak.toml"), 100, 80_000.0),
             (include_str!("../../../../scenarios/tenfold.toml"), 1000, 800_000.0),

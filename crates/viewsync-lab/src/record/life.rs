@@ -12,16 +12,10 @@ pub const NOTES: &str = "notes.jsonl";
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Note {
-    Seat {
-        at: Micros,
-        group: usize,
-        news: News,
-    },
+    #[serde(rename = "seat")]
+    MemberSlot { at: Micros, group: usize, news: News },
     /// The process has written all that it will.
-    End {
-        at: Micros,
-        ending: Ending,
-    },
+    End { at: Micros, ending: Ending },
 }
 
 /// Something that happened to a server in one group.
@@ -227,8 +221,10 @@ impl Life {
     pub fn absorb(&mut self, note: Note) {
         let (at, group, news) = match note {
             Note::End { at, ending } => return (self.died, self.ending) = (at, ending),
-            Note::Seat { news: News::Broken(violation), .. } => return self.broken.push(violation),
-            Note::Seat { at, group, news } => (at, group, news),
+            Note::MemberSlot { news: News::Broken(violation), .. } => {
+                return self.broken.push(violation);
+            }
+            Note::MemberSlot { at, group, news } => (at, group, news),
         };
         if let News::View { me, next_send, .. } = &news
             && self.latest_stay(group).is_none_or(|stay| stay.me != *me)

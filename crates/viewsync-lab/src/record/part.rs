@@ -10,7 +10,7 @@ use super::timeline::Fault;
 use crate::clock::{MILLISECOND, Micros, Window};
 use crate::histogram::Histogram;
 
-/// A part's file keeps this many stalls for each seat.
+/// A part's file keeps this many stalls for each slot.
 const STALLS_KEPT: usize = 24;
 /// It keeps the times of stable reports to within this, and the deliveries that took twice as long.
 const RESOLUTION: Micros = 50 * MILLISECOND;
@@ -29,7 +29,7 @@ pub struct Part {
     pub lives: Vec<Life>,
     pub faults: Vec<Fault>,
     pub seconds: Vec<Second>,
-    pub stalls: Vec<SeatStalls>,
+    pub stalls: Vec<SlotStalls>,
     pub delivery_times: Histogram,
     pub remarks: Vec<String>,
 }
@@ -92,7 +92,7 @@ pub struct Stall {
 
 /// The longest stall that began in each second, for one server in one group.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct SeatStalls {
+pub struct SlotStalls {
     pub server: usize,
     pub group: usize,
     pub stalls: Vec<Stall>,
@@ -101,9 +101,9 @@ pub struct SeatStalls {
 impl Part {
     /// Writes it small, for a thousand of them have to be fetched.
     pub fn save(mut self, path: &Path) -> Result<()> {
-        for seat in &mut self.stalls {
-            seat.stalls.sort_by_key(|stall| -stall.length);
-            seat.stalls.truncate(STALLS_KEPT);
+        for slot in &mut self.stalls {
+            slot.stalls.sort_by_key(|stall| -stall.length);
+            slot.stalls.truncate(STALLS_KEPT);
         }
         let stays = self.lives.iter_mut().flat_map(|life| &mut life.stays);
         stays.for_each(|stay| thin_times(stay, self.window));

@@ -92,7 +92,7 @@ pub struct OutageLine {
     pub back_at_s: [Option<f64>; 2],
     pub kept_majority: Vec<KeptMajority>,
     pub lost_majority: Vec<LostMajority>,
-    /// Groups with a seat on those machines, which was empty at the time.
+    /// Groups with a slot on those machines, which was empty at the time.
     pub had_no_member_there: Vec<String>,
     pub views_while_down: usize,
     pub most_views_in_a_group: usize,
@@ -113,7 +113,7 @@ pub struct LostMajority {
     /// Until the last survivor was told. `None` if one never was, or if there were none.
     pub refusing_ms: Option<f64>,
     pub refused: u64,
-    /// From the return of its last machine until it had formed anew. `None` if it never did.
+    /// From the return of its last machine until it had recovered. `None` if it never did.
     pub back_ms: Option<f64>,
 }
 

@@ -21,7 +21,7 @@ use crate::plan::faults::firings;
 use crate::plan::layout::{Layout, group_name};
 use crate::plan::scenario::Pick;
 use crate::record::life::Life;
-use crate::record::part::{Part, SeatStalls, Second, Sends, Stall};
+use crate::record::part::{Part, Second, Sends, SlotStalls, Stall};
 use crate::record::timeline::{Fault, Timeline};
 
 /// All the faults that the parts tell of, in order. One that hit several machines becomes one.
@@ -66,7 +66,7 @@ pub fn build(
     report.outages = outages.iter().map(|faults| outage::line(faults, times.window)).collect();
 
     let mut stalls = vec![Vec::new(); layout.groups.len()];
-    parts.iter().flat_map(|part| &part.stalls).for_each(|seat| stalls[seat.group].push(seat));
+    parts.iter().flat_map(|part| &part.stalls).for_each(|slot| stalls[slot.group].push(slot));
     let mut missing = BTreeSet::new();
     // On one machine, the lab picks from the views themselves.
     let mut guessed = firings(layout, times.window);
@@ -196,7 +196,7 @@ fn add_fault_costs(
     report: &mut Report,
     timeline: &Timeline,
     story: &Story<'_>,
-    seats: &[&SeatStalls],
+    slots: &[&SlotStalls],
     lives: &[Vec<&Life>],
 ) {
     let raise =
@@ -204,7 +204,7 @@ fn add_fault_costs(
     let index_of =
         |id| timeline.0.iter().position(|fault| fault.id == id).expect("it is on record");
     let mut stalls: Vec<Stall> = Vec::new();
-    for &&SeatStalls { server, group, stalls: ref own } in seats {
+    for &&SlotStalls { server, group, stalls: ref own } in slots {
         let holds = story.timeline.holds(server, group, &lives[server]);
         stalls.extend(
             own.iter().filter_map(|&stall| churn::healthy_part(story, server, &holds, stall)),

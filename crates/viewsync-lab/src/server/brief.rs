@@ -21,11 +21,12 @@ pub struct Brief {
     pub history: Option<PathBuf>,
     pub log_filter: String,
     pub state_kib: usize,
-    pub seats: Vec<SeatBrief>,
+    #[serde(rename = "seats")]
+    pub slots: Vec<SlotBrief>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct SeatBrief {
+pub struct SlotBrief {
     pub group: usize,
     /// Gives the group's initial state.
     pub state_seed: u64,

@@ -11,8 +11,8 @@ mod payload;
 mod recorder;
 mod replica;
 mod sampler;
-mod seat;
 mod sender;
+mod slot;
 mod state;
 
 use std::os::fd::AsFd;
@@ -62,12 +62,12 @@ async fn serve(brief: Brief, recorder: Arc<Recorder>) -> Result<()> {
     let fleet = Fleet::from_toml(&brief.fleet)?;
     let server = Server::builder(fleet, &brief.name).data_dir(&brief.data_dir).start().await?;
     let (orders, listener) = watch::channel(None);
-    let mut seats = Vec::new();
-    for seat in &brief.seats {
-        let (group, events) = server.join(&group_name(seat.group))?;
-        let seat = seat::Seat::new(&brief, seat, group, recorder.clone())?;
+    let mut slots = Vec::new();
+    for slot in &brief.slots {
+        let (group, events) = server.join(&group_name(slot.group))?;
+        let slot = slot::MemberSlot::new(&brief, slot, group, recorder.clone())?;
         // Each is a task of its own: waking the future that `block_on` runs costs a system call.
-        seats.push(tokio::spawn(seat.run(events, listener.clone())));
+        slots.push(tokio::spawn(slot.run(events, listener.clone())));
     }
     let ending = loop {
         tokio::select! {
@@ -86,8 +86,8 @@ async fn serve(brief: Brief, recorder: Arc<Recorder>) -> Result<()> {
     };
     // Dropping these would leave the groups, before the other servers have finished.
     let mut memberships = Vec::new();
-    for seat in seats {
-        memberships.push(seat.await?);
+    for slot in slots {
+        memberships.push(slot.await?);
     }
     recorder.end(ending);
     while ending == Ending::Finished && lines.next_line().await?.is_some() {}

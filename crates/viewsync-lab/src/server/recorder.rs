@@ -46,7 +46,7 @@ impl Recorder {
 
     /// Writes a note, and with it the history so far.
     pub fn note(&self, at: Micros, group: usize, news: News) {
-        self.write(&Note::Seat { at, group, news });
+        self.write(&Note::MemberSlot { at, group, news });
     }
 
     pub fn broken(&self, group: usize, promise: &str, what: Arguments<'_>) {

@@ -1,4 +1,4 @@
-//! The receiving half of a seat: checks each message, and tallies what each view delivered.
+//! The receiving half of a slot: checks each message, and tallies what each view delivered.
 
 use std::sync::Arc;
 
@@ -272,7 +272,7 @@ mod tests {
             history: None,
             log_filter: String::new(),
             state_kib: 1,
-            seats: Vec::new(),
+            slots: Vec::new(),
         };
         let recorder = Arc::new(Recorder::create(folder.path(), &brief).unwrap());
         let mut replica = Replica::new(0, State::new(1024, 1), recorder);
@@ -282,7 +282,7 @@ mod tests {
         events(&mut replica);
         let notes = lines::read_from(&folder.path().join(NOTES), &mut 0).unwrap();
         let promise = |note| match note {
-            Note::Seat { news: News::Broken(violation), .. } => Some(violation.promise),
+            Note::MemberSlot { news: News::Broken(violation), .. } => Some(violation.promise),
             _ => None,
         };
         notes.into_iter().filter_map(promise).collect()

@@ -1,4 +1,4 @@
-//! The sending half of a seat: makes each send when it is due, and tapes what becomes of it.
+//! The sending half of a slot: makes each send when it is due, and tapes what becomes of it.
 //!
 //! Sends are known by their places in the schedule. One that finds the library's queue full is
 //! made late, and is still timed from when it was due.
@@ -25,7 +25,7 @@ const RETRY: Micros = 10 * MILLISECOND;
 
 pub struct Sender {
     group: Group,
-    ledger: Ledger,
+    writer: OutcomeWriter,
     traffic: Traffic,
     /// The schedule after `due`. A closed loop has none.
     arrivals: Option<Arrivals>,
@@ -54,7 +54,7 @@ impl Sender {
     pub fn new(group: Group, number: usize, traffic: Traffic, recorder: Arc<Recorder>) -> Sender {
         Sender {
             group,
-            ledger: Ledger { recorder, group: number, names: Vec::new(), pending: None },
+            writer: OutcomeWriter { recorder, group: number, names: Vec::new(), pending: None },
             traffic,
             arrivals: None,
             end: NEVER,
@@ -83,7 +83,7 @@ impl Sender {
 
     /// From here on, sends are made under this name, and numbered from 1.
     pub fn rename(&mut self, name: String) {
-        self.ledger.names.push((self.next, name));
+        self.writer.names.push((self.next, name));
     }
 
     pub fn next_place(&self) -> u64 {
@@ -109,20 +109,20 @@ impl Sender {
         while self.due <= now && !self.wants_room && self.next - first < SENDS_AT_ONCE {
             self.send_one(now);
         }
-        self.ledger.flush();
+        self.writer.flush();
         if closed_loop && self.next > first {
-            let (group, count) = (self.ledger.group, self.next - first);
-            self.ledger.recorder.tape(Entry { group, first, count, step: Step::Issued, at: now });
+            let (group, count) = (self.writer.group, self.next - first);
+            self.writer.recorder.tape(Entry { group, first, count, step: Step::Issued, at: now });
         }
         self.due() <= now
     }
 
     fn send_one(&mut self, now: Micros) {
         let (place, due) = (self.next, self.due);
-        let (me, seq) = self.ledger.name_of(place);
+        let (me, seq) = self.writer.name_of(place);
         let mut rng = Rng::with_seed(self.traffic.seed ^ place.wrapping_mul(0xd1b5_4a32_d192_ed03));
         let bytes = self.draw_size(&mut rng);
-        let stamp = Stamp::new(due, self.ledger.recorder.board.was_held(due));
+        let stamp = Stamp::new(due, self.writer.recorder.board.was_held(due));
         let sum = payload::make(&mut self.payload, bytes, seq, stamp, &mut rng);
         let taken = match self.group.try_send(&self.payload) {
             Err(SendError::Full) => return self.wants_room = true,
@@ -130,7 +130,7 @@ impl Sender {
             other => Some(other.expect("the scenario's sizes were checked")),
         };
         // `now` was read before the call, and nothing else has run since.
-        let Ledger { recorder, group, .. } = &self.ledger;
+        let OutcomeWriter { recorder, group, .. } = &self.writer;
         recorder.tell(now, *group, me, format_args!(r#""send","seq":{seq},"sum":{sum}"#));
         self.next += 1;
         match &mut self.arrivals {
@@ -139,7 +139,7 @@ impl Sender {
             None => {}
         }
         let Some(receipt) = taken else {
-            return self.ledger.record(place, Step::Refused, now);
+            return self.writer.record(place, Step::Refused, now);
         };
         if std::mem::take(&mut self.expects_refusals) {
             recorder.note(now, *group, News::TakenInMinority(seq));
@@ -167,14 +167,14 @@ impl Sender {
         };
         while let Some(flight) = self.uncommitted.front().filter(is_known) {
             if flight.receipt.is_committed() {
-                self.ledger.record(flight.place, Step::Committed, now);
+                self.writer.record(flight.place, Step::Committed, now);
             }
             self.uncommitted.pop_front();
         }
         let (mut latest, mut waited) = (None, 0);
         while let Some(outcome) = self.flights.front().and_then(|flight| flight.receipt.peek()) {
             let flight = self.flights.pop_front()?;
-            self.ledger.record(flight.place, step_of(outcome), now);
+            self.writer.record(flight.place, step_of(outcome), now);
             match outcome {
                 Outcome::Stable => {
                     (latest, waited) = (Some(flight.place), waited.max(now - flight.due))
@@ -188,12 +188,12 @@ impl Sender {
         {
             let flight = self.doubts.pop_front()?;
             if outcome != Outcome::InDoubt {
-                self.ledger.record(flight.place, step_of(outcome), now);
+                self.writer.record(flight.place, step_of(outcome), now);
             }
         }
-        self.ledger.flush();
-        self.ledger.recorder.board.raise(Gauge::RecentWorst, waited);
-        let (first, _) = self.ledger.names.last()?;
+        self.writer.flush();
+        self.writer.recorder.board.raise(Gauge::RecentWorst, waited);
+        let (first, _) = self.writer.names.last()?;
         Some(latest?.checked_sub(*first)? + 1)
     }
 
@@ -246,7 +246,7 @@ fn step_of(outcome: Outcome) -> Step {
 }
 
 /// Writes outcomes down, a run of them at a time.
-struct Ledger {
+struct OutcomeWriter {
     recorder: Arc<Recorder>,
     group: usize,
     /// The names under which sends were made, each with the place of its first.
@@ -254,7 +254,7 @@ struct Ledger {
     pending: Option<Entry>,
 }
 
-impl Ledger {
+impl OutcomeWriter {
     /// Who made a send, and its number among theirs.
     fn name_of(&self, place: u64) -> (&str, u64) {
         let (first, name) = (self.names.iter().rfind(|(first, _)| *first <= place))

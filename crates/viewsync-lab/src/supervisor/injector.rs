@@ -19,7 +19,7 @@ use crate::record::timeline::Fault;
 /// How often to look whether a trap has sprung.
 const TRAP_CHECK: Micros = MILLISECOND;
 /// How long the first of several victims to wedge waits for the others to.
-const TRAP_PATIENCE: Micros = 20 * MILLISECOND;
+const TRAP_TIMEOUT: Micros = 20 * MILLISECOND;
 
 pub struct Injector<'a> {
     site: &'a Site,
@@ -197,7 +197,7 @@ impl<'a> Injector<'a> {
         for (firing, victims) in std::mem::take(&mut self.armed) {
             let caught = sprung(servers, &victims);
             let has_all = caught.len() == self.local(&victims).len();
-            match caught.into_iter().min().filter(|&(at, ..)| has_all || now > at + TRAP_PATIENCE) {
+            match caught.into_iter().min().filter(|&(at, ..)| has_all || now > at + TRAP_TIMEOUT) {
                 Some((at, group, view)) => {
                     set_traps(servers, &victims, 0);
                     self.fire(firing, victims, at, has_all.then_some((group, view)), servers)?;

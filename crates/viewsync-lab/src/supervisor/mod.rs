@@ -162,7 +162,7 @@ impl<'a> Run<'a> {
                     self.servers.member(server, group).is_some_and(Stay::is_primary)
                 };
                 self.is_held(server)
-                    || process.drained_seats == groups.len() && groups.iter().all(is_in)
+                    || process.drained_slots == groups.len() && groups.iter().all(is_in)
             })
     }
 

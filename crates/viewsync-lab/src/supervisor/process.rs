@@ -22,7 +22,7 @@ pub struct Process {
     pub life: Life,
     /// When it stopped itself in a flush, and the group and view, until that has been dealt with.
     pub trapped: Option<(Micros, usize, u64)>,
-    pub drained_seats: usize,
+    pub drained_slots: usize,
     /// When it was told to leave.
     pub stopping_since: Option<Micros>,
     pub rss_kib: i64,
@@ -62,7 +62,7 @@ impl Process {
             board,
             life: Life::new(server, born),
             trapped: None,
-            drained_seats: 0,
+            drained_slots: 0,
             stopping_since: None,
             rss_kib: 0,
             child,
@@ -93,10 +93,10 @@ impl Process {
         for note in lines::read_from(&self.folder.join(NOTES), &mut self.notes_offset)? {
             self.notes_read += 1;
             match note {
-                Note::Seat { at, group, news: News::Trapped(view) } => {
+                Note::MemberSlot { at, group, news: News::Trapped(view) } => {
                     self.trapped = Some((at, group, view))
                 }
-                Note::Seat { news: News::Drained, .. } => self.drained_seats += 1,
+                Note::MemberSlot { news: News::Drained, .. } => self.drained_slots += 1,
                 _ => {}
             }
             watcher(&self.life, &note);

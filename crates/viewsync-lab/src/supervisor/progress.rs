@@ -41,13 +41,13 @@ impl<'a> Progress<'a> {
 
     /// Shows a note, given the life that it is about to be added to.
     pub fn note(&mut self, life: &Life, note: &Note) {
-        let Note::Seat { at, group, news } = note else { return };
+        let Note::MemberSlot { at, group, news } = note else { return };
         let server = self.layout.server_name(life.server);
         let words = match news {
             News::View { me, view, .. } => {
                 let before = life.latest_stay(*group).filter(|stay| stay.me == *me);
-                let is_witness = before.is_some() || view.id.number == 1;
-                if !is_witness || !self.shown.insert((*group, view.id)) {
+                let is_observer = before.is_some() || view.id.number == 1;
+                if !is_observer || !self.shown.insert((*group, view.id)) {
                     return;
                 }
                 describe(view, before.map(|stay| stay.last_view()))

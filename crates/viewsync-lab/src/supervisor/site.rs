@@ -15,7 +15,7 @@ use crate::plan::holdups::Holdup;
 use crate::plan::layout::{Layout, group_name};
 use crate::plan::scenario::Disk;
 use crate::record::diary::Diary;
-use crate::server::brief::{Brief, SeatBrief};
+use crate::server::brief::{Brief, SlotBrief};
 
 const CLUSTER: &str = "lab";
 
@@ -35,7 +35,7 @@ pub struct Site {
 impl Site {
     pub fn brief(&self, server: usize, born: Micros, window: Option<Window>) -> Result<Brief> {
         let (layout, name) = (&self.layout, self.layout.server_name(server));
-        let seat = |&group: &usize| SeatBrief {
+        let slot = |&group: &usize| SlotBrief {
             group,
             state_seed: derive_seed(layout.scenario.seed, "state", group),
             traffic: layout.traffic(group, server),
@@ -53,7 +53,7 @@ impl Site {
                 .map(|folder| folder.join(format!("{name}-{born}.jsonl"))),
             log_filter: self.log_filter.clone(),
             state_kib: layout.scenario.fleet.state_kib,
-            seats: layout.groups_of[server].iter().map(seat).collect(),
+            slots: layout.groups_of[server].iter().map(slot).collect(),
             name,
         })
     }

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use self::basket::{Basket, Fate, HOLD};
 use crate::front_end::FrontEnd;
 use crate::load::Load;
-use crate::sale::{Buyer, PATIENCE};
+use crate::sale::{Buyer, TIMEOUT};
 
 const SEATS_IN_A_READ: usize = 100;
 
@@ -67,7 +67,7 @@ pub async fn run(
     }
 
     tokio::time::sleep(2 * HOLD).await;
-    let reader = &FrontEnd::new(PATIENCE);
+    let reader = &FrontEnd::new(TIMEOUT);
     let map = read_map(reader, seats_of).await?;
     let (verdict, unlisted) = (Verdict::of(&orders, &map), count_unlisted(reader, &orders).await?);
     let [partial, holds_lost, unseen, unanswered] =

@@ -185,9 +185,9 @@ fn front_end(dir: &Path, plan: &Plan) -> anyhow::Result<FrontEnd> {
     let addresses = (0..plan.servers()).map(|server| plan.address(server));
     let addresses = addresses.map(|(host, port)| (host.to_owned(), port)).collect();
     if plan.options.floor.is_some() {
-        return Ok(FrontEnd::plain(addresses, sale::PATIENCE));
+        return Ok(FrontEnd::plain(addresses, sale::TIMEOUT));
     }
-    FrontEnd::secure(addresses, &Fleet::load(dir.join("fleet.toml"))?, sale::PATIENCE)
+    FrontEnd::secure(addresses, &Fleet::load(dir.join("fleet.toml"))?, sale::TIMEOUT)
 }
 
 fn threads() -> std::io::Result<Runtime> {

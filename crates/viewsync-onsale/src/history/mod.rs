@@ -18,7 +18,7 @@ use crate::load::Load;
 /// Enough that a read is seldom kept from a stalled server by the writes ahead of it in a pipeline.
 pub const FRONT_ENDS: usize = 64;
 /// Longer than any pause, so that what a server says on waking up is recorded.
-pub const PATIENCE: Duration = Duration::from_secs(15);
+pub const TIMEOUT: Duration = Duration::from_secs(15);
 
 const KEYS: usize = 1000;
 /// With mostly reads, only one operation in this many may write, and there are as few keys.
@@ -129,7 +129,7 @@ async fn send(via: &FrontEnd, host: usize, commands: &[Vec<String>]) -> Response
         return via.call_all(host, commands).await.map(Some);
     }
     // A watch belongs to a connection, so it needs one of its own.
-    let own = FrontEnd::new(PATIENCE);
+    let own = FrontEnd::new(TIMEOUT);
     let Ok(()) = own.call_all(host, &commands[..1]).await else { return Ok(None) };
     let Ok(read) = own.call_all(host, &commands[1..2]).await else { return Ok(None) };
     tokio::time::sleep(WATCHING_TAKES).await;

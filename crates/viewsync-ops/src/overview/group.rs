@@ -158,7 +158,7 @@ impl GroupOverview {
         };
         let primary: Vec<_> = all.iter().copied().filter(is_current).collect();
         // Whoever is cut off blames everybody else. That is only news if there is no primary.
-        let witnesses = if primary.is_empty() { &all } else { &primary };
+        let reporters = if primary.is_empty() { &all } else { &primary };
 
         let agreed = match newest.filter(|_| !primary.is_empty()) {
             Some(view) => Some(view.configuration.clone()),
@@ -179,7 +179,7 @@ impl GroupOverview {
             .collect();
 
         // A primary goes on without absent servers: only its own members can hold it up.
-        let mut waiting_for = blame(witnesses);
+        let mut waiting_for = blame(reporters);
         waiting_for.retain(|wait| primary.is_empty() || members.contains(&wait.server));
         let obstacle = match survey.judge(group, fleet, None) {
             Err(obstacle) => Some(obstacle),
@@ -226,7 +226,7 @@ impl GroupOverview {
                 false => members.len(),
             },
             waiting_for: obstacle.as_ref().map_or(waiting_for, |it| it.waiting_for.clone()),
-            oldest_unstable_ms: witnesses.iter().map(|s| s.oldest_unstable_ms).max().unwrap_or(0),
+            oldest_unstable_ms: reporters.iter().map(|s| s.oldest_unstable_ms).max().unwrap_or(0),
             servers,
             recent_views: history(&all),
             figures: GroupFigures::of(group, &members, survey),
@@ -387,9 +387,9 @@ impl ServerInGroup {
 }
 
 /// The most widely blamed server comes first. Each has the commonest account of what is wrong with it.
-fn blame(witnesses: &[&GroupStatus]) -> Vec<Wait> {
+fn blame(reporters: &[&GroupStatus]) -> Vec<Wait> {
     let mut accounts = BTreeMap::<&Name, Vec<Why>>::new();
-    for wait in witnesses.iter().flat_map(|status| &status.waiting_for) {
+    for wait in reporters.iter().flat_map(|status| &status.waiting_for) {
         accounts.entry(&wait.server).or_default().push(wait.why);
     }
     let mut accounts: Vec<_> = accounts.into_iter().collect();

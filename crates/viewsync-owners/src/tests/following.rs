@@ -448,10 +448,11 @@ fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
                 let decision = Bytes::from_static(&[0][..dice.usize(..2)]);
                 drop(owners.decide(network, now, term, decision, Apply::OnceSettled));
                 let length = dice.choice([0, 1, 2, u64::MAX]).unwrap();
-                let notes = [Note::Ping, Note::Pong, Note::Confirm(length), Note::Checked(length)];
-                let note = dice.choice(notes).unwrap().encode(term);
+                let notices =
+                    [Notice::Ping, Notice::Pong, Notice::Confirm(length), Notice::Checked(length)];
+                let notice = dice.choice(notices).unwrap().encode(term);
                 let from = &dice.choice(&view.members).unwrap().server;
-                owners.handle_note(network, now, from, &note, false);
+                owners.handle_notice(network, now, from, &notice, false);
             }
         }
     }

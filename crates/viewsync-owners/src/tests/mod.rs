@@ -1,6 +1,6 @@
 //! One partition through one view, under every interleaving that the broadcast allows.
 //!
-//! The owner counts. Streams reach each member in order but at any pace, notes are lost and reordered,
+//! The owner counts. Streams reach each member in order but at any pace, notices are lost and reordered,
 //! sends are refused, successors take over at random, and the view ends with any cut that a flush might choose.
 
 mod assignments;
@@ -16,10 +16,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_proto::{Refusal, SendError, Time, Uncommitted, View, ViewId};
 
-use crate::assignment::{Panel, Seat};
+use crate::assignment::{Membership, Panel};
 use crate::log::Log;
 use crate::partition::Partition;
-use crate::wire::{HEADER_BYTES, Header, Kind, Note, Outlet, Place};
+use crate::wire::{HEADER_BYTES, Header, Kind, Notice, Outlet, Place};
 use crate::{Apply, Assignment, Decision, Policy, Stage, Term};
 
 /// The furthest stage that it has reached, or its refusal.
@@ -48,7 +48,7 @@ type Message = (Header, Bytes, Receipt);
 struct Network {
     waiting: VecDeque<Message>,
     sealed: Vec<Message>,
-    notes: Vec<(usize, Term, Note)>,
+    notices: Vec<(usize, Term, Notice)>,
     /// Those that have yet to pass.
     barriers: Vec<Receipt>,
     is_full: bool,
@@ -75,10 +75,10 @@ impl Outlet for Network {
         Box::new(receipt)
     }
 
-    fn tell(&mut self, rank: usize, term: Term, note: Note) {
+    fn tell(&mut self, rank: usize, term: Term, notice: Notice) {
         // Takeovers come from the dice here, and not from the watch.
-        if let Note::Confirm(_) | Note::Check(_) | Note::Checked(_) = note {
-            self.notes.push((rank, term, note));
+        if let Notice::Confirm(_) | Notice::Check(_) | Notice::Checked(_) = notice {
+            self.notices.push((rank, term, notice));
         }
     }
 
@@ -111,7 +111,7 @@ struct World {
     requests: Vec<Request>,
     dice: fastrand::Rng,
     now: Time,
-    loses_notes: bool,
+    loses_notices: bool,
 }
 
 impl World {
@@ -123,10 +123,10 @@ impl World {
         let (now, term) =
             (Time::default(), Term { view: ViewId::default(), partition: 0, number: 0 });
         let member = |me| {
-            let (seat, log) =
-                (Seat { me, members: size, first_home: 0, settle_at }, Log::default());
+            let (membership, log) =
+                (Membership { me, members: size, first_home: 0, settle_at }, Log::default());
             let (partition, applied, out) =
-                (Partition::new(seat, term, &log, now), vec![], Network::default());
+                (Partition::new(membership, term, &log, now), vec![], Network::default());
             Member { partition, log, applied, out, held: vec![0; size], delivered: vec![0; size] }
         };
         let members = (0..size).map(member).collect();
@@ -135,7 +135,7 @@ impl World {
             requests: Vec::new(),
             dice: fastrand::Rng::with_seed(seed),
             now,
-            loses_notes: false,
+            loses_notices: false,
         }
     }
 
@@ -207,12 +207,12 @@ impl World {
         }
     }
 
-    fn pass_note(&mut self, from: usize, is_lost: bool) {
-        let notes = &mut self.members[from].out.notes;
-        if !notes.is_empty() {
-            let (to, term, note) = notes.swap_remove(self.dice.usize(..notes.len()));
+    fn pass_notice(&mut self, from: usize, is_lost: bool) {
+        let notices = &mut self.members[from].out.notices;
+        if !notices.is_empty() {
+            let (to, term, notice) = notices.swap_remove(self.dice.usize(..notices.len()));
             let Member { partition, out, .. } = &mut self.members[to];
-            (!is_lost).then(|| partition.handle_note(out, from, (term, note), self.now));
+            (!is_lost).then(|| partition.handle_notice(out, from, (term, notice), self.now));
         }
     }
 
@@ -238,12 +238,12 @@ impl World {
             match self.dice.u8(..64) {
                 0 => self.members[at].partition.take_over(),
                 1 => self.refuse(at),
-                2 => self.pass_note(from, true),
+                2 => self.pass_notice(from, true),
                 3 => self.now = self.now + Duration::from_millis(60),
                 roll @ 4..12 => drop(self.request(at, roll > 6)),
                 12..20 => self.seal(at),
                 20..24 => self.commit(at),
-                24..32 => self.pass_note(from, false),
+                24..32 => self.pass_notice(from, false),
                 32..42 => _ = self.poll(at),
                 42..46 if is_open => self.hold(at, from),
                 _ if is_open => {
@@ -255,7 +255,7 @@ impl World {
         }
     }
 
-    /// The two owners keep taking the keys from each other, and the witness hears one of them late.
+    /// The two owners keep taking the keys from each other, and the arbiter hears one of them late.
     /// So about one change of owner in five is a skip, which [`World::run_wild`] seldom comes to.
     fn run_rivals(&mut self) {
         let (size, late) = (self.members.len(), self.dice.usize(..2));
@@ -272,7 +272,7 @@ impl World {
                 roll @ 8..12 => drop(self.request(at, roll > 8)),
                 12..22 if !stalls || self.dice.u8(..8) == 0 => self.seal(at),
                 22..26 => self.commit(at),
-                26..32 => self.pass_note(from, false),
+                26..32 => self.pass_notice(from, false),
                 32..42 => _ = self.poll(at),
                 42.. if (at, from) != (2, late) || self.dice.bool() => {
                     self.hold(at, from);
@@ -295,7 +295,7 @@ impl World {
                 for from in 0..size {
                     self.hold(at, from);
                     self.deliver(at, from);
-                    self.pass_note(from, false);
+                    self.pass_notice(from, false);
                 }
                 verdict.take_if(|it: &mut Decision| matches!(it.peek(), Some(Err(_))));
                 verdict = verdict.take().or_else(|| self.request(at, true));
@@ -313,7 +313,7 @@ impl World {
             for &from in awake {
                 self.hold(at, from);
                 self.deliver(at, from);
-                self.pass_note(from, self.loses_notes);
+                self.pass_notice(from, self.loses_notices);
             }
         }
     }
@@ -433,9 +433,9 @@ fn a_partition_has_three_different_keepers_and_each_owner_is_the_last_ones_succe
             )
         };
         for number in 0..4 {
-            let (owner, (successor, witness)) =
-                (panel(number).owner, panel(number).deputies.unwrap());
-            assert!(owner != successor && successor != witness && witness != owner);
+            let (owner, (successor, arbiter)) =
+                (panel(number).owner, panel(number).followers.unwrap());
+            assert!(owner != successor && successor != arbiter && arbiter != owner);
             assert_eq!(panel(number + 1).owner, successor);
         }
     }
@@ -454,16 +454,16 @@ fn a_successor_decides_once_a_majority_has_its_opening_and_no_sooner() {
     assert_eq!(write.peek(), Some(Ok(())));
 }
 
-/// A member owns every other term, and a note may be late by any amount.
+/// A member owns every other term, and a notice may be late by any amount.
 #[test]
-fn only_a_deputys_confirmation_of_this_very_term_settles_a_decision() {
+fn only_a_followers_confirmation_of_this_very_term_settles_a_decision() {
     let mut world = World::new(0, 5);
     let write = world.request(0, true).unwrap();
     world.run_among(&[0, 3, 4]);
     for (from, number, expected) in [(3, 0, None), (1, 2, None), (1, 0, Some(Ok(())))] {
         let Member { partition, out, .. } = &mut world.members[0];
         let term = Term { number, ..partition.term() };
-        partition.handle_note(out, from, (term, Note::Confirm(1)), world.now);
+        partition.handle_notice(out, from, (term, Notice::Confirm(1)), world.now);
         world.poll(0);
         assert_eq!(write.peek(), expected);
     }
@@ -472,8 +472,8 @@ fn only_a_deputys_confirmation_of_this_very_term_settles_a_decision() {
 #[test]
 fn an_idle_owner_makes_up_for_lost_notes_has_everyone_apply_and_then_falls_silent() {
     let mut world = World::new(0, 3);
-    let run = |world: &mut World, loses_notes| {
-        (world.now, world.loses_notes) = (world.now + Duration::from_secs(1), loses_notes);
+    let run = |world: &mut World, loses_notices| {
+        (world.now, world.loses_notices) = (world.now + Duration::from_secs(1), loses_notices);
         world.run_among(&[0, 1, 2]);
         world.members.iter().map(|it| it.out.sealed.len()).sum::<usize>()
     };

@@ -1,10 +1,10 @@
 //! Orders of events that the dice seldom find, and what a partition sends and when.
 //!
-//! Member 0 owns the even terms and member 1 the odd ones. Member 2 is the witness.
+//! Member 0 owns the even terms and member 1 the odd ones. Member 2 is the arbiter.
 
 use super::*;
 
-const WITNESS: usize = 2;
+const ARBITER: usize = 2;
 
 impl World {
     /// Delivers all that one member has sent so far to another, which is not polled.
@@ -22,7 +22,7 @@ impl World {
         self.members[at].out.waiting.iter().map(|(header, ..)| *header).collect()
     }
 
-    /// Term 1 has opened and been fenced in its turn, and the witness has heard nothing of either.
+    /// Term 1 has opened and been fenced in its turn, and the arbiter has heard nothing of either.
     fn with_two_fences() -> World {
         let mut world = World::new(0, 3);
         world.members[1].partition.take_over();
@@ -38,36 +38,36 @@ impl World {
 fn a_late_fence_of_an_earlier_term_does_not_lift_a_later_one() {
     let mut world = World::with_two_fences();
     let write = world.request(1, true).unwrap();
-    world.catch_up(WITNESS, 0);
-    world.catch_up(WITNESS, 1);
-    world.poll(WITNESS);
-    assert!(matches!(world.waiting(WITNESS)[..], [Header::Fenced(Term { number: 1, .. }, 0)]));
+    world.catch_up(ARBITER, 0);
+    world.catch_up(ARBITER, 1);
+    world.poll(ARBITER);
+    assert!(matches!(world.waiting(ARBITER)[..], [Header::Fenced(Term { number: 1, .. }, 0)]));
 
-    world.run_among(&[1, WITNESS]);
-    assert_eq!((world.members[WITNESS].log.len(), write.peek()), (2, None));
+    world.run_among(&[1, ARBITER]);
+    assert_eq!((world.members[ARBITER].log.len(), write.peek()), (2, None));
 }
 
 #[test]
 fn a_reply_that_was_refused_is_sent_again_although_an_earlier_one_has_come_back() {
     let mut world = World::with_two_fences();
-    world.catch_up(WITNESS, 1);
-    world.poll(WITNESS);
-    world.seal(WITNESS);
-    world.catch_up(WITNESS, 0);
-    world.poll(WITNESS);
-    let (.., receipt) = world.members[WITNESS].out.waiting.pop_front().unwrap();
+    world.catch_up(ARBITER, 1);
+    world.poll(ARBITER);
+    world.seal(ARBITER);
+    world.catch_up(ARBITER, 0);
+    world.poll(ARBITER);
+    let (.., receipt) = world.members[ARBITER].out.waiting.pop_front().unwrap();
     receipt.set(Err(Refusal::Minority));
 
-    world.catch_up(WITNESS, WITNESS);
-    world.poll(WITNESS);
-    assert!(matches!(world.waiting(WITNESS)[..], [Header::Fenced(Term { number: 1, .. }, 1)]));
+    world.catch_up(ARBITER, ARBITER);
+    world.poll(ARBITER);
+    assert!(matches!(world.waiting(ARBITER)[..], [Header::Fenced(Term { number: 1, .. }, 1)]));
 }
 
 #[test]
 fn a_fence_or_a_reply_that_finds_no_room_is_tried_again_soon() {
     let mut world = World::new(0, 3);
     world.members[1].partition.take_over();
-    for at in [1, WITNESS] {
+    for at in [1, ARBITER] {
         world.catch_up(at, 1);
         world.members[at].out.is_full = true;
         assert!(world.poll(at).is_some_and(|again_at| again_at > world.now));
@@ -81,7 +81,7 @@ fn only_a_decision_of_the_present_term_clears_its_owner_of_suspicion() {
     for (heard_from, takes_over) in [(0, true), (1, false)] {
         let mut world = World::new(0, 3);
         world.members[1].partition.take_over();
-        world.run_among(&[1, WITNESS]);
+        world.run_among(&[1, ARBITER]);
         assert!(world.request(0, true).is_some());
         world.catch_up(0, 1);
         assert!(world.request(1, true).is_some());
@@ -92,23 +92,23 @@ fn only_a_decision_of_the_present_term_clears_its_owner_of_suspicion() {
         world.poll(0);
         world.catch_up(0, heard_from);
         let Member { partition, out, .. } = &mut world.members[0];
-        partition.handle_note(out, WITNESS, (partition.term(), Note::Pong), world.now);
+        partition.handle_notice(out, ARBITER, (partition.term(), Notice::Pong), world.now);
         world.poll(0);
         assert_eq!(matches!(world.waiting(0).last(), Some(Header::Fence(_))), takes_over);
     }
 }
 
 #[test]
-fn a_decision_costs_one_note_from_each_deputy_and_needs_only_one_of_them() {
+fn a_decision_costs_one_notice_from_each_follower_and_needs_only_one_of_them() {
     let mut world = World::new(0, 5);
     let write = world.request(0, true).unwrap();
     for at in (0..5).chain(0..5) {
         world.catch_up(at, 0);
         world.poll(at);
     }
-    assert!(world.members.iter().map(|it| it.out.notes.len()).eq([0, 1, 1, 0, 0]));
+    assert!(world.members.iter().map(|it| it.out.notices.len()).eq([0, 1, 1, 0, 0]));
     world.commit(0);
-    world.pass_note(WITNESS, false);
+    world.pass_notice(ARBITER, false);
     world.poll(0);
     assert_eq!(write.peek(), Some(Ok(())));
 }
@@ -131,7 +131,7 @@ fn an_owner_reminds_only_after_a_pause_and_only_of_what_is_unconfirmed() {
     let mut world = World::new(0, 5);
     assert_eq!(world.poll(0), None);
     drop(world.request(0, true).unwrap());
-    world.loses_notes = true;
+    world.loses_notices = true;
     world.run_among(&[0, 1, 2]);
     assert_eq!(world.members[0].out.sealed.len(), 1);
     world.now = world.poll(0).filter(|&due| due > world.now).unwrap();
@@ -141,7 +141,7 @@ fn an_owner_reminds_only_after_a_pause_and_only_of_what_is_unconfirmed() {
     // Confirmed, though not yet committed.
     world.catch_up(1, 0);
     world.poll(1);
-    world.pass_note(1, false);
+    world.pass_notice(1, false);
     assert_eq!(world.poll(0), None);
 }
 
@@ -219,11 +219,11 @@ fn a_decision_that_spans_messages_is_applied_whole_or_not_at_all() {
 fn an_owner_that_has_been_replaced_without_knowing_answers_no_read() {
     let mut world = World::new(0, 3);
     world.members[1].partition.take_over();
-    world.write_among(1, &[1, WITNESS]);
+    world.write_among(1, &[1, ARBITER]);
     let read = world.request(0, false).unwrap();
     for from in (0..3).cycle().take(12) {
         world.commit(0);
-        world.pass_note(from, false);
+        world.pass_notice(from, false);
         world.poll(0);
     }
     assert_eq!(read.peek(), None);
@@ -234,15 +234,15 @@ impl World {
     fn with_a_stalled_successor(size: usize) -> (World, Decision) {
         let mut world = World::new(0, size);
         drop(world.request(0, true).unwrap());
-        world.run_among(&[0, 1, WITNESS]);
+        world.run_among(&[0, 1, ARBITER]);
         world.members[1].partition.take_over();
         world.poll(1);
         let unsettled = world.request(0, true).unwrap();
-        for at in [WITNESS, 0] {
+        for at in [ARBITER, 0] {
             world.catch_up(at, 1);
             world.poll(at);
         }
-        world.catch_up(1, WITNESS);
+        world.catch_up(1, ARBITER);
         world.poll(1);
         assert!(matches!(world.waiting(1)[..], [Header::Entry(Term { number: 1, .. }, _)]));
 
@@ -251,7 +251,7 @@ impl World {
             world.poll(0);
         }
         let Member { partition, out, .. } = &mut world.members[0];
-        partition.handle_note(out, WITNESS, (partition.term(), Note::Pong), world.now);
+        partition.handle_notice(out, ARBITER, (partition.term(), Notice::Pong), world.now);
         (world, unsettled)
     }
 
@@ -266,11 +266,11 @@ impl World {
 #[test]
 fn a_successor_that_stalls_after_its_fence_is_skipped_and_catches_up_when_it_wakes() {
     let (mut world, unsettled) = World::with_a_stalled_successor(3);
-    world.write_among(0, &[0, WITNESS]);
+    world.write_among(0, &[0, ARBITER]);
     assert_eq!((world.skips(), unsettled.peek()), (1, Some(Err(Uncommitted::InDoubt))));
     world.catch_up(1, 1);
     assert_eq!(world.members[1].log.term, 1);
-    world.write_among(0, &[0, 1, WITNESS]);
+    world.write_among(0, &[0, 1, ARBITER]);
     assert!(world.members.iter().all(|it| it.log.term == 2));
     let state = world.end_view();
     world.judge(&state);
@@ -278,24 +278,24 @@ fn a_successor_that_stalls_after_its_fence_is_skipped_and_catches_up_when_it_wak
 }
 
 #[test]
-fn a_term_whose_opening_has_reached_the_witness_is_not_skipped_but_taken_over() {
+fn a_term_whose_opening_has_reached_the_arbiter_is_not_skipped_but_taken_over() {
     let (mut world, _) = World::with_a_stalled_successor(3);
-    world.catch_up(WITNESS, 1);
-    world.run_among(&[0, WITNESS]);
+    world.catch_up(ARBITER, 1);
+    world.run_among(&[0, ARBITER]);
     assert_eq!((world.skips(), world.members[0].log.term), (0, 0));
     world.catch_up(0, 1);
-    world.write_among(0, &[0, WITNESS]);
+    world.write_among(0, &[0, ARBITER]);
     assert_eq!((world.skips(), world.members[0].log.term), (0, 2));
 }
 
 #[test]
-fn an_opening_is_not_settled_by_a_majority_that_has_no_deputy() {
+fn an_opening_is_not_settled_by_a_majority_that_has_no_follower() {
     let (mut world, _) = World::with_a_stalled_successor(5);
     (3..5).for_each(|at| world.catch_up(at, 0));
     world.run_among(&[1, 3, 4]);
     assert!([1, 3, 4].iter().all(|&at| world.members[at].log.term == 1));
     assert!(world.request(1, true).is_none());
-    world.write_among(0, &[0, WITNESS, 3]);
+    world.write_among(0, &[0, ARBITER, 3]);
 }
 
 #[test]
@@ -305,11 +305,11 @@ fn an_owner_that_is_behind_loses_its_keys_only_to_a_successor_that_is_not() {
         let Member { partition, out, .. } = &mut world.members[1];
         partition.is_behind = is_behind;
         partition.suspect(out, world.now);
-        partition.handle_note(out, 0, (partition.term(), Note::Behind), world.now);
+        partition.handle_notice(out, 0, (partition.term(), Notice::Behind), world.now);
         world.now = world.now + Duration::from_secs(1);
         world.poll(1);
         let Member { partition, out, .. } = &mut world.members[1];
-        partition.handle_note(out, WITNESS, (partition.term(), Note::Pong), world.now);
+        partition.handle_notice(out, ARBITER, (partition.term(), Notice::Pong), world.now);
         world.poll(1);
         assert_eq!(world.waiting(1).is_empty(), is_behind);
     }
@@ -321,30 +321,30 @@ fn an_owner_that_is_behind_loses_its_keys_only_to_a_successor_that_is_not() {
 fn known_issue_a_stall_in_a_takeover_that_overtakes_another_holds_keys_up() {
     let mut world = World::new(0, 3);
     world.members[1].partition.take_over();
-    world.loses_notes = true;
-    world.run_among(&[0, 1, WITNESS]);
+    world.loses_notices = true;
+    world.run_among(&[0, 1, ARBITER]);
     world.members[0].partition.take_over();
     world.poll(0);
     (1..3).for_each(|at| world.catch_up(at, 0));
-    world.loses_notes = false;
+    world.loses_notices = false;
     for _ in 0..5 {
         world.now = world.now + Duration::from_secs(1);
         world.members[1].partition.take_over();
-        world.run_among(&[1, WITNESS]);
+        world.run_among(&[1, ARBITER]);
     }
     assert!(world.request(1, true).is_some(), "a stalled member holds keys up");
 }
 
-/// The witness may have confirmed that term, and only its owner's stream says what it holds.
+/// The arbiter may have confirmed that term, and only its owner's stream says what it holds.
 #[test]
 #[should_panic(expected = "nobody serves the keys")]
 fn known_issue_an_opening_that_has_reached_only_the_witness_holds_keys_up() {
     let (mut world, _) = World::with_a_stalled_successor(3);
-    world.catch_up(WITNESS, 1);
+    world.catch_up(ARBITER, 1);
     for _ in 0..5 {
         world.now = world.now + Duration::from_secs(1);
         world.members[0].partition.take_over();
-        world.run_among(&[0, WITNESS]);
+        world.run_among(&[0, ARBITER]);
     }
-    world.write_among(0, &[0, WITNESS]);
+    world.write_among(0, &[0, ARBITER]);
 }

@@ -8,8 +8,8 @@ use crate::time::Time;
 use crate::view::View;
 use crate::wire::InView;
 
-/// A member with a full disk says so at every beat, and has room again once it has missed so many.
-const BEATS_BELIEVED: u32 = 3;
+/// A member with a full disk says so at every tick, and has room again once it has missed so many.
+const TICKS_BELIEVED: u32 = 3;
 
 pub(super) struct Disk {
     /// When the view was installed, until that is on disk.
@@ -40,12 +40,12 @@ impl Disk {
     }
 
     pub fn handle_full(&mut self, cx: &Context, member: Rank) {
-        self.full_until.insert(member, cx.now + cx.beat() * BEATS_BELIEVED);
+        self.full_until.insert(member, cx.now + cx.tick() * TICKS_BELIEVED);
     }
 
     pub fn review_room(&mut self, cx: &mut Context, view: &View) -> Room {
         let is_full = cx.is_disk_full();
-        if is_full && cx.every(cx.beat(), &mut self.tell_at) {
+        if is_full && cx.every(cx.tick(), &mut self.tell_at) {
             cx.send_to_ranks(view, Ranks::all(view.members.len()), InView::DiskFull);
         }
         self.full_until.retain(|_, until| !cx.has_come(*until));

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use super::app::{App, order};
 use super::context::Context;
-use super::failure::{Paces, Progress};
+use super::failure::{Lags, Progress};
 use super::flush::{ClosedView, Repair};
 use super::join::Donor;
 use crate::name::Name;
 use crate::ranks::Rank;
 use crate::time::{Time, Uptime};
 use crate::view::ViewId;
-use crate::wire::{InView, Malformed, Opinion, Pace, Pieces, Tone};
+use crate::wire::{HealthReport, InView, Lag, Malformed, Pieces, ProbeKind};
 
 pub(super) struct Installer {
     /// In the new view.
@@ -24,13 +24,13 @@ pub(super) struct Installer {
     began: Time,
     hope: Hope,
     /// From the old view, for the new one.
-    paces: Paces,
+    lags: Lags,
     /// What it tells those who ask. An application that waits for the cut may be idle only for that,
     /// so it never counts as keeping up.
-    pace: Pace,
+    lag: Lag,
 }
 
-/// When a fetch last had a fresh chance of succeeding. Forming anew waits for it meanwhile, so only
+/// When a fetch last had a fresh chance of succeeding. Recovery waits for it meanwhile, so only
 /// chunks give such chances without limit.
 #[derive(Default)]
 struct Hope {
@@ -62,21 +62,21 @@ impl Installer {
             flush_began: now,
             began: now,
             hope: Hope::new(now),
-            paces: Paces::default(),
-            pace: Pace::Strained,
+            lags: Lags::default(),
+            lag: Lag::Strained,
         }
     }
 
-    pub fn with_paces(self, paces: Paces) -> Installer {
-        Installer { paces, ..self }
+    pub fn with_lags(self, lags: Lags) -> Installer {
+        Installer { lags, ..self }
     }
 
     pub fn first_if(self, is_first: bool) -> Installer {
         Installer { is_first, ..self }
     }
 
-    pub fn take_paces(&mut self) -> Paces {
-        std::mem::take(&mut self.paces)
+    pub fn take_lags(&mut self) -> Lags {
+        std::mem::take(&mut self.lags)
     }
 
     pub fn rank(&self) -> Rank {
@@ -100,8 +100,8 @@ impl Installer {
     pub fn answer(&self, cx: &mut Context, view: ViewId, from: &Name, asked_at: u64) {
         let progressed_at = self.repair.progressed_at().map_or(self.began, |at| at.max(self.began));
         if cx.now - progressed_at < cx.timing().long_wait() {
-            let opinion = Opinion { pace: self.pace, ..Opinion::default() };
-            cx.send_in(view, from, InView::Opinion(opinion, Tone::Answering(asked_at)));
+            let report = HealthReport { lag: self.lag, ..HealthReport::default() };
+            cx.send_in(view, from, InView::HealthReport(report, ProbeKind::Answering(asked_at)));
         }
     }
 
@@ -135,8 +135,8 @@ impl Installer {
         let (view, decision, streams) =
             closed.parts_mut().expect("a cut is kept until its successor has been installed");
         if !self.repair.poll(cx, view, streams) {
-            let pace = self.paces.own.review(cx, Progress::of(&app.inbox, cx.now));
-            self.pace = pace.max(Pace::Strained);
+            let lag = self.lags.own.review(cx, Progress::of(&app.inbox, cx.now));
+            self.lag = lag.max(Lag::Strained);
             let progressed_at = self.repair.progressed_at().unwrap_or(cx.now);
             if progressed_at > self.hope.progressed_at {
                 self.hope = Hope::new(progressed_at);
@@ -227,15 +227,15 @@ mod tests {
             let next = scene.rig.view.id.next();
             scene.installer.answer(&mut scene.rig.cx(), next, &name(A), 0);
             scene.rig.take_sent().into_iter().find_map(|sent| match sent.body {
-                InView::Opinion(opinion, _) => Some(opinion.pace),
+                InView::HealthReport(report, _) => Some(report.lag),
                 _ => None,
             })
         };
-        assert_eq!(told_after(&mut scene, 0), Some(Pace::Strained));
+        assert_eq!(told_after(&mut scene, 0), Some(Lag::Strained));
         scene.app.inbox.push_event(scene.rig.now, crate::Event::Reset);
-        assert_eq!(told_after(&mut scene, 200), Some(Pace::Behind));
+        assert_eq!(told_after(&mut scene, 200), Some(Lag::Behind));
         scene.receive(2);
-        assert_eq!(told_after(&mut scene, 400), Some(Pace::Hung));
+        assert_eq!(told_after(&mut scene, 400), Some(Lag::Hung));
     }
 
     #[test]

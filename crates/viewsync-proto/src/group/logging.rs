@@ -28,7 +28,7 @@ pub(super) struct Logging {
     /// False for a group that has never had to do with a log, which then pays nothing.
     is_on: bool,
     /// `None` while the log does not follow on to this server's state.
-    trail: Option<Trail>,
+    logged_view: Option<LoggedView>,
     checkpoint: Option<Box<Saver>>,
     checkpoints: u64,
     retry_at: Time,
@@ -38,7 +38,7 @@ pub(super) struct Logging {
 }
 
 /// What the log has of its last view.
-struct Trail {
+struct LoggedView {
     view: ViewId,
     /// `None` for a learner, whose chunks come by way of its tails.
     streams: Option<Logged>,
@@ -64,7 +64,7 @@ impl Logging {
     }
 
     fn is_in(&self, view: ViewId) -> bool {
-        self.trail.as_ref().is_some_and(|it| it.view == view)
+        self.logged_view.as_ref().is_some_and(|it| it.view == view)
     }
 }
 
@@ -72,16 +72,16 @@ impl Logging {
 impl Group {
     /// This server is about to take on a state that does not follow from the log's.
     pub(super) fn break_log(&mut self, cx: &mut Context) {
-        if self.logging.trail.is_some() || cx.is_log_whole() {
+        if self.logging.logged_view.is_some() || cx.is_log_whole() {
             cx.file().append(Record::Break);
         }
-        self.forget_trail(cx);
+        self.forget_retained_log(cx);
     }
 
-    pub(super) fn forget_trail(&mut self, cx: &mut Context) {
+    pub(super) fn forget_retained_log(&mut self, cx: &mut Context) {
         self.cancel_checkpoint(cx);
         self.tails.stop_recording();
-        (self.logging.trail, self.logging.unsynced) = Default::default();
+        (self.logging.logged_view, self.logging.unsynced) = Default::default();
     }
 
     /// The role has just been loaded. If that was from the log, the log goes on from there.
@@ -100,7 +100,7 @@ impl Group {
             _ => return,
         };
         let (view, streams) = (view.id, streams.map(Logged::of));
-        self.logging.trail = Some(Trail { view, streams, ballots });
+        self.logging.logged_view = Some(LoggedView { view, streams, ballots });
     }
 
     /// Call as a learner's feed begins. If it returns in the log's own view, it needs no checkpoint.
@@ -111,7 +111,7 @@ impl Group {
         };
         cx.file().append(self.tails.marks());
         self.tails.start_recording().into_iter().for_each(|record| cx.file().append(record));
-        self.logging.trail = Some(Trail { view, streams: None, ballots: [None; 2] });
+        self.logging.logged_view = Some(LoggedView { view, streams: None, ballots: [None; 2] });
     }
 
     /// Call as a member's view has been closed.
@@ -133,15 +133,17 @@ impl Group {
         member.await_disk(cx.now);
         self.logging.is_on = true;
         self.logging.unsynced.clear();
-        let (Some(trail), Some(closed)) = (&mut self.logging.trail, self.history.closed()) else {
+        let (Some(logged_view), Some(closed)) =
+            (&mut self.logging.logged_view, self.history.closed())
+        else {
             return;
         };
-        if trail.streams.is_none() {
+        if logged_view.streams.is_none() {
             closed.records().into_iter().for_each(|record| cx.file().append(record));
         }
         cx.file().append(Record::Entered(member.view().clone(), member.has_resumed()));
         let streams = Some(Logged::of(member.streams()));
-        *trail = Trail { view: member.view().id, streams, ballots: [None; 2] };
+        *logged_view = LoggedView { view: member.view().id, streams, ballots: [None; 2] };
     }
 
     /// The log will have no record of what is said in this view, so nothing is until it has gone.
@@ -165,7 +167,7 @@ impl Group {
         self.logging.is_on |= learns_durably;
         if !self.logging.is_on {
             return false;
-        } else if self.logging.trail.is_some() && cx.file().log.is_failing() {
+        } else if self.logging.logged_view.is_some() && cx.file().log.is_failing() {
             warn!(group = %cx.group(), "gave up its place: its log cannot be written");
             self.break_log(cx);
             self.give_up(cx);
@@ -186,21 +188,21 @@ impl Group {
 
     /// Adds whatever the role has come to hold or undertaken since the last call.
     pub(super) fn log_news(&mut self, cx: &mut Context) {
-        let Some(trail) = &mut self.logging.trail else { return };
+        let Some(logged_view) = &mut self.logging.logged_view else { return };
         let (clock_ms, file) = (cx.wall_clock().as_millis() as u64, cx.file());
         let before = file.log.end();
         self.tails.take_records().for_each(|record| file.append(record));
         let member = match &self.role {
-            Role::Member(member) if member.view().id == trail.view => Some(member),
+            Role::Member(member) if member.view().id == logged_view.view => Some(member),
             _ => None,
         };
-        let closed = self.history.closed().filter(|it| it.view().id == trail.view);
+        let closed = self.history.closed().filter(|it| it.view().id == logged_view.view);
         let streams = member.map(|it| it.streams()).or_else(|| closed?.streams());
-        if let Some((logged, streams)) = trail.streams.as_mut().zip(streams) {
+        if let Some((logged, streams)) = logged_view.streams.as_mut().zip(streams) {
             logged.catch_up(streams, |record| file.append(record));
         }
-        if let Some(member) = member.filter(|it| it.ballots() != trail.ballots) {
-            trail.ballots = member.ballots();
+        if let Some(member) = member.filter(|it| it.ballots() != logged_view.ballots) {
+            logged_view.ballots = member.ballots();
             file.append(Record::Voted(Box::new(member.votes())));
         }
         if file.log.end() > before && clock_ms.abs_diff(self.logging.clock_ms) >= CLOCK_STEP_MS {
@@ -221,11 +223,11 @@ impl Group {
             app.inbox.disk_busy_since = member.unsynced_since().filter(|_| logging.is_on);
             return !logging.is_on && member.stop_awaiting_disk(cx, donor);
         }
-        let is_whole = logging.trail.is_some() && cx.is_log_whole();
+        let is_whole = logging.logged_view.is_some() && cx.is_log_whole();
         let (now, log) = (cx.now, &cx.file().log);
         let is_recorded = logging.unsynced.back().is_some_and(|(at, ..)| *at == log.end());
         let is_waiting = member.has_unsynced() || !log.has_synced_votes();
-        if logging.trail.is_some() && !is_recorded && is_waiting {
+        if logging.logged_view.is_some() && !is_recorded && is_waiting {
             logging.unsynced.push_back((log.end(), member.streams().all_held(), now));
         }
         let synced = logging.unsynced.iter().take_while(|(at, ..)| is_whole && log.has_synced(*at));
@@ -259,7 +261,7 @@ impl Group {
 
     fn is_checkpoint_due(&mut self, cx: &mut Context) -> bool {
         self.logging.checkpoint.is_none()
-            && (self.logging.trail.is_none() || cx.file().log.wants_checkpoint)
+            && (self.logging.logged_view.is_none() || cx.file().log.wants_checkpoint)
             && cx.keeps_files()
             && self.restart.clearance.is_none()
             && !self.departure.is_abandoned()
@@ -273,7 +275,7 @@ impl Group {
         if !cx.file().may_begin_checkpoint(now) {
             return;
         }
-        let (view, records, trail) = match &self.role {
+        let (view, records, logged_view) = match &self.role {
             Role::Member(member) => {
                 // Its own view's stay in the streams, since a cut may yet leave them out.
                 let earlier = inbox.untaken_messages().filter(|it| it.view().id != id);
@@ -281,16 +283,24 @@ impl Group {
                 records.extend(self.history.closed().into_iter().flat_map(|it| it.records()));
                 records.extend(member.records(inbox.untaken_chunks(id)));
                 let streams = Some(Logged::of(member.streams()));
-                (member.view(), records, Trail { view: id, streams, ballots: member.ballots() })
+                (
+                    member.view(),
+                    records,
+                    LoggedView { view: id, streams, ballots: member.ballots() },
+                )
             }
             Role::Learner(learner, _) => {
                 let mut records = Record::of_messages(inbox.untaken_messages(), Record::Replay);
                 records.extend(self.tails.start_recording());
-                (learner.view(), records, Trail { view: id, streams: None, ballots: [None; 2] })
+                (
+                    learner.view(),
+                    records,
+                    LoggedView { view: id, streams: None, ballots: [None; 2] },
+                )
             }
             Role::Seeker(_) | Role::Installer(_) | Role::Left => return,
         };
-        let as_member = trail.streams.is_some();
+        let as_member = logged_view.streams.is_some();
         let mark = StateMark { view: id, as_member };
         let head = Head {
             version: Head::VERSION,
@@ -309,7 +319,7 @@ impl Group {
         logging.checkpoints += 1;
         let saver = Saver::checkpoint(cx, &mut self.app.inbox, logging.checkpoints, head, records);
         logging.checkpoint = Some(Box::new(saver));
-        logging.trail.get_or_insert(trail);
+        logging.logged_view.get_or_insert(logged_view);
     }
 
     fn poll_checkpoint(&mut self, cx: &mut Context) {

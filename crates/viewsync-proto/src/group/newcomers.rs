@@ -38,7 +38,7 @@ impl Group {
         self.recovery.survey.recall_callers(invitations);
     }
 
-    /// A wish counts only in a promise, and a member that has not wedged has given none in its view.
+    /// A desired configuration counts only in a promise, and a member that has not wedged has given none in its view.
     pub fn has_no_wish_at_stake(&self) -> bool {
         self.membership().is_some_and(|member| {
             !member.is_wedged()

@@ -126,7 +126,7 @@ impl Group {
     fn step_load(&mut self, cx: &mut Context) -> bool {
         if self.restart.loader.is_none() && self.recovery.survey.has_found_no_primary() {
             info!(group = %cx.group(), "has found no primary, and loads its saved state");
-            self.forget_trail(cx);
+            self.forget_retained_log(cx);
             self.restart.loader = Some(Box::default());
         }
         let Some(loader) = &mut self.restart.loader else { return false };
@@ -233,7 +233,7 @@ impl Group {
 
     fn set_saved_state_aside(&mut self, cx: &mut Context) {
         warn!(group = %cx.group(), "sets its saved state aside: the group was started or forced without it");
-        self.forget_trail(cx);
+        self.forget_retained_log(cx);
         cx.file().set_aside();
         self.app.inbox.disown_state();
         (self.recovery.salvage, self.restart) = (Salvage::default(), Restart::default());

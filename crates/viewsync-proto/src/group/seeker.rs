@@ -31,7 +31,7 @@ impl Seeker {
         self.tried.retain(|tried| tried != donor);
         self.tried.push(donor.clone());
         self.tried.drain(..self.tried.len().saturating_sub(MAX_MEMBERS));
-        Seeker { rest_until: cx.now + rest + cx.jitter(cx.beat()), ..self }
+        Seeker { rest_until: cx.now + rest + cx.jitter(cx.tick()), ..self }
     }
 
     /// What keeps it out of this primary.
@@ -83,9 +83,9 @@ impl Seeker {
         // Each donor gets a turn before any gets a second. The younger half has the least other work.
         let donor = ranks.min_by_key(|&rank| {
             let tried = self.tried.iter().position(|tried| *tried == view.members[rank].server);
-            let lacks_trail =
+            let lacks_retained_log =
                 returns_from.is_some_and(|it| !it.members.contains(&view.members[rank]));
-            (tried, lacks_trail, rank < view.members.len() / 2, cx.random())
+            (tried, lacks_retained_log, rank < view.members.len() / 2, cx.random())
         })?;
         Some(view.members[donor].clone())
     }

@@ -185,7 +185,7 @@ impl Group {
             }
             Role::Learner(learner, _) => (Phase::Learning, learner.waiting_for()),
             Role::Installer(_) => (self.app.phase(true), Vec::new()),
-            // It has not asked the members for their opinions, so their silence means nothing.
+            // It has not asked the members for their health reports, so their silence means nothing.
             Role::Member(_) if self.restart.clearance.is_some() => {
                 (self.app.phase(true), Vec::new())
             }

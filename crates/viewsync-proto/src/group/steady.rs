@@ -29,7 +29,7 @@ impl Group {
             && self.tails.bytes() == 0
             && self.history.closed().is_none_or(|it| !it.is_serving());
         self.steady =
-            is_steady.then(|| Steady { timing: self.timing(), until: cx.now + cx.beat() });
+            is_steady.then(|| Steady { timing: self.timing(), until: cx.now + cx.tick() });
     }
 
     /// Returns whether that was enough.

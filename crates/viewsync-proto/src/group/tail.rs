@@ -43,7 +43,7 @@ pub(crate) struct Learnt {
 }
 
 /// Where the application of a dropped member stands, from which it may return without a snapshot.
-pub(crate) struct Foothold<'a> {
+pub(crate) struct ReturnPosition<'a> {
     pub view: &'a Arc<View>,
     /// For each sender, the last chunk that the application has taken.
     pub position: &'a [u64],
@@ -118,7 +118,7 @@ impl Tails {
     }
 
     /// The feed goes on from the application's own state.
-    pub fn begin_at(&mut self, Foothold { view, position, streams }: &Foothold) {
+    pub fn begin_at(&mut self, ReturnPosition { view, position, streams }: &ReturnPosition) {
         self.begin(view, position);
         for (sender, &last) in position.iter().enumerate() {
             let earlier = (0..=last).rev().map_while(|number| streams.get(sender, number));

@@ -57,20 +57,20 @@ impl Links {
         if self.is_barred(server) || *server == self.me.server {
             return Reach::Unreachable;
         }
-        let patience = self.call_patience(now);
-        let (beat, is_brisk) = (self.timing.beat, self.slowness.lateness(now).is_zero());
+        let timeout = self.call_timeout(now);
+        let (tick, is_brisk) = (self.timing.tick, self.slowness.lateness(now).is_zero());
         let is_quiet = |peer: &Peer| {
             // A member that is called again and again may be holding up its whole group.
             let is_awaited =
-                is_brisk && !peer.is_guest && peer.called_at.is_some_and(|at| now - at < beat / 3);
-            now - peer.heard_at >= if is_awaited { beat / 5 } else { beat }
+                is_brisk && !peer.is_guest && peer.called_at.is_some_and(|at| now - at < tick / 3);
+            now - peer.heard_at >= if is_awaited { tick / 5 } else { tick }
                 || peer.is_due_a_test(now)
         };
         let silent_for = match self.peers.get(server).is_some_and(is_quiet) {
             true => self.watch(now, server),
             false => Duration::ZERO,
         };
-        let is_silent = silent_for >= patience;
+        let is_silent = silent_for >= timeout;
         // Only now, since that ping may have closed the connection, and a guest is forgotten with it.
         let peer = self.peers.entry(server.clone()).or_insert_with(|| Peer::new(now, true));
         peer.called_at = Some(now);

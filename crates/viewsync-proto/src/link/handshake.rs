@@ -72,7 +72,7 @@ impl Links {
     /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and
     /// not when TCP or a back-off gets round to it, so that the rest come back together.
     pub(super) fn hurry_dials(&mut self, now: Uptime) {
-        let long_ago = now + CONNECT_TIMEOUT - self.timing.beat;
+        let long_ago = now + CONNECT_TIMEOUT - self.timing.tick;
         for connection in self.connections.values_mut() {
             let is_direct_dial = connection.stage == Stage::Dialling && connection.via.is_none();
             if is_direct_dial && connection.deadline <= long_ago {
@@ -265,7 +265,7 @@ impl Links {
         peer.dial.take_if(|dial| *dial == id);
         peer.detour.take_if(|dial| *dial == id);
         let is_side_dial = peer.side_dial.take_if(|dial| *dial == id).is_some();
-        peer.namesakes.note_hello(now, hello.process);
+        peer.duplicates.note_hello(now, hello.process);
 
         // Between equal generations, the dial of the server whose name sorts first wins.
         let i_sort_first = self.me.server < hello.server;
@@ -346,11 +346,11 @@ impl Links {
     /// The first bytes after a peer's hello have come.
     pub(super) fn note_answer(&mut self, now: Uptime, id: ConnectionId, source: &Source) {
         if let Some(greeted_at) = self.connections.get_mut(&id).and_then(|c| c.greeted_at.take())
-            && let Some(Peer { namesakes, .. }) = self.peers.get_mut(&source.server)
+            && let Some(Peer { duplicates, .. }) = self.peers.get_mut(&source.server)
         {
-            let was_known = namesakes.overlap(now);
-            namesakes.note_answer(source.process, greeted_at);
-            if namesakes.overlap(now) && !was_known {
+            let was_known = duplicates.overlap(now);
+            duplicates.note_answer(source.process, greeted_at);
+            if duplicates.overlap(now) && !was_known {
                 error!(server = %source.server, "two processes are running under one name: stop one of them");
             }
         }

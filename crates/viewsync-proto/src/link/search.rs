@@ -46,7 +46,7 @@ impl Search {
     /// Whether a way round is known that would beat a pong with this round trip, had it been
     /// sought in good time.
     pub fn has_shortcut(&self, round_trip: Duration, timing: Timing) -> bool {
-        self.way_round.is_some_and(|(_, way_round)| round_trip > timing.beat + 4 * way_round)
+        self.way_round.is_some_and(|(_, way_round)| round_trip > timing.tick + 4 * way_round)
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a standing says so that a durable group can be formed anew with nothing lost.
+//! What a standing says so that a durable group can be recovered with nothing lost.
 
 use std::sync::Arc;
 

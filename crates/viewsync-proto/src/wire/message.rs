@@ -53,7 +53,7 @@ pub(crate) enum InView {
     #[n(1)]
     ShareRequest(#[n(0)] ShareRequest),
     #[n(2)]
-    Opinion(#[n(0)] Opinion, #[n(1)] Tone),
+    HealthReport(#[n(0)] HealthReport, #[n(1)] ProbeKind),
     /// "Are you still in this view, and not wedged?"
     #[n(3)]
     Check(#[n(0)] u64),
@@ -96,7 +96,7 @@ pub(crate) enum InView {
     ShareGranted(#[n(0)] u64, #[n(1)] u64),
     /// What the author's file asks for, if that is not the view's own configuration.
     #[n(17)]
-    Wish(#[cbor(n(0), with = "crate::tagged::optional_arc")] Option<Arc<Configuration>>),
+    DesiredConfig(#[cbor(n(0), with = "crate::tagged::optional_arc")] Option<Arc<Configuration>>),
     /// "My disk is full."
     #[n(18)]
     DiskFull,
@@ -150,7 +150,7 @@ impl InView {
         matches!(
             self,
             InView::Data(Data::Greeting { .. })
-                | InView::Opinion(_, Tone::Asking(_) | Tone::Alarmed(..))
+                | InView::HealthReport(_, ProbeKind::Asking(_) | ProbeKind::Alarmed(..))
                 | InView::Prepare(_)
                 | InView::Accept(..)
                 | InView::Behind
@@ -162,7 +162,7 @@ impl InView {
 /// What one member thinks of the others and of itself.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
-pub(crate) struct Opinion {
+pub(crate) struct HealthReport {
     #[n(0)]
     pub crashed: Ranks,
     #[n(1)]
@@ -177,7 +177,7 @@ pub(crate) struct Opinion {
     #[n(4)]
     pub unreached: Ranks,
     #[n(5)]
-    pub pace: Pace,
+    pub lag: Lag,
     #[n(6)]
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.
@@ -191,7 +191,7 @@ pub(crate) struct Opinion {
 /// How the author's application is doing.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(index_only)]
-pub(crate) enum Pace {
+pub(crate) enum Lag {
     #[default]
     #[n(0)]
     KeepingUp,
@@ -208,9 +208,9 @@ pub(crate) enum Pace {
     Hung,
 }
 
-/// What an opinion asks of its recipient. The number is the time on the clock of whoever asked.
+/// What a health report asks of its recipient. The number is the time on the clock of whoever asked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
-pub(crate) enum Tone {
+pub(crate) enum ProbeKind {
     /// Nothing.
     #[n(0)]
     Telling,
@@ -220,7 +220,7 @@ pub(crate) enum Tone {
     /// To answer, and to ask these members, whose answers are overdue.
     #[n(2)]
     Alarmed(#[n(0)] u64, #[n(1)] Ranks),
-    /// Nothing: it answers a question.
+    /// Nothing: it answers a probe.
     #[n(3)]
     Answering(#[n(0)] u64),
 }
@@ -257,7 +257,7 @@ pub(crate) struct Promise {
     pub has_taken_view: bool,
     /// What the author's file asks for, if that is not the view's own configuration.
     #[cbor(n(6), with = "crate::tagged::optional_arc")]
-    pub wish: Option<Arc<Configuration>>,
+    pub desired: Option<Arc<Configuration>>,
     #[n(7)]
     pub window_bytes: u64,
     /// If the author has come back from a file, its name in the next view.
@@ -271,7 +271,7 @@ impl Promise {
         let size = view.members.len();
         self.held.len() == size
             && self.discarded.len() == size
-            && self.wish.as_ref().is_none_or(|wish| wish.is_well_formed())
+            && self.desired.as_ref().is_none_or(|desired| desired.is_well_formed())
             && self.learners.iter().all(|learner| learner.position.len() == size)
             && self.accepted.as_ref().is_none_or(|(_, proposal)| proposal.follows(view))
     }

@@ -59,7 +59,7 @@ fn a_header_with_every_field_set_is_written_as_its_sample_and_restored_whole() {
         is_halted: true,
         era: Era::of_loss(epoch(4), began).next(began).age(began + Duration::new(2, 3000)),
         skipped,
-        ledger_covers_from: Some(ViewId { epoch: epoch(6), number: 5 }),
+        reply_cache_covers_from: Some(ViewId { epoch: epoch(6), number: 5 }),
     };
     assert_eq!(format::encode(&header, 0), HEADER);
 

@@ -41,7 +41,7 @@ struct Wire {
     /// This view's, with their senders.
     broadcasts: Vec<(usize, Vec<u8>, Stable)>,
     barriers: usize,
-    notes: Vec<(usize, usize, Bytes)>,
+    notices: Vec<(usize, usize, Bytes)>,
     refusal: Option<Refusal>,
     has_resigned: bool,
 }
@@ -59,8 +59,8 @@ impl Network for Wire {
         Box::new(Stable(Arc::new(true.into())))
     }
 
-    fn tell(&mut self, server: &Name, note: Bytes) {
-        self.notes.extend(server[1..].parse().map(|to| (self.user, to, note)));
+    fn tell(&mut self, server: &Name, notice: Bytes) {
+        self.notices.extend(server[1..].parse().map(|to| (self.user, to, notice)));
     }
 
     fn distance(&self, _: &Name) -> Duration {
@@ -237,9 +237,15 @@ impl Group {
             let stable = self.members().iter().map(|&it| self.delivered[it]).min().unwrap();
             self.wire.broadcasts[..stable].iter().for_each(|it| it.2.0.store(true, Relaxed));
             self.poll(at);
-            while let Some((from, to, note)) = self.wire.notes.pop() {
+            while let Some((from, to, notice)) = self.wire.notices.pop() {
                 self.wire.user = to;
-                self.replicas[to].handle_note(&mut self.wire, self.now, &name(from), &note, false);
+                self.replicas[to].handle_notice(
+                    &mut self.wire,
+                    self.now,
+                    &name(from),
+                    &notice,
+                    false,
+                );
             }
         }
     }

@@ -89,7 +89,7 @@ impl Clients {
 
     pub fn handle_written(&mut self, id: ClientId, bytes: usize, now: Time) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        self.needs_poll |= self.memory.patience_with_readers().is_some();
+        self.needs_poll |= self.memory.timeout_for_readers().is_some();
         (connection.outbox.writable_bytes, connection.written_at) =
             (connection.outbox.writable_bytes - bytes, now);
         connection.has_unread = connection.outbox.writable_bytes > 0;
@@ -235,7 +235,7 @@ impl Clients {
         self.release(net);
         if !self.blocked.is_empty()
             || self.memory.pass.is_some()
-            || self.memory.patience_with_readers().is_some()
+            || self.memory.timeout_for_readers().is_some()
         {
             net.clock.has_reached(self.next_tick);
         }
@@ -298,11 +298,11 @@ impl Clients {
 
     fn close_those_in_the_way(&mut self, net: &mut Net) {
         let now = net.clock.running;
-        while let Some(patience) = self.memory.patience_with_readers()
+        while let Some(timeout) = self.memory.timeout_for_readers()
             && let deaf = self
                 .connections
                 .values()
-                .filter(|it| it.has_unread && now - it.written_at >= patience)
+                .filter(|it| it.has_unread && now - it.written_at >= timeout)
             && let Some((bytes, id)) = deaf.map(|it| (it.counted.writable, it.id())).max()
         {
             tracing::warn!(

@@ -22,7 +22,7 @@ use viewsync_replica::{Position, Term};
 
 use crate::ClientId;
 use crate::net::{GroupId, Net, Purpose};
-use crate::timing::{FEED_BEAT, FEED_LOST};
+use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
 use crate::wire::{Event, Follow, Interest, Question, Reply};
 
 /// Something to tell a client unasked.
@@ -179,9 +179,9 @@ impl Feeds {
         self.tracking.make_room(sink);
         let mut lost = Vec::new();
         self.feeds.retain(|&id, feed| {
-            let is_late = net
-                .clock
-                .has_reached(feed.heard_at + FEED_BEAT + net.clock.paced(FEED_LOST - FEED_BEAT));
+            let is_late = net.clock.has_reached(
+                feed.heard_at + FEED_HEARTBEAT + net.clock.paced(FEED_LOST - FEED_HEARTBEAT),
+            );
             if !feed.is_lost && (is_late || net.groups[id].is_refusing()) {
                 (feed.is_lost, net.has_news) = (true, true);
                 lost.push(id);
@@ -282,7 +282,7 @@ impl Feed {
         // An answer to an earlier interest would leave out what is wanted now.
         self.asked
             .take_if(|it| it.version != self.version || Some(it.term) != net.groups[id].term());
-        net.note_waiting(id, self.heard_at + 2 * FEED_BEAT);
+        net.note_waiting(id, self.heard_at + 2 * FEED_HEARTBEAT);
         if self.asked.is_none()
             && let Some(term) = net.open_term(id, false)
         {

@@ -10,7 +10,7 @@ use viewsync_replica::{Changes, Position, Share};
 use super::keyspace;
 use crate::limits::{BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES};
 use crate::net::{Asker, GroupId, Net};
-use crate::timing::{FEED_BEAT, FEED_LOST};
+use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
 use crate::wire::{Event, Follow, Interest, News, Reply};
 
 /// The subscribers at the servers that follow one group, for its replica to answer `PUBLISH` with.
@@ -157,7 +157,7 @@ impl Source {
             let news = self.news(net, id, &follower.interest, from);
             if news.has_gap
                 || !news.events.is_empty()
-                || net.clock.has_reached(follower.asked_at + FEED_BEAT)
+                || net.clock.has_reached(follower.asked_at + FEED_HEARTBEAT)
             {
                 net.reply(asker, Reply::News(news));
             } else {

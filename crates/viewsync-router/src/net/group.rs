@@ -10,7 +10,7 @@ use viewsync_replica::{
 
 use super::paths::Way;
 use crate::FiledGroup;
-use crate::timing::{CUT_OFF_WAIT, LOADING_WAIT, PATIENCE};
+use crate::timing::{CUT_OFF_WAIT, LOADING_WAIT, TIMEOUT};
 
 /// Where this server sends a group's requests.
 #[derive(Clone, Default, PartialEq)]
@@ -114,12 +114,12 @@ impl Group {
     }
 
     /// How long a request is held while the group answers nothing.
-    pub fn patience(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         match self.reach {
             Reach::Loading => LOADING_WAIT,
             Reach::Minority => Duration::ZERO,
             Reach::CutOff => CUT_OFF_WAIT,
-            Reach::Owner(_) => PATIENCE,
+            Reach::Owner(_) => TIMEOUT,
         }
     }
 

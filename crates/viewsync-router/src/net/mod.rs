@@ -14,7 +14,7 @@ use allowance::{Allowance, Expense};
 pub use directory::{Directory, GroupId};
 pub use group::{Membership, Reach};
 use paths::{Paths, Way};
-pub use search::Quest;
+pub use search::Goal;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
 use viewsync_replica::{Answer, Placement, Route, Term};
@@ -30,7 +30,7 @@ pub enum Purpose {
     Feed(GroupId),
     /// To see that the way to the owner is open.
     Test(GroupId),
-    Search(Quest),
+    Search(Goal),
 }
 
 /// A question that is under way.
@@ -61,9 +61,9 @@ pub struct Net {
     introduced: BTreeMap<Name, String>,
     paths: Paths,
     allowance: Allowance,
-    searches: BTreeMap<Quest, Search>,
+    searches: BTreeMap<Goal, Search>,
     /// When each lookup last ended, and whether for lack of time.
-    looked_up: BTreeMap<Quest, (Time, bool)>,
+    looked_up: BTreeMap<Goal, (Time, bool)>,
     asked: BTreeMap<u64, Asked>,
     tickets: u64,
     pub actions: VecDeque<Action>,
@@ -129,7 +129,7 @@ impl Net {
         if self.groups[id].reach != reach {
             if let Reach::Owner(placement) = &reach {
                 self.learn(id, &placement.view().configuration);
-                self.searches.remove(&Quest::Owner(id));
+                self.searches.remove(&Goal::Owner(id));
             }
             let group = &mut self.groups[id];
             (group.reach, group.approach, self.has_news) = (reach, Default::default(), true);
@@ -256,8 +256,8 @@ impl Net {
         }
         let id = match asked.purpose {
             Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,
-            Purpose::Search(quest) => {
-                self.handle_search_reply(quest, &asked, reply);
+            Purpose::Search(goal) => {
+                self.handle_search_reply(goal, &asked, reply);
                 return None;
             }
         };
@@ -283,7 +283,7 @@ impl Net {
         if !self.groups[id].is_outside() || failed.way != self.way_to(id) {
             return;
         }
-        let others = self.witnesses(id);
+        let others = self.informants(id);
         let next = match failed.way {
             Way::Usual if failed.first_hop != failed.to => Some(Way::Aside),
             Way::Usual | Way::Aside => self.random.choice(others).map(Way::Through),
@@ -293,7 +293,7 @@ impl Net {
     }
 
     /// The members other than the owner, beginning with the one after it.
-    fn witnesses(&self, id: GroupId) -> Vec<Name> {
+    fn informants(&self, id: GroupId) -> Vec<Name> {
         let Some(placement) = self.groups[id].placement() else { return Vec::new() };
         let members = placement.view().members.iter().map(|member| &member.server);
         let after = members.clone().cycle().skip_while(|it| *it != placement.owner()).skip(1);
@@ -314,7 +314,7 @@ impl Net {
         let group = &mut self.groups[id];
         (group.approach.pause, group.confirmed_at) = (Duration::ZERO, Some(asked_at));
         if group.placement().is_some() {
-            self.searches.remove(&Quest::Owner(id));
+            self.searches.remove(&Goal::Owner(id));
         }
     }
 }

@@ -21,7 +21,7 @@ const MOST_REFERRALS: usize = 2 * MAX_MEMBERS;
 const MOST_CANDIDATES: usize = 2 * MOST_REFERRALS;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Quest {
+pub enum Goal {
     /// It goes on for as long as it is wanted. The others are *lookups*, which ask each server once.
     Owner(GroupId),
     /// For the group of a key, which is guessed to be this one.
@@ -132,21 +132,21 @@ impl Net {
     }
 
     fn want_owner(&mut self, id: GroupId) -> &mut Search {
-        let (quest, now) = (Quest::Owner(id), self.clock.running);
-        if !self.searches.contains_key(&quest) {
+        let (goal, now) = (Goal::Owner(id), self.clock.running);
+        if !self.searches.contains_key(&goal) {
             let group = &self.groups[id];
             let mut servers =
                 Vec::from_iter(group.placement().and_then(|it| it.successor()).cloned());
             if group.is_outside() {
-                for server in [self.witnesses(id), self.others_on_rosters(id)].concat() {
+                for server in [self.informants(id), self.others_on_rosters(id)].concat() {
                     if !servers.contains(&server) {
                         servers.push(server);
                     }
                 }
             }
-            self.searches.insert(quest, Search::new(servers, None, now));
+            self.searches.insert(goal, Search::new(servers, None, now));
         }
-        let search = self.searches.get_mut(&quest).expect("it has been begun");
+        let search = self.searches.get_mut(&goal).expect("it has been begun");
         search.wanted_at = now;
         search
     }
@@ -159,13 +159,13 @@ impl Net {
 
     /// Looks for a key's group, unless that has just been done. Then it says whether that ran out of time.
     pub fn look_up_key(&mut self, key: &[u8], guess: Option<GroupId>) -> Option<bool> {
-        let (quest, now) = (Quest::Key(guess), self.clock.running);
+        let (goal, now) = (Goal::Key(guess), self.clock.running);
         if let Some(&(_, was_slow)) =
-            self.looked_up.get(&quest).filter(|it| self.is_fresh(Some(it.0)))
+            self.looked_up.get(&goal).filter(|it| self.is_fresh(Some(it.0)))
         {
             return Some(was_slow);
         }
-        if !self.searches.contains_key(&quest) {
+        if !self.searches.contains_key(&goal) {
             let filed = self.groups.all().filter_map(|it| it.filed.as_ref());
             let filed =
                 filed.filter(|it| it.settings.share.contains(key)).flat_map(|it| &it.roster);
@@ -173,7 +173,7 @@ impl Net {
             let guessed = guess.map(|id| self.others_on_rosters(id)).unwrap_or_default();
             let mut search = Search::new(guessed, Some(Bytes::copy_from_slice(key)), now);
             search.add(filed, false);
-            self.searches.insert(quest, search);
+            self.searches.insert(goal, search);
         }
         None
     }
@@ -181,15 +181,15 @@ impl Net {
     pub fn look_up_roster(&mut self, id: GroupId, also: Vec<Name>) {
         let search =
             Search::new([self.others_on_rosters(id), also].concat(), None, self.clock.running);
-        self.searches.entry(Quest::Roster(id)).or_insert(search);
+        self.searches.entry(Goal::Roster(id)).or_insert(search);
     }
 
     /// The file may name servers that have not been asked.
     pub(super) fn widen_searches(&mut self) {
-        for quest in Vec::from_iter(self.searches.keys().copied()) {
-            if let Quest::Owner(id) = quest {
+        for goal in Vec::from_iter(self.searches.keys().copied()) {
+            if let Goal::Owner(id) = goal {
                 let servers = self.others_on_rosters(id);
-                self.searches.entry(quest).and_modify(|search| search.add(servers, false));
+                self.searches.entry(goal).and_modify(|search| search.add(servers, false));
             }
         }
     }
@@ -198,12 +198,12 @@ impl Net {
         let mut searches = Vec::from_iter(std::mem::take(&mut self.searches));
         // They take turns with the allowance.
         searches.sort_by_key(|(_, search)| search.asked_at);
-        for (quest, mut search) in searches {
-            let goes_on = match quest {
-                Quest::Owner(id) => self.poll_for_owner(id, &mut search),
-                Quest::Key(_) | Quest::Roster(_) => self.poll_lookup(quest, &mut search),
+        for (goal, mut search) in searches {
+            let goes_on = match goal {
+                Goal::Owner(id) => self.poll_for_owner(id, &mut search),
+                Goal::Key(_) | Goal::Roster(_) => self.poll_lookup(goal, &mut search),
             };
-            self.searches.extend(goes_on.then_some((quest, search)));
+            self.searches.extend(goes_on.then_some((goal, search)));
         }
     }
 
@@ -221,7 +221,7 @@ impl Net {
         }
         self.clock.wake_in(TICK);
         if idle <= TICK || is_refusing {
-            self.ask_next(Quest::Owner(id), search, is_outside);
+            self.ask_next(Goal::Owner(id), search, is_outside);
         }
         if let Some(verdict) = search.verdict(&self.clock).filter(|_| is_outside) {
             self.set_reach(id, verdict);
@@ -229,26 +229,26 @@ impl Net {
         true
     }
 
-    fn poll_lookup(&mut self, quest: Quest, search: &mut Search) -> bool {
-        self.ask_next(quest, search, true);
+    fn poll_lookup(&mut self, goal: Goal, search: &mut Search) -> bool {
+        self.ask_next(goal, search, true);
         let is_slow = self.clock.has_reached(search.began + self.clock.paced(LOOKUP_WAIT));
         let goes_on = !is_slow && search.candidates.iter().any(|it| it.said.is_none());
         if !goes_on {
-            self.end_lookup(quest, is_slow);
+            self.end_lookup(goal, is_slow);
         }
         goes_on
     }
 
-    fn end_lookup(&mut self, quest: Quest, is_slow: bool) {
-        self.looked_up.insert(quest, (self.clock.now, is_slow));
+    fn end_lookup(&mut self, goal: Goal, is_slow: bool) {
+        self.looked_up.insert(goal, (self.clock.now, is_slow));
         self.has_news = true;
     }
 
-    fn ask_next(&mut self, quest: Quest, search: &mut Search, may_widen: bool) {
+    fn ask_next(&mut self, goal: Goal, search: &mut Search, may_widen: bool) {
         if !self.clock.has_reached(search.next_at) {
             return;
         }
-        let (now, is_for_owner) = (self.clock.running, matches!(quest, Quest::Owner(_)));
+        let (now, is_for_owner) = (self.clock.running, matches!(goal, Goal::Owner(_)));
         let is_lost = now - search.vouched_at >= self.clock.paced(LOOKUP_WAIT / 4);
         if may_widen
             && (is_lost || !is_for_owner)
@@ -265,7 +265,7 @@ impl Net {
         if is_waiting && now - search.asked_at < self.clock.paced(ASK_ANOTHER) {
             return;
         }
-        let is_doubt = matches!(quest, Quest::Owner(id) if self.groups[id].placement().and(self.groups[id].confirmed_at).is_some());
+        let is_doubt = matches!(goal, Goal::Owner(id) if self.groups[id].placement().and(self.groups[id].confirmed_at).is_some());
         if !self.allowance.spend(&self.clock, if is_doubt { Expense::Doubt } else { Expense::Need })
         {
             // Nobody's silence can be held against the group before somebody has been asked.
@@ -276,9 +276,9 @@ impl Net {
         }
         search.asked_at = now;
         let Some(server) = search.take_turn(is_for_owner) else { return };
-        let question = match quest {
-            Quest::Key(_) => Question::LocateKey(search.key.clone().unwrap_or_default()),
-            Quest::Owner(id) | Quest::Roster(id) => Question::Locate {
+        let question = match goal {
+            Goal::Key(_) => Question::LocateKey(search.key.clone().unwrap_or_default()),
+            Goal::Owner(id) | Goal::Roster(id) => Question::Locate {
                 group: self.groups[id].name.clone(),
                 known: self.groups[id].term().filter(|_| is_for_owner),
                 is_overdue: search.is_overdue,
@@ -290,14 +290,14 @@ impl Net {
             server,
             if trusts_relay { Way::Usual } else { Way::Aside },
             question,
-            Purpose::Search(quest),
+            Purpose::Search(goal),
         );
     }
 
-    pub(super) fn handle_search_reply(&mut self, quest: Quest, asked: &Asked, reply: Reply) {
+    pub(super) fn handle_search_reply(&mut self, goal: Goal, asked: &Asked, reply: Reply) {
         let mut referrals = Vec::new();
-        let said = match (reply, quest) {
-            (Reply::SameTerm, Quest::Owner(id)) => {
+        let said = match (reply, goal) {
+            (Reply::SameTerm, Goal::Owner(id)) => {
                 (self.groups[id].confirmed_at, self.has_news) = (Some(asked.at), true);
                 None
             }
@@ -313,7 +313,7 @@ impl Net {
             (Reply::Failed(_), _) => Some(Reach::CutOff),
             _ => Some(Reach::Loading),
         };
-        let Some(search) = self.searches.get_mut(&quest) else { return };
+        let Some(search) = self.searches.get_mut(&goal) else { return };
         search.add(referrals, false);
         let place = search.candidates.iter().position(|it| it.server == asked.to);
         let Some(mut candidate) = place.and_then(|it| search.candidates.remove(it)) else { return };
@@ -324,14 +324,14 @@ impl Net {
                 (search.next_at, search.asked_at) = (self.clock.running, Time::default());
             }
             search.candidates.push_back(candidate);
-        } else if let Quest::Owner(_) = quest {
+        } else if let Goal::Owner(_) = goal {
             // It is asked again, since any other might need a dial.
             search.vouched_at = self.clock.running;
             search.candidates.iter_mut().for_each(|it| it.said = None);
             search.candidates.push_front(candidate);
         } else {
-            self.searches.remove(&quest);
-            self.end_lookup(quest, false);
+            self.searches.remove(&goal);
+            self.end_lookup(goal, false);
         }
     }
 

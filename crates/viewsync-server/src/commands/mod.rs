@@ -38,7 +38,7 @@ pub enum Command {
     /// Exits with 1 if a server refuses its file or has another one, and otherwise with 3 if a
     /// server cannot be reached or a group has not finished moving.
     Reload(reload::Args),
-    /// Form a group anew without servers that are gone for good. Data may be lost
+    /// Recover a group without servers that are gone for good. Data may be lost
     Force(force::Args),
     /// Drop a group that has been taken out of the fleet file. All its data is lost
     Remove(remove::Args),

@@ -250,7 +250,7 @@ fn have_saved(keepers: &BTreeSet<Name>, group: &Name, survey: &Survey) -> bool {
 }
 
 /// A power loss now would bring back whatever the disks say, so a move is done only when they say it.
-/// That goes for the servers that have left too: their notes are what keeps them from forming the group anew.
+/// That goes for the servers that have left too: their notes are what keeps them from recovering the group.
 fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> Progress {
     let failing = survey.answers.about(&group.group);
     let failing =

@@ -16,7 +16,7 @@ use viewsync_resp::{Reply, Value};
 
 use super::replies;
 use super::request::Batch;
-use super::seat::Seats;
+use super::slot::MemberSlots;
 use super::snapshots::NO_STATE;
 
 /// What an event in the backlog takes beside its payload.
@@ -24,7 +24,7 @@ const EVENT_OVERHEAD_BYTES: usize = 256;
 
 /// The channels that this server is in.
 pub struct Channels {
-    seats: Arc<Seats>,
+    slots: Arc<MemberSlots>,
     running: Mutex<HashMap<Name, Channel>>,
     /// How many events each channel had had when this server last left it.
     ended_at: Mutex<HashMap<Name, u64>>,
@@ -53,13 +53,13 @@ pub struct Cursor {
 }
 
 impl Channels {
-    pub fn new(seats: Arc<Seats>) -> Channels {
-        Channels { seats, running: Mutex::default(), ended_at: Mutex::default() }
+    pub fn new(slots: Arc<MemberSlots>) -> Channels {
+        Channels { slots, running: Mutex::default(), ended_at: Mutex::default() }
     }
 
     /// Follows the fleet file and the groups' agreed settings. Never returns.
     pub async fn run(&self) {
-        let server = &self.seats.server;
+        let server = &self.slots.server;
         let (mut fleets, mut agreements) = (server.watch_fleet(), server.watch_agreed());
         loop {
             self.follow();
@@ -74,7 +74,7 @@ impl Channels {
     /// Joins the groups that are channels, and leaves those that have turned out not to be. It is the
     /// group that decides when a server is off its roster, so no other is left here.
     fn follow(&self) {
-        let server = &self.seats.server;
+        let server = &self.slots.server;
         let mut running = self.running.lock().unwrap();
         let mut ended_at = self.ended_at.lock().unwrap();
         let ended = running.extract_if(|name, it| !it.is_open() || !is_channel(server, name));
@@ -88,7 +88,7 @@ impl Channels {
                 let empty =
                     Backlog { earlier, forgotten: earlier, limit_bytes, ..Backlog::default() };
                 let (record, backlog) = watch::channel(empty);
-                let task = tokio::spawn(host(self.seats.clone(), name.clone(), record));
+                let task = tokio::spawn(host(self.slots.clone(), name.clone(), record));
                 Channel { backlog, task: task.abort_handle() }
             });
         }
@@ -144,12 +144,12 @@ fn says_channel(app: &toml::Table) -> bool {
     app.get("channel").and_then(|value| value.as_bool()) == Some(true)
 }
 
-async fn host(seats: Arc<Seats>, group: Name, record: watch::Sender<Backlog>) {
-    let claim = seats.claim(&group).await;
+async fn host(slots: Arc<MemberSlots>, group: Name, record: watch::Sender<Backlog>) {
+    let claim = slots.claim(&group).await;
     // A reload may put this server back on the roster while it is still leaving.
-    while seats.exists(&group) && is_channel(&seats.server, &group) {
-        match seats.join(&claim).await {
-            Ok((_, events)) => take_part(&seats.server, &group, events, &record).await,
+    while slots.exists(&group) && is_channel(&slots.server, &group) {
+        match slots.join(&claim).await {
+            Ok((_, events)) => take_part(&slots.server, &group, events, &record).await,
             Err(viewsync::Error::Stopped) => return,
             Err(error) => return tracing::error!(%group, %error, "cannot join the channel"),
         }

@@ -9,16 +9,16 @@ use viewsync_resp::{Account, Command, CommandSpec, Reply, Reserve, Session, Valu
 
 use super::channel::{Channels, Cursor};
 use super::request::{self, Batch, Call, Message, Request};
-use super::seat::{Membership, Seats};
+use super::slot::{MemberSlots, Membership};
 use super::stream::{Stream, not_joined};
 use super::waiting::Queue;
 use super::{calls, replies, snapshots};
 
 /// A client that has just restarted may join before its old connection is seen to have closed.
-const SEAT_PATIENCE: Duration = Duration::from_secs(1);
+const SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Client {
-    seats: Arc<Seats>,
+    slots: Arc<MemberSlots>,
     channels: Arc<Channels>,
     account: Arc<Account>,
     streams: HashMap<Name, Stream>,
@@ -52,9 +52,9 @@ impl Session for Client {
 }
 
 impl Client {
-    pub fn new(seats: Arc<Seats>, channels: Arc<Channels>, account: Arc<Account>) -> Client {
+    pub fn new(slots: Arc<MemberSlots>, channels: Arc<Channels>, account: Arc<Account>) -> Client {
         let (streams, cursors, left) = Default::default();
-        Client { seats, channels, account, streams, cursors, left }
+        Client { slots, channels, account, streams, cursors, left }
     }
 
     async fn call_on_group(&mut self, command: Command) -> Result<Reply, Value> {
@@ -79,7 +79,7 @@ impl Client {
             Request::Report(state) => self.membership(&group)?.group.report(state),
             Request::Call(call) => return self.call_members(group, call).await.map(Reply::Now),
             Request::Reply(id, payload) => self
-                .seats
+                .slots
                 .membership(&group)
                 .ok_or_else(calls::cancelled)?
                 .requests
@@ -90,9 +90,9 @@ impl Client {
             Request::Leave => self.stream(&group)?.leave(),
             Request::Ack(position) => self.stream(&group)?.acknowledge(position)?,
             Request::Snapshot(id, step) => {
-                let membership = self.seats.membership(&group).ok_or_else(snapshots::cancelled)?;
+                let membership = self.slots.membership(&group).ok_or_else(snapshots::cancelled)?;
                 let (bytes, step) = (step.bytes(), membership.snapshots.step(id, step));
-                let done = self.seats.waiting.hold(Queue::Snapshots(group), bytes, step).await;
+                let done = self.slots.waiting.hold(Queue::Snapshots(group), bytes, step).await;
                 done.ok_or_else(snapshots::cancelled)??;
             }
         }
@@ -113,15 +113,15 @@ impl Client {
             return Err(Value::error("BUSY this connection has already joined the group"));
         }
         self.streams.remove(&group);
-        let claim = (tokio::time::timeout(SEAT_PATIENCE, self.seats.claim(&group)).await)
+        let claim = (tokio::time::timeout(SLOT_TIMEOUT, self.slots.claim(&group)).await)
             .or(Err(Value::error("BUSY another connection is this server's member")))?;
-        let (membership, events) = (self.seats.join(&claim).await)
+        let (membership, events) = (self.slots.join(&claim).await)
             .map_err(|error| Value::error(format!("ERR cannot join: {error}")))?;
         if quick_return {
             membership.group.allow_quick_return();
         }
         let stream =
-            Stream::new(self.seats.clone(), membership, events, claim, self.reserve(), with_order);
+            Stream::new(self.slots.clone(), membership, events, claim, self.reserve(), with_order);
         self.streams.insert(group, stream);
         Ok(())
     }
@@ -129,7 +129,7 @@ impl Client {
     fn next(&mut self, group: Name, batch: Batch) -> Result<Reply, Value> {
         if !self.streams.contains_key(&group) {
             if self.left.contains(&group) {
-                let exists = self.seats.exists(&group);
+                let exists = self.slots.exists(&group);
                 return Err(if exists { not_joined() } else { no_group(&group) });
             }
             if let Some(cursor) = self.cursors.get(&group).filter(|cursor| !cursor.is_spent()) {
@@ -162,12 +162,12 @@ impl Client {
                 None => group.send(&message.payload).await,
             }
         };
-        let sent = self.seats.waiting.hold(Queue::Sends(name.clone()), message.payload.len(), send);
+        let sent = self.slots.waiting.hold(Queue::Sends(name.clone()), message.payload.len(), send);
         let sent =
             sent.await.ok_or(Value::error("FULL too many large sends are waiting: retry"))?;
         // A refusal invites a retry, which is no use once this server is off the roster.
         let receipt = sent.map_err(|error| match error {
-            SendError::Refused(Refusal::NotMember) if !self.seats.exists(name) => no_group(name),
+            SendError::Refused(Refusal::NotMember) if !self.slots.exists(name) => no_group(name),
             error => replies::not_sent(error),
         })?;
         let at_committed = message.committed;
@@ -191,7 +191,7 @@ impl Client {
         self.check_joinable(&group)?;
         let (membership, bytes) = (self.membership(&group)?, call.payload.len());
         let called = calls::make(&membership.group, call);
-        let called = self.seats.waiting.hold(Queue::Calls(group), bytes, called).await;
+        let called = self.slots.waiting.hold(Queue::Calls(group), bytes, called).await;
         called.ok_or(Value::error("FULL too many large requests are waiting: retry"))?
     }
 
@@ -203,7 +203,7 @@ impl Client {
     }
 
     fn membership(&self, group: &Name) -> Result<Arc<Membership>, Value> {
-        self.seats.membership(group).ok_or_else(|| match self.seats.exists(group) {
+        self.slots.membership(group).ok_or_else(|| match self.slots.exists(group) {
             true => replies::refused(Refusal::NotMember),
             false => no_group(group),
         })
@@ -213,11 +213,11 @@ impl Client {
         if self.channels.contains(group) {
             return Err(Value::error(format!("ERR {group} is a channel: just use SEND and NEXT")));
         }
-        if self.seats.exists(group) { Ok(()) } else { Err(no_group(group)) }
+        if self.slots.exists(group) { Ok(()) } else { Err(no_group(group)) }
     }
 
     fn groups(&self) -> Value {
-        let server = &self.seats.server;
+        let server = &self.slots.server;
         let joined = server.status().groups;
         Value::array(server.groups().into_iter().map(|group| {
             let status = joined.iter().find(|status| status.group == group);
@@ -240,8 +240,8 @@ impl Client {
             "# Server\r\nviewsync_version:{}\r\nprocess_id:{}\r\ncluster:{}\r\nserver:{}\r\nloading:0\r\n",
             env!("CARGO_PKG_VERSION"),
             std::process::id(),
-            self.seats.server.fleet().cluster(),
-            self.seats.server.name(),
+            self.slots.server.fleet().cluster(),
+            self.slots.server.name(),
         ))
     }
 }

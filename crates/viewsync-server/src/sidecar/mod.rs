@@ -1,8 +1,8 @@
 //! `viewsync serve`: groups for programs in any language, over the Redis protocol.
 //!
 //! `docs/sidecar.md` describes the commands. [`request`] reads them and [`replies`] words the
-//! answers; a [`client`] is one connection. A connection that joins takes the server's [`seat`] in
-//! that group and reads its [`stream`]. In a [`channel`], the sidecar takes the seat itself.
+//! answers; a [`client`] is one connection. A connection that joins takes the server's [`slot`] in
+//! that group and reads its [`stream`]. In a [`channel`], the sidecar takes the slot itself.
 
 mod calls;
 mod channel;
@@ -10,7 +10,7 @@ mod client;
 mod heap;
 mod replies;
 mod request;
-mod seat;
+mod slot;
 mod snapshots;
 mod stream;
 mod waiting;
@@ -28,7 +28,7 @@ use viewsync_resp::{Gate, Limits, Listener, Security, Unread};
 
 use channel::Channels;
 use client::Client;
-use seat::Seats;
+use slot::MemberSlots;
 
 /// How long clients get, after the groups have been left, to read their last events and outcomes.
 const FAREWELL: Duration = Duration::from_millis(200);
@@ -85,8 +85,8 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
         service.operations().guard_client_port(listener.bind_tcp(&address).await?);
     }
 
-    let seats = Arc::new(Seats::new(server.clone(), limits));
-    let channels = Arc::new(Channels::new(seats.clone()));
+    let slots = Arc::new(MemberSlots::new(server.clone(), limits));
+    let channels = Arc::new(Channels::new(slots.clone()));
     let (gate, unread) = (listener.gate(), Unread::new(MAX_UNREAD_BYTES));
     let mut status = ExitCode::FAILURE;
     tokio::select! {
@@ -94,7 +94,7 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
         () = channels.run() => {}
         () = heap::keep_trimmed() => {}
         () = follow_reloads(&server, secrets, gate) => {}
-        () = listener.serve(|| Client::new(seats.clone(), channels.clone(), unread.open())) => {}
+        () = listener.serve(|| Client::new(slots.clone(), channels.clone(), unread.open())) => {}
         () = async {
             status = service.run().await;
             tokio::time::sleep(FAREWELL).await;

@@ -16,7 +16,7 @@ use viewsync_resp::{Reply, Reserve, Value};
 use super::channel::is_channel;
 use super::replies;
 use super::request::{Batch, Message};
-use super::seat::{Claim, Membership, Seats};
+use super::slot::{MemberSlots, Membership, SlotGuard};
 use super::snapshots::NO_STATE;
 
 const MAX_UNACKNOWLEDGED: usize = 1 << 16;
@@ -36,17 +36,17 @@ pub struct Stream {
 
 /// What a read in progress shares with the commands that start meanwhile.
 struct Shared {
-    seats: Arc<Seats>,
+    slots: Arc<MemberSlots>,
     membership: Arc<Membership>,
     reserve: Reserve,
     with_order: bool,
-    ledger: Mutex<Ledger>,
+    deliveries: Mutex<Deliveries>,
     source: tokio::sync::Mutex<Source>,
 }
 
 /// Which events have gone to the client, numbered from 1.
 #[derive(Default)]
-struct Ledger {
+struct Deliveries {
     position: u64,
     unacknowledged: VecDeque<(u64, Mark)>,
     /// Whether `left`, the last event, is among them.
@@ -57,7 +57,7 @@ struct Ledger {
 
 struct Source {
     /// `None` once the group has been left.
-    seated: Option<(Events, Claim)>,
+    occupant: Option<(Events, SlotGuard)>,
     submitted: mpsc::UnboundedReceiver<Outcomes>,
     outcomes: SelectAll<Outcomes>,
     requests: Requests,
@@ -66,17 +66,17 @@ struct Source {
 
 impl Stream {
     pub fn new(
-        seats: Arc<Seats>,
+        slots: Arc<MemberSlots>,
         membership: Arc<Membership>,
         events: Events,
-        claim: Claim,
+        claim: SlotGuard,
         other_reserve: Option<Reserve>,
         with_order: bool,
     ) -> Stream {
         let (sender, submitted) = mpsc::unbounded_channel();
         let reserve = claim.reserve().beside(other_reserve);
         let source = Source {
-            seated: Some((events, claim)),
+            occupant: Some((events, claim)),
             submitted,
             outcomes: SelectAll::new(),
             requests: membership.group.requests(),
@@ -84,11 +84,11 @@ impl Stream {
         };
         Stream {
             shared: Arc::new(Shared {
-                seats,
+                slots,
                 membership,
                 reserve,
                 with_order,
-                ledger: Mutex::default(),
+                deliveries: Mutex::default(),
                 source: source.into(),
             }),
             submitted: sender,
@@ -102,15 +102,15 @@ impl Stream {
     }
 
     pub fn is_leaving(&self) -> bool {
-        self.shared.ledger.lock().unwrap().leaving
+        self.shared.deliveries.lock().unwrap().leaving
     }
 
     pub fn is_finished(&self) -> bool {
-        self.shared.ledger.lock().unwrap().finished
+        self.shared.deliveries.lock().unwrap().finished
     }
 
     pub fn leave(&mut self) {
-        if !std::mem::replace(&mut self.shared.ledger.lock().unwrap().leaving, true) {
+        if !std::mem::replace(&mut self.shared.deliveries.lock().unwrap().leaving, true) {
             let group = self.shared.membership.group.clone();
             tokio::spawn(async move { group.leave().await });
         }
@@ -118,7 +118,7 @@ impl Stream {
 
     pub fn next(&self, batch: Batch) -> Reply {
         self.in_turn(async move |shared| {
-            let position = shared.ledger.lock().unwrap().position;
+            let position = shared.deliveries.lock().unwrap().position;
             shared.acknowledge(position)?;
             shared.read(batch).await.map(Value::Array)
         })
@@ -127,7 +127,7 @@ impl Stream {
     pub fn read(&self, batch: Batch) -> Reply {
         self.in_turn(async move |shared| {
             let events = Value::Array(shared.read(batch).await?);
-            Ok(Value::array([replies::number(shared.ledger.lock().unwrap().position), events]))
+            Ok(Value::array([replies::number(shared.deliveries.lock().unwrap().position), events]))
         })
     }
 
@@ -174,22 +174,22 @@ impl Stream {
 
 impl Shared {
     fn acknowledge(&self, position: u64) -> Result<(), Value> {
-        let mut ledger = self.ledger.lock().unwrap();
-        if position > ledger.position {
+        let mut deliveries = self.deliveries.lock().unwrap();
+        if position > deliveries.position {
             return Err(Value::error(format!(
                 "ERR only {} events have been read",
-                ledger.position
+                deliveries.position
             )));
         }
-        let done = ledger.unacknowledged.partition_point(|&(at, _)| at <= position);
-        if let Some((_, mark)) = ledger.unacknowledged.drain(..done).next_back() {
+        let done = deliveries.unacknowledged.partition_point(|&(at, _)| at <= position);
+        if let Some((_, mark)) = deliveries.unacknowledged.drain(..done).next_back() {
             self.membership.group.acknowledge(mark);
         }
         Ok(())
     }
 
     async fn read(&self, batch: Batch) -> Result<Vec<Value>, Value> {
-        let unacknowledged = self.ledger.lock().unwrap().unacknowledged.len();
+        let unacknowledged = self.deliveries.lock().unwrap().unacknowledged.len();
         if unacknowledged >= MAX_UNACKNOWLEDGED {
             return Err(Value::error("FULL too many events are unacknowledged: ACK, and retry"));
         }
@@ -219,10 +219,10 @@ impl Shared {
     /// A request waits behind the group's events, but for one at the head of every second reply. So neither
     /// can starve the other.
     async fn take(&self, source: &mut Source, is_first: bool) -> Option<(Value, usize)> {
-        let Source { seated, submitted, outcomes, requests, favours_request } = source;
+        let Source { occupant, submitted, outcomes, requests, favours_request } = source;
         *favours_request ^= is_first;
         let (event, mark) = loop {
-            let Some((events, _)) = seated else {
+            let Some((events, _)) = occupant else {
                 outcomes.extend(std::iter::from_fn(|| submitted.try_recv().ok()));
                 let event = match outcomes.next().await {
                     Some(outcome) => outcome,
@@ -252,11 +252,11 @@ impl Shared {
                 },
                 Some(request) = requests.next() => break (self.membership.requests.open(request), None),
             }
-            *seated = None;
+            *occupant = None;
         };
-        let ledger = &mut *self.ledger.lock().unwrap();
-        ledger.position += 1;
-        ledger.unacknowledged.extend(mark.map(|mark| (ledger.position, mark)));
+        let deliveries = &mut *self.deliveries.lock().unwrap();
+        deliveries.position += 1;
+        deliveries.unacknowledged.extend(mark.map(|mark| (deliveries.position, mark)));
         Some(event)
     }
 
@@ -267,12 +267,12 @@ impl Shared {
         }
     }
 
-    /// A client keeps its seat when its group becomes a channel. But the donor may then be a sidecar, and
+    /// A client keeps its slot when its group becomes a channel. But the donor may then be a sidecar, and
     /// its snapshot would pass for the group's state if that edit were undone, or has been since.
     fn is_state_of_a_channel(&self, event: &Event<'_>) -> bool {
         match event {
             Event::SnapshotPart(part) => *part == NO_STATE,
-            Event::SnapshotEnd => is_channel(&self.seats.server, self.membership.group.name()),
+            Event::SnapshotEnd => is_channel(&self.slots.server, self.membership.group.name()),
             _ => false,
         }
     }
@@ -280,14 +280,14 @@ impl Shared {
     /// Goes by why the events have ended, since the server may be back on the roster by the time that
     /// its client reads of it. A client that is told only `left` does not join again.
     fn was_taken_off(&self) -> bool {
-        let is_leaving = self.ledger.lock().unwrap().leaving;
-        !is_leaving && !self.seats.server.is_shutting_down()
-            || !self.seats.exists(self.membership.group.name())
+        let is_leaving = self.deliveries.lock().unwrap().leaving;
+        !is_leaving && !self.slots.server.is_shutting_down()
+            || !self.slots.exists(self.membership.group.name())
     }
 
     /// True the first time only.
     fn finish(&self) -> bool {
-        !std::mem::replace(&mut self.ledger.lock().unwrap().finished, true)
+        !std::mem::replace(&mut self.deliveries.lock().unwrap().finished, true)
     }
 }
 

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use viewsync_harness::{Process, Signal, Wait, append_to};
 use viewsync_ops::{GroupOverview, Health, Overview};
 
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// So that a busy test machine evicts nobody, and a test that stalls a member can look at it.
 pub const NO_EVICTION: &str = "settings.evict_after_ms = 120000\n";
 /// As in a real fleet. The files of these tests otherwise set `auto_init`.
@@ -33,13 +33,13 @@ pub fn group(name: &str, roster: &str) -> String {
 
 #[track_caller]
 pub fn eventually<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
-    Wait { limit: PATIENCE, pause: Duration::from_millis(50) }.until(what, attempt)
+    Wait { limit: TIMEOUT, pause: Duration::from_millis(50) }.until(what, attempt)
 }
 
 /// The status and body of a plain HTTP request, or `None` if the port gives no answer.
 pub fn http(port: u16, line: &str, headers: &str) -> Option<(u16, String)> {
     let mut stream = TcpStream::connect(("127.0.0.1", port)).ok()?;
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     stream.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n").as_bytes()).ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
@@ -235,7 +235,7 @@ impl Cluster {
     pub fn client(&self, server: char) -> redis::Connection {
         let client = redis::Client::open(("127.0.0.1", self.client_port(server))).unwrap();
         let connection = eventually("clients are served", || client.get_connection().ok());
-        connection.set_read_timeout(Some(PATIENCE)).unwrap();
+        connection.set_read_timeout(Some(TIMEOUT)).unwrap();
         connection
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use viewsync::{Fleet, FleetBuilder, Server};
 use viewsync_ops::{Application, Census, Client, Operations, RequestError};
 
-use crate::cluster::PATIENCE;
+use crate::cluster::TIMEOUT;
 
 const SERVERS: u16 = 30;
 
@@ -39,7 +39,7 @@ async fn a_few_servers_of_each_kind_judge_a_file_and_each_checks_its_own_part() 
     }
 
     let edited = usual.listen("s15", address(2 * SERVERS)).build().unwrap();
-    let client = Client::new(edited.clone(), PATIENCE).unwrap();
+    let client = Client::new(edited.clone(), TIMEOUT).unwrap();
     let previews =
         client.preview(edited.servers().iter().map(|it| &it.name), &Census::default()).await;
     assert_eq!((previews.len(), application.0.load(Relaxed)), (SERVERS.into(), 2 * 8));

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
-use crate::cluster::{Cluster, NO_EVICTION, PATIENCE, SECURED, channel, http};
+use crate::cluster::{Cluster, NO_EVICTION, SECURED, TIMEOUT, channel, http};
 
 #[test]
 fn off_loopback_the_port_opens_only_with_tls_and_a_token() {
@@ -100,7 +100,7 @@ fn idle_and_garbled_connections_are_dropped_and_keep_nobody_out() {
     assert_eq!(cluster.send('a', "g"), "STABLE");
 
     for mut stream in flood {
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         if let Err(error) = stream.read_to_end(&mut Vec::new()) {
             assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
         }
@@ -113,7 +113,7 @@ fn strangers_cannot_displace_a_request_that_has_shown_the_token() {
     let connect = || TcpStream::connect(("127.0.0.1", cluster.http_port('a'))).unwrap();
     let token = fs::read_to_string(cluster.path("operator.token")).unwrap();
     let mut operator = connect();
-    operator.set_read_timeout(Some(PATIENCE)).unwrap();
+    operator.set_read_timeout(Some(TIMEOUT)).unwrap();
     let headers = format!("Authorization: Bearer {}\r\nExpect: 100-continue", token.trim());
     write!(operator, "POST /check HTTP/1.1\r\n{headers}\r\nContent-Length: 1\r\n\r\n").unwrap();
     operator.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
@@ -135,7 +135,7 @@ fn a_stranger_gains_no_time_by_holding_back_its_first_byte() {
     let _ = late.write_all(b"G");
 
     // The time of the one that called first is up by then too.
-    prompt.set_read_timeout(Some(PATIENCE)).unwrap();
+    prompt.set_read_timeout(Some(TIMEOUT)).unwrap();
     let _ = prompt.read_to_end(&mut Vec::new());
     assert_eq!(cluster.get('a', "/healthz").unwrap().0, 200);
     let mut answer = String::new();

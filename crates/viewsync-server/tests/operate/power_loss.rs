@@ -62,7 +62,7 @@ fn a_sleeper_beside_servers_that_lost_power_before_they_noted_a_move_founds_noth
 
 /// The control. It is also why disks that were restored from before a move are an assumption.
 #[test]
-fn without_the_record_of_the_move_they_form_the_group_anew() {
+fn without_the_record_of_the_move_they_recover_the_group() {
     let cluster = lose_power_after_a_move(&["g.note"]);
     cluster.wait_for("g", |g| g.has_primary && members(g) == "abc");
 }

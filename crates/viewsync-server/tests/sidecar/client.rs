@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use viewsync_harness::Wait;
 use viewsync_resp::{Value, encode_command};
 
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub const STABLE: Value = Value::simple("STABLE");
 
 /// An event with its fields as text, and a view's members appended.
@@ -94,5 +94,5 @@ pub fn assert_error(reply: impl Into<Option<Value>>, start: &str) {
 
 #[track_caller]
 pub fn eventually<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
-    Wait { limit: PATIENCE, pause: Duration::from_millis(10) }.until(what, attempt)
+    Wait { limit: TIMEOUT, pause: Duration::from_millis(10) }.until(what, attempt)
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 use tempfile::TempDir;
 use viewsync_harness::{Process, Signal};
 
-use crate::client::{Client, PATIENCE, eventually};
+use crate::client::{Client, TIMEOUT, eventually};
 
 /// For tests in which nobody should be evicted, however busy the machine is.
 pub const NO_EVICTION: &str = "[settings]\nevict_after_ms = 20000\n";
@@ -108,7 +108,7 @@ impl Cluster {
         let address = ("127.0.0.1", self.first_port + index);
         let socket = eventually("the client port", || TcpStream::connect(address).ok());
         socket.set_nodelay(true).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket
     }
 

@@ -105,5 +105,5 @@ fn a_client_that_has_stopped_reading_cannot_keep_its_sidecar_running() {
     let began = std::time::Instant::now();
     cluster.signal(0, Signal::TERM);
     assert_ends_as_a_crash(&mut cluster);
-    assert!(began.elapsed() < crate::client::PATIENCE);
+    assert!(began.elapsed() < crate::client::TIMEOUT);
 }

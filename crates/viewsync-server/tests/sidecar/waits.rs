@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use viewsync::MAX_MESSAGE_BYTES;
 use viewsync_resp::{Value, encode_command};
 
-use crate::client::{Client, PATIENCE, STABLE, assert_error, eventually};
+use crate::client::{Client, STABLE, TIMEOUT, assert_error, eventually};
 use crate::cluster::{Cluster, NO_EVICTION};
 use crate::replica::Replica;
 
@@ -135,7 +135,7 @@ fn a_read_gives_way_in_each_of_the_groups_that_its_connection_has_joined() {
 }
 
 #[test]
-fn a_client_that_goes_while_its_send_waits_gives_up_its_seat() {
+fn a_client_that_goes_while_its_send_waits_gives_up_its_slot() {
     let (cluster, mut member) = with_a_member("[groups.h]\nroster = ['s0']");
     fill_the_group(&mut member);
     let mut client = cluster.connect(0);
@@ -151,7 +151,7 @@ fn a_client_that_goes_while_its_send_waits_gives_up_its_seat() {
 fn a_whole_pipeline_can_be_written_before_any_reply_is_read_up_to_a_limit() {
     let cluster = Cluster::start(1, "");
     let socket = cluster.tcp(0);
-    socket.set_write_timeout(Some(PATIENCE)).unwrap();
+    socket.set_write_timeout(Some(TIMEOUT)).unwrap();
     let (mut hoarder, mut client) = (socket.try_clone().unwrap(), Client::new(socket));
     let thousand = echo(1000).repeat(1000);
     (0..40).for_each(|_| client.write(&thousand));

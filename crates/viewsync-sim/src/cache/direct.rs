@@ -1,4 +1,4 @@
-//! Questions and notes between servers, over the nodes' own connections, as the library's channels carry them.
+//! Questions and notices between servers, over the nodes' own connections, as the library's channels carry them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,9 +27,9 @@ pub struct Questions {
     taken: u64,
 }
 
-pub fn tell(node: &mut Node, now: Time, to: &Name, note: &Bytes) {
+pub fn tell(node: &mut Node, now: Time, to: &Name, notice: &Bytes) {
     if let Reach::Open(on) = node.reach(now, to) {
-        node.send_direct(now, on, Envelope::OneWay(CHANNEL), note);
+        node.send_direct(now, on, Envelope::OneWay(CHANNEL), notice);
     }
 }
 
@@ -50,10 +50,10 @@ impl Questions {
         now: Time,
         router: &mut Router,
     ) -> Vec<(Name, Bytes)> {
-        let mut notes = Vec::new();
+        let mut notices = Vec::new();
         while let Some(Direct { from, connection, envelope, payload }) = node.poll_direct() {
             match envelope {
-                Envelope::OneWay(_) => notes.push((from, payload)),
+                Envelope::OneWay(_) => notices.push((from, payload)),
                 Envelope::Request(_, number) => {
                     self.taken += 1;
                     self.in_hand.insert(self.taken, (connection, number));
@@ -68,7 +68,7 @@ impl Questions {
                 _ => {}
             }
         }
-        notes
+        notices
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -165,15 +165,15 @@ impl CacheServer {
             steady_us: at.clock.as_micros() as i64,
         };
         self.follow_app(at, now, app.as_ref().map(|app| app.group));
-        let mut notes = self.questions.receive(at.node, at.clock, &mut self.router);
+        let mut notices = self.questions.receive(at.node, at.clock, &mut self.router);
         loop {
             let mut again_at = Time::NEVER;
             if let Some(((_, replica), app)) = self.replica.as_mut().zip(app.as_deref_mut()) {
                 let mut network = Outlet { at, app, checked: Ok(()) };
                 network.feed(replica, history, now)?;
-                for (from, note) in notes.drain(..) {
+                for (from, notice) in notices.drain(..) {
                     let is_behind = is_behind || self.is_fickle && network.at.dice.one_in(2);
-                    replica.handle_note(&mut network, now, &from, &note, is_behind);
+                    replica.handle_notice(&mut network, now, &from, &notice, is_behind);
                 }
                 again_at = replica.poll(&mut network, now);
                 network.checked?;
@@ -300,8 +300,8 @@ impl Network for Outlet<'_, '_> {
         Box::new(self.app.begin_tapped_barrier(self.at, view))
     }
 
-    fn tell(&mut self, server: &Name, note: Bytes) {
-        direct::tell(self.at.node, self.at.clock, server, &note);
+    fn tell(&mut self, server: &Name, notice: Bytes) {
+        direct::tell(self.at.node, self.at.clock, server, &notice);
     }
 
     fn lateness(&self) -> Duration {

@@ -11,7 +11,7 @@ use crate::world::World;
 /// Long enough for the rest to give up on a silent member, and to change the view.
 const EVICTION: Micros = 800 * MS;
 /// How long a step waits for its mark.
-const PATIENCE: Micros = 1_500 * MS;
+const TIMEOUT: Micros = 1_500 * MS;
 
 struct Hunter<'a> {
     field: Field<'a>,
@@ -53,9 +53,9 @@ impl Hunter<'_> {
                 self.watch(EVICTION / 4, &[])?;
                 self.chatter()
             }),
-            When::At(marks) => self.watch(PATIENCE, marks),
+            When::At(marks) => self.watch(TIMEOUT, marks),
             When::After(marks) => {
-                self.watch(PATIENCE, marks)?;
+                self.watch(TIMEOUT, marks)?;
                 self.linger()
             }
         }

@@ -58,7 +58,7 @@ const LOADED: Mark = "loaded its saved state";
 const SPENT: Mark = "spent a saved file";
 const RESUMED: Mark = "resumed its place";
 
-/// Each of these starts a view change, or makes the group form anew.
+/// Each of these starts a view change, or makes the group recover.
 const OPENINGS: &[Move] = &[Fray, Fray, Leave, Exile, Split, Kill, Restart, Outage, BreakLink];
 
 /// What an improvised step may wait for. One hunt in so many uses each.
@@ -324,7 +324,7 @@ const STOP_THEMES: &[Theme] = &[
             (Later, &[Pass], Actor),
         ],
     },
-    // Stops while the group forms anew.
+    // Stops while the group recovers.
     Theme {
         weight: 2,
         least_members: 2,

@@ -2,7 +2,7 @@
 
 use viewsync_proto::SavedNote;
 
-use super::{Seat, World, group_name};
+use super::{MemberSlot, World, group_name};
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::drive::Files;
@@ -21,7 +21,7 @@ pub(super) enum Rollback {
     SavedFile,
 }
 
-impl Seat {
+impl MemberSlot {
     pub fn back_up(&mut self) {
         let files = self.drive.image();
         // Nothing could show that the only disk of a roster is old.
@@ -47,37 +47,37 @@ impl World {
     /// Does this to a group's files at a server that is not running it.
     pub(super) fn tamper(&mut self, server: usize, group: usize, disk: Disk) {
         let worst = self.servers().filter(|it| *it != server);
-        let worst = worst.filter_map(|it| self.servers[it].seats[group].rollback).max();
+        let worst = worst.filter_map(|it| self.servers[it].slots[group].rollback).max();
         let is_only_disk = self.layout.durable && self.agreed_roster(group) == [server];
-        let seat = &mut self.servers[server].seats[group];
+        let slot = &mut self.servers[server].slots[group];
         if self.layout.durable
             && matches!(disk, Disk::Empty | Disk::Garbled | Disk::TornSave | Disk::LostSave)
         {
-            let has_any = seat.drive.has_file() || !seat.records.note().is_blank();
+            let has_any = slot.drive.has_file() || !slot.records.note().is_blank();
             if worst == Some(Rollback::SavedFile) && has_any {
                 return;
             }
-            seat.rollback = seat.rollback.max(has_any.then_some(Rollback::Note));
+            slot.rollback = slot.rollback.max(has_any.then_some(Rollback::Note));
         }
         // The promises assume that no other disk is old beside one with an old saved file.
         match disk {
             Disk::Kept => return,
             Disk::OldSave(_) if worst.is_some() || is_only_disk => return,
             Disk::Old if worst == Some(Rollback::SavedFile) => return,
-            Disk::OldSave(saves) => seat.roll_back(saves),
+            Disk::OldSave(saves) => slot.roll_back(saves),
             Disk::Old => {
-                seat.rollback = seat.rollback.max(seat.records.disk.pop().map(|_| Rollback::Note));
-                seat.drive.restore(Files::default());
+                slot.rollback = slot.rollback.max(slot.records.disk.pop().map(|_| Rollback::Note));
+                slot.drive.restore(Files::default());
             }
             Disk::Empty => {
-                seat.records.disk.clear();
-                seat.drive.restore(Files::default());
+                slot.records.disk.clear();
+                slot.drive.restore(Files::default());
             }
             Disk::Garbled => {
-                seat.records.disk.last_mut().into_iter().for_each(|it| *it = SavedNote::Illegible)
+                slot.records.disk.last_mut().into_iter().for_each(|it| *it = SavedNote::Illegible)
             }
-            Disk::TornSave => seat.drive.damage(&mut self.disk_dice),
-            Disk::LostSave => seat.drive.restore(Files::default()),
+            Disk::TornSave => slot.drive.damage(&mut self.disk_dice),
+            Disk::LostSave => slot.drive.restore(Files::default()),
         }
         self.oracles[group].is_harmed = true;
     }
@@ -97,23 +97,23 @@ impl World {
     }
 
     pub(crate) fn discard_backups(&mut self) {
-        self.servers.iter_mut().flat_map(|it| &mut it.seats).for_each(|seat| seat.backups.clear());
+        self.servers.iter_mut().flat_map(|it| &mut it.slots).for_each(|slot| slot.backups.clear());
     }
 
     /// The server whose saved file is an old copy, or was when it last started.
     pub(crate) fn restored_server(&self, group: usize) -> Option<usize> {
-        let rollback = |server: &usize| self.servers[*server].seats[group].rollback;
+        let rollback = |server: &usize| self.servers[*server].slots[group].rollback;
         self.servers().find(|it| rollback(it) == Some(Rollback::SavedFile))
     }
 
     /// Deletes a server's saved state of a group that it is not running, and every copy of that.
     pub(crate) fn erase_saved_files(&mut self, server: usize, group: usize) {
-        let seat = &mut self.servers[server].seats[group];
-        self.oracles[group].is_harmed |= seat.drive.has_file();
-        let lost_log = seat.drive.log.has_state().then_some(Rollback::Note);
-        seat.drive.restore(Files::default());
-        seat.backups.clear();
-        seat.rollback = seat.rollback.min(Some(Rollback::Note)).or(lost_log);
+        let slot = &mut self.servers[server].slots[group];
+        self.oracles[group].is_harmed |= slot.drive.has_file();
+        let lost_log = slot.drive.log.has_state().then_some(Rollback::Note);
+        slot.drive.restore(Files::default());
+        slot.backups.clear();
+        slot.rollback = slot.rollback.min(Some(Rollback::Note)).or(lost_log);
         if let Some(process) = &mut self.servers[server].process {
             process.node.discard_saved(&group_name(group));
         }

@@ -25,7 +25,7 @@ impl World {
     pub(super) fn reload_cache(&mut self, server: usize) {
         if self.layout.cache.is_some() {
             let servers = self.names(&Vec::from_iter(self.servers()));
-            let file = self.servers[server].seats[GROUP].records.file.clone();
+            let file = self.servers[server].slots[GROUP].records.file.clone();
             self.with_cache(server, |cache, _, _, _| cache.read_file(servers, file.as_ref()));
         }
     }

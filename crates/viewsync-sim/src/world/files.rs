@@ -54,17 +54,17 @@ impl World {
 
     /// What a server's file says of a group.
     pub fn file(&self, server: usize, group: usize) -> Option<&Configuration> {
-        self.servers[server].seats[group].records.file.as_ref()
+        self.servers[server].slots[group].records.file.as_ref()
     }
 
     /// The server's latest note of a group never reached its disk.
     pub fn fail_last_note(&mut self, server: usize, group: usize) {
-        self.servers[server].seats[group].records.disk.pop();
+        self.servers[server].slots[group].records.disk.pop();
     }
 
     /// What a server's disk says of a group.
     pub fn note(&self, server: usize, group: usize) -> &SavedNote {
-        self.servers[server].seats[group].records.note()
+        self.servers[server].slots[group].records.note()
     }
 
     /// The servers on a roster.
@@ -84,7 +84,7 @@ impl World {
             return;
         }
         self.announce(server, format_args!("has for g{group} the file {file:?}"));
-        self.servers[server].seats[group].records.file = file;
+        self.servers[server].slots[group].records.file = file;
         self.reload(server, group);
     }
 
@@ -105,8 +105,8 @@ impl World {
 
     pub(super) fn tell_of_groups(&mut self, server: usize) {
         if self.is_running(server) {
-            let known = self.servers[server].seats.iter().enumerate().map(|(group, seat)| {
-                (group_name(group), seat.records.file.clone(), seat.records.note().clone())
+            let known = self.servers[server].slots.iter().enumerate().map(|(group, slot)| {
+                (group_name(group), slot.records.file.clone(), slot.records.note().clone())
             });
             let known: Vec<_> = known.collect();
             self.process(server).node.know_of(known);
@@ -122,19 +122,19 @@ impl World {
 
     /// Whether any server has ever had a note of the group.
     pub(crate) fn has_run(&self, group: usize) -> bool {
-        let mut records = self.servers.iter().map(|server| &server.seats[group].records);
+        let mut records = self.servers.iter().map(|server| &server.slots[group].records);
         records.any(|it| !it.written.is_empty())
     }
 
     /// The note of each server that has one.
     pub(crate) fn notes(&self, group: usize) -> impl Iterator<Item = &Note> {
-        self.servers.iter().filter_map(move |server| server.seats[group].records.note().legible())
+        self.servers.iter().filter_map(move |server| server.slots[group].records.note().legible())
     }
 
     /// Whether some server of this roster has no legible note.
     pub(crate) fn lacks_a_note(&self, group: usize, roster: &[Name]) -> bool {
-        let seats = roster.iter().map(|it| &self.servers[self.server_named(it)].seats[group]);
-        seats.map(|seat| seat.records.note()).any(|note| note.legible().is_none())
+        let slots = roster.iter().map(|it| &self.servers[self.server_named(it)].slots[group]);
+        slots.map(|slot| slot.records.note()).any(|note| note.legible().is_none())
     }
 
     /// The newest view that any server has installed.
@@ -146,7 +146,7 @@ impl World {
     pub(crate) fn agreed_roster(&self, group: usize) -> Vec<usize> {
         let Some(seen) = self.newest_decided(group).map(Note::of) else { return Vec::new() };
         let later = (self.servers.iter())
-            .flat_map(|server| &server.seats[group].records.written)
+            .flat_map(|server| &server.slots[group].records.written)
             .filter(|it| it.as_of.epoch == seen.as_of.epoch && it.supersedes(&seen));
         self.servers_on(&later.max_by_key(|note| note.as_of).unwrap_or(&seen).configuration)
     }

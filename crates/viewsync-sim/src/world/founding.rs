@@ -59,7 +59,7 @@ impl World {
             let (status, answer) = (self.status(server, group), self.standing(server, group));
             let has_state = status.as_ref().is_some_and(|it| it.state_as_of.is_some());
             let (view, name) = (status.and_then(|it| it.view), &self.servers[server].name);
-            let records = &self.servers[server].seats[group].records;
+            let records = &self.servers[server].slots[group].records;
             let all = self.participants.entry((ballot.clone(), group)).or_default();
             all.notes.extend(
                 records.note().legible().cloned().into_iter().chain(view.as_ref().map(Note::of)),
@@ -114,7 +114,7 @@ impl World {
     /// The assumption is about what faults and operators destroy. So a note that the protocol fails to
     /// write is a violation of its own, and never an excuse.
     pub(super) fn check_note(&self, server: usize, group: usize, view: &View) -> Checked {
-        let note = self.servers[server].seats[group].records.note();
+        let note = self.servers[server].slots[group].records.note();
         let is_stale = |note: &Note| {
             note.identity == view.identity
                 && note.as_of < view.id

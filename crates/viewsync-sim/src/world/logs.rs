@@ -13,7 +13,7 @@ const APPENDS_FOR_EACH_BACKUP: u64 = 30;
 impl World {
     /// Whether the server's disk has a log of the group with a checkpoint in it.
     pub fn has_log(&self, server: usize, group: usize) -> bool {
-        self.servers[server].seats[group].drive.log.has_state()
+        self.servers[server].slots[group].drive.log.has_state()
     }
 
     /// Whether no crash can destroy anything.
@@ -23,8 +23,8 @@ impl World {
 
     /// Tells a new process of its log.
     pub(super) fn find_log(&mut self, server: usize, group: usize) {
-        let (name, seat) = (&self.servers[server].name, &self.servers[server].seats[group]);
-        if let Some(summary) = seat.drive.log.summary(name) {
+        let (name, slot) = (&self.servers[server].name, &self.servers[server].slots[group]);
+        if let Some(summary) = slot.drive.log.summary(name) {
             self.process(server).node.know_log(group_name(group), summary);
         }
     }
@@ -37,13 +37,13 @@ impl World {
         is_marked: bool,
     ) {
         let group = self.group_named(group);
-        self.servers[server].seats[group].drive.log.ask(records, is_marked);
+        self.servers[server].slots[group].drive.log.ask(records, is_marked);
         self.spin_log(server, group);
     }
 
     pub(super) fn spin_log(&mut self, server: usize, group: usize) {
-        let seat = &mut self.servers[server].seats[group];
-        if !seat.drive.log.is_idle() && !std::mem::replace(&mut seat.is_syncing, true) {
+        let slot = &mut self.servers[server].slots[group];
+        if !slot.drive.log.is_idle() && !std::mem::replace(&mut slot.is_syncing, true) {
             let delay = self.disk_dice.spread(1, self.layout.disk_delay);
             self.agenda.after(delay, Task::Sync { server, group });
         }
@@ -51,18 +51,18 @@ impl World {
 
     pub(super) fn step_log(&mut self, server: usize, group: usize) {
         let (now, is_running) = (self.now(), self.is_running(server));
-        let seat = &mut self.servers[server].seats[group];
-        seat.is_syncing = false;
-        if !is_running || seat.drive.health() == Health::Hung || seat.drive.log.awaits_room() {
+        let slot = &mut self.servers[server].slots[group];
+        slot.is_syncing = false;
+        if !is_running || slot.drive.health() == Health::Hung || slot.drive.log.awaits_room() {
             return;
         }
         marks::attribute(now, server);
-        if let Some(answer) = seat.drive.log.step(&mut self.disk_dice) {
-            if self.disk_dice.one_in(APPENDS_FOR_EACH_BACKUP) && seat.drive.log.has_state() {
-                seat.back_up();
+        if let Some(answer) = slot.drive.log.step(&mut self.disk_dice) {
+            if self.disk_dice.one_in(APPENDS_FOR_EACH_BACKUP) && slot.drive.log.has_state() {
+                slot.back_up();
             }
             let is_long =
-                seat.drive.log.appended_records() > self.layout.records_between_checkpoints;
+                slot.drive.log.appended_records() > self.layout.records_between_checkpoints;
             let (process, name) = (self.process(server), group_name(group));
             process.node.handle_append(process.clock(now), &name, answer);
             if is_long {
@@ -74,7 +74,7 @@ impl World {
     }
 
     pub(super) fn tell_of_room(&mut self, server: usize, group: usize) {
-        let is_full = self.servers[server].seats[group].drive.health() == Health::Full;
+        let is_full = self.servers[server].slots[group].drive.health() == Health::Full;
         if self.layout.durable && (!is_full || self.has_log(server, group)) {
             self.process(server).node.set_log_room(&group_name(group), !is_full);
             self.oracles[group].has_had_full_disk |= is_full;

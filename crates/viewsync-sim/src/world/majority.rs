@@ -10,7 +10,7 @@ use crate::violation::{Checked, require};
 /// The protocol's marks at the two ends of a minority.
 const MARKS: [Mark; 2] =
     ["cannot reach a majority, and refuses sends", "the majority is back in reach"];
-/// A running member of a minority takes a turn at least once a beat, so a longer gap is a pause.
+/// A running member of a minority takes a turn at least once a tick, so a longer gap is a pause.
 const LONGEST_GAP: Micros = 150 * MS;
 /// Two pongs and an answer, each as slow as any is waited for.
 const DELAY_MATTERS_FOR: Micros = 4_500 * MS;
@@ -44,7 +44,7 @@ impl MajorityWatch {
 
 impl World {
     /// A member cannot tell which part of a round trip was slow, so an answer may be as old as all of it,
-    /// and it stays fresh for two beats.
+    /// and it stays fresh for two ticks.
     fn longest_slow_answer(&self, server: usize, view: &View, evict_after: Micros) -> Micros {
         let since = self.now().saturating_sub(DELAY_MATTERS_FOR);
         let others = self.servers_of(view).into_iter().filter(|&other| other != server);
@@ -72,7 +72,7 @@ impl World {
         for group in self.groups() {
             let Some(status) = self.status(server, group) else { continue };
             let Some((me, view)) = status.me.zip(status.view) else { continue };
-            // Half a second with the default, since a slow network earns some patience.
+            // Half a second with the default, since a slow network lengthens the timeout.
             let evict_after = view.configuration.evict_after.as_micros() as u64;
             let usual = (evict_after * 5 / 2).min(500 * MS).max(evict_after);
             let slow = self.longest_slow_answer(server, &view, evict_after);

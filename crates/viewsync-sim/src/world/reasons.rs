@@ -8,7 +8,7 @@ use crate::marks::{server_name, tell};
 use crate::violation::{Checked, require};
 
 const LOOK_EVERY: Micros = 190 * MS;
-/// Several times as long as an attempt to form anew takes, when nobody holds it up.
+/// Several times as long as an attempt to recover takes, when nobody holds it up.
 const LONGEST_UNEXPLAINED: Micros = 2 * SECOND;
 
 impl World {
@@ -27,7 +27,7 @@ impl World {
     /// Ends the story of a failed run with what each server has of a group, and what it waits for.
     pub(crate) fn describe(&mut self, group: usize) {
         for server in self.servers() {
-            let (name, records) = (server_name(server), &self.servers[server].seats[group].records);
+            let (name, records) = (server_name(server), &self.servers[server].slots[group].records);
             let note = records
                 .note()
                 .legible()

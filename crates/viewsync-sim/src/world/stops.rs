@@ -34,7 +34,7 @@ impl World {
 
     /// Whether the server's disk has a saved state of the group, spent or not.
     pub fn has_saved_file(&self, server: usize, group: usize) -> bool {
-        self.servers[server].seats[group].drive.has_file()
+        self.servers[server].slots[group].drive.has_file()
     }
 
     /// Changes how a living server's disk treats its saved files.
@@ -44,10 +44,10 @@ impl World {
             && self.layout.durable
             && self.groups().any(|group| self.restored_server(group).is_some());
         let health = if is_one_too_many { Health::ReadOnly } else { health };
-        if self.is_alive(server) && self.servers[server].seats[0].drive.health() != health {
+        if self.is_alive(server) && self.servers[server].slots[0].drive.health() != health {
             self.announce(server, format_args!("has a disk that is {health:?}"));
             for group in self.groups() {
-                self.servers[server].seats[group].drive.set_health(health);
+                self.servers[server].slots[group].drive.set_health(health);
                 self.hinder(server, group);
                 self.tell_of_room(server, group);
                 self.spin_drive(server, group);
@@ -64,7 +64,7 @@ impl World {
 
     pub(super) fn finish_stop(&mut self, server: usize) {
         let is_done = |group| {
-            self.app(server, group).is_none() && self.servers[server].seats[group].drive.is_idle()
+            self.app(server, group).is_none() && self.servers[server].slots[group].drive.is_idle()
         };
         if self.is_stopping(server) && self.groups().all(is_done) {
             let next = self.process(server).stopping.take().and_then(|it| it.then_start);
@@ -75,10 +75,10 @@ impl World {
 
     /// Tells a new process of its saved file and its log.
     pub(super) fn find_saved_file(&mut self, server: usize, group: usize) {
-        let seat = &mut self.servers[server].seats[group];
-        let saved = seat.drive.find();
-        if seat.records.note().is_blank() && seat.drive.has_file() {
-            return seat.drive.restore(Default::default());
+        let slot = &mut self.servers[server].slots[group];
+        let saved = slot.drive.find();
+        if slot.records.note().is_blank() && slot.drive.has_file() {
+            return slot.drive.restore(Default::default());
         }
         if let Some((head, is_spent)) = saved {
             let known = self.process(server).node.know_saved(group_name(group), &head, is_spent);
@@ -95,33 +95,33 @@ impl World {
         request: FileRequest,
     ) {
         let group = self.group_named(group);
-        self.servers[server].seats[group].drive.ask(target, request);
+        self.servers[server].slots[group].drive.ask(target, request);
         self.spin_drive(server, group);
     }
 
     pub(super) fn spin_drive(&mut self, server: usize, group: usize) {
         self.spin_log(server, group);
-        let (now, seat) = (self.now(), &mut self.servers[server].seats[group]);
-        if seat.drive_at.is_none() && !seat.drive.is_idle() {
+        let (now, slot) = (self.now(), &mut self.servers[server].slots[group]);
+        if slot.drive_at.is_none() && !slot.drive.is_idle() {
             let due = now + self.disk_dice.spread(1, self.layout.disk_delay);
-            seat.drive_at = Some(due);
+            slot.drive_at = Some(due);
             self.agenda.at(due, Task::Drive { server, group });
         }
     }
 
     pub(super) fn step_drive(&mut self, server: usize, group: usize) {
         let (now, is_running) = (self.now(), self.is_running(server));
-        let seat = &mut self.servers[server].seats[group];
-        seat.drive_at = None;
-        if !is_running || seat.drive.health() == Health::Hung {
+        let slot = &mut self.servers[server].slots[group];
+        slot.drive_at = None;
+        if !is_running || slot.drive.health() == Health::Hung {
             return;
         }
         marks::attribute(now, server);
-        self.oracles[group].is_harmed |= seat.drive.health() == Health::Dead;
-        if self.layout.durable && seat.drive.health() == Health::Dead {
-            seat.rollback = seat.rollback.max(Some(Rollback::Note));
+        self.oracles[group].is_harmed |= slot.drive.health() == Health::Dead;
+        if self.layout.durable && slot.drive.health() == Health::Dead {
+            slot.rollback = slot.rollback.max(Some(Rollback::Note));
         }
-        if let Some(answer) = seat.drive.step() {
+        if let Some(answer) = slot.drive.step() {
             let process = self.process(server);
             process.node.handle_file(process.clock(now), &group_name(group), answer);
         }
@@ -138,23 +138,23 @@ impl World {
     /// The application has left. Its state must be on disk, unless a fault excuses that.
     pub(super) fn check_save(&mut self, server: usize, group: usize) -> Checked {
         self.check_outcome(server, group)?;
-        if self.app(server, group).is_some() && self.servers[server].seats[group].drive.has_file() {
-            self.servers[server].seats[group].back_up();
+        if self.app(server, group).is_some() && self.servers[server].slots[group].drive.has_file() {
+            self.servers[server].slots[group].back_up();
         }
         Ok(())
     }
 
     fn check_outcome(&self, server: usize, group: usize) -> Checked {
-        let (process, seat) = (&self.servers[server].process, &self.servers[server].seats[group]);
+        let (process, slot) = (&self.servers[server].process, &self.servers[server].slots[group]);
         let Some((process, app)) = process.as_ref().zip(self.app(server, group)) else {
             return Ok(());
         };
-        let (unsaved, has_file) = (process.node.unsaved(app.group), seat.drive.has_file());
+        let (unsaved, has_file) = (process.node.unsaved(app.group), slot.drive.has_file());
         let is_right = match unsaved {
             None => has_file || !app.had_state || app.may_retire,
             Some(Unsaved::NoDisk) => !self.layout.saves,
-            Some(Unsaved::NoSnapshot) => app.is_hindered || seat.pace > 0,
-            Some(Unsaved::WriteFailed) => app.is_hindered || seat.drive.health() != Health::Sound,
+            Some(Unsaved::NoSnapshot) => app.is_hindered || slot.pace > 0,
+            Some(Unsaved::WriteFailed) => app.is_hindered || slot.drive.health() != Health::Sound,
         };
         let name = server_name(server);
         require!(is_right, "stops-save", "{name} has saved nothing, and says {unsaved:?}");

@@ -345,7 +345,7 @@ fn a_member_that_installs_a_view_late_is_sent_again_what_it_had_to_drop() {
     assert_eq!(stage.count(DETOUR), turns);
 }
 
-/// A frame takes longer than a beat to cross, so the member greets again before it has had an answer.
+/// A frame takes longer than a tick to cross, so the member greets again before it has had an answer.
 #[test]
 fn what_a_broken_connection_has_lost_is_sent_again_only_once() {
     let mut layout = Layout::plain(2, Delivery::OnReceipt);

@@ -200,7 +200,7 @@ fn pauses_of_150_ms_cost_no_view_and_no_handshake() {
 }
 
 #[test]
-fn stalls_that_members_came_back_from_earn_patience_for_ten_seconds() {
+fn stalls_that_members_came_back_from_lengthen_the_timeout_for_ten_seconds() {
     let (mut stage, [a, b, c]) = Stage::of();
     stage.set_load(Some(Load { gap: 5 * MS, ..BUSY }));
     for pause in [190, 330, 550] {
@@ -287,7 +287,7 @@ fn a_congested_member_may_be_silent_for_longer_but_not_for_ever() {
 }
 
 #[test]
-fn patience_ends_with_the_congestion() {
+fn long_timeouts_end_with_the_congestion() {
     let (mut stage, [a, b, c]) = Stage::of();
     congest(&mut stage, c);
     stage.wait(10 * SECOND);
@@ -304,7 +304,7 @@ fn a_member_that_is_far_from_everyone_goes() {
     stage.until_view_of(&ranks[1..]);
 }
 
-/// The slow links earn patience, but it has a ceiling, and lasts for only ten seconds.
+/// The slow links lengthen the timeout, but that has a ceiling, and lasts for only ten seconds.
 #[test]
 fn nobody_goes_if_every_link_is_slow_but_one_that_is_far_afterwards_does() {
     let load = Some(Load { gap: 20 * MS, burst: 1, bytes: 16 });

@@ -1,4 +1,4 @@
-//! Servers that a group has left behind must not form it anew, and so some others wait for an order too.
+//! Servers that a group has left behind must not recover it, and so some others wait for an order too.
 
 use viewsync_proto::{Cause, Need, Origin};
 use viewsync_sim::{Disk, Path, SECOND};

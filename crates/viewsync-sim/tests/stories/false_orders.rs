@@ -54,7 +54,7 @@ fn a_survivor_of_the_forced_side_stops_the_side_that_it_called_gone() {
 }
 
 #[test]
-fn two_sides_that_have_both_lost_their_majority_do_not_form_anew_as_one() {
+fn two_sides_that_have_both_lost_their_majority_do_not_recover_as_one() {
     let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
     force_without(&mut stage, &[a, b, c], &[d, e]);
     [b, c, e].into_iter().for_each(|server| stage.crash(server));
@@ -362,7 +362,7 @@ fn part(stage: &mut Stage, one: &[usize], other: &[usize]) {
 }
 
 /// To the side that was called gone, it is an outsider until a file names it.
-/// That side also forms anew meanwhile, so its epoch is the later of the two.
+/// That side also recovers meanwhile, so its epoch is the later of the two.
 #[test]
 fn a_replaced_survivor_of_the_forced_side_stops_the_other_once_a_file_names_it() {
     let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();

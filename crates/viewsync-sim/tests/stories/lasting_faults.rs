@@ -32,7 +32,7 @@ const THROTTLES: [(Micros, Micros); 3] =
     [(85 * MS, 15 * MS), (150 * MS, 150 * MS), (120 * MS, 880 * MS)];
 
 /// Stalls that the group bears, and that leave every server as patient as it can be.
-fn earn_all_patience(stage: &mut Stage, everyone: &[usize]) {
+fn stretch_timeouts(stage: &mut Stage, everyone: &[usize]) {
     for stall in [150, 230, 350, 450, 650, 800].map(|it| it * MS) {
         for &stalled in &everyone[..2] {
             stage.pause(stalled, false);
@@ -50,7 +50,7 @@ fn a_member_that_is_stalled_again_and_again_still_finds_another_silent() {
     for (throttle, load) in THROTTLES.into_iter().flat_map(|it| [(it, None), (it, Some(STEADY))]) {
         for both in [false, true] {
             let (mut stage, everyone @ [a, b, c]) = Stage::of();
-            earn_all_patience(&mut stage, &everyone);
+            stretch_timeouts(&mut stage, &everyone);
             stage.set_load(load);
             stage.vanish(c);
             let stalled = if both { vec![a, b] } else { vec![b] };
@@ -67,7 +67,7 @@ fn a_member_that_is_stalled_again_and_again_still_finds_another_silent() {
 fn a_member_that_is_stalled_again_and_again_refuses_sends_once_it_is_cut_off() {
     for throttle in THROTTLES {
         let (mut stage, everyone @ [_, b, _]) = Stage::of();
-        earn_all_patience(&mut stage, &everyone);
+        stretch_timeouts(&mut stage, &everyone);
         stage.isolate(b);
         let refuses = |stage: &mut Stage| stage.try_send(b, false).is_err();
         assert!(throttle_until(&mut stage, &[b], throttle, refuses), "{throttle:?}");
@@ -120,8 +120,8 @@ fn with_a_cut_that_nobody_holds() -> (Stage, [usize; 2], usize) {
 fn installers_that_are_stalled_again_and_again_give_up_a_cut_that_nobody_holds() {
     for throttle in THROTTLES {
         let (mut stage, installers, _) = with_a_cut_that_nobody_holds();
-        let has_formed_anew = |stage: &mut Stage| stage.epochs() == 2;
-        assert!(throttle_until(&mut stage, &installers, throttle, has_formed_anew), "{throttle:?}");
+        let has_recovered = |stage: &mut Stage| stage.epochs() == 2;
+        assert!(throttle_until(&mut stage, &installers, throttle, has_recovered), "{throttle:?}");
     }
 }
 
@@ -500,7 +500,7 @@ fn a_slow_frame_gets_across_paths_that_are_thinner_or_nearer() {
     assert!(time_to_stable_over::<12>(0..12, 1 << 10, 5 * MS) < 20 * SECOND);
 }
 
-/// The sender's answers to a majority wait behind the frame, for longer than any patience.
+/// The sender's answers to a majority wait behind the frame, for longer than any timeout.
 #[test]
 fn a_sender_in_a_small_view_outlasts_its_slow_frame() {
     let took = time_to_stable_over::<5>(0..5, 4 << 10, 50 * MS);
@@ -706,7 +706,7 @@ fn a_path_that_fails_just_before_a_flush_costs_nobody_a_place() {
     {
         let (mut stage, everyone @ [coordinator, b, c, healthy, victim]) = Stage::of();
         if is_patient {
-            earn_all_patience(&mut stage, &[b, c, coordinator, healthy, victim]);
+            stretch_timeouts(&mut stage, &[b, c, coordinator, healthy, victim]);
         }
         stage.crash(victim);
         stage.until_it(coordinator, "began a ballot");

@@ -119,8 +119,8 @@ impl Storm {
     }
 
     /// Sells until a server takes such a step, and returns that server.
-    fn until(&mut self, patience: Micros, is_it: impl Fn(usize, Mark) -> bool) -> Option<usize> {
-        let (deadline, mut gap) = (self.stage.now() + patience, MS);
+    fn until(&mut self, timeout: Micros, is_it: impl Fn(usize, Mark) -> bool) -> Option<usize> {
+        let (deadline, mut gap) = (self.stage.now() + timeout, MS);
         while self.stage.now() < deadline {
             self.sell();
             let until = self.stage.now() + gap;
@@ -137,8 +137,8 @@ impl Storm {
     /// Follows the group for some steps. `odds` is how many of them pass for each fault.
     fn rage(&mut self, steps: u32, odds: u32) {
         for _ in 0..steps {
-            let patience = pick(&mut self.rng, &[5 * MS, 100 * MS, SECOND]);
-            let step = self.until(patience, |_, mark| STEPS.contains(&mark));
+            let timeout = pick(&mut self.rng, &[5 * MS, 100 * MS, SECOND]);
+            let step = self.until(timeout, |_, mark| STEPS.contains(&mark));
             let survivor = step.filter(|it| self.survivors.contains(it));
             // The survivors' own steps are few, and matter most.
             if self.rng.u32(..if survivor.is_some() { odds } else { 4 * odds }) == 0 {
@@ -164,8 +164,8 @@ impl Storm {
             ));
         }
         for (step, (mark, is_own)) in WAY_IN.into_iter().enumerate().take(last + 1) {
-            let patience = if step == 1 { 10 * MS } else { SECOND };
-            self.until(patience, |server, it| it == mark && (!is_own || server == learner));
+            let timeout = if step == 1 { 10 * MS } else { SECOND };
+            self.until(timeout, |server, it| it == mark && (!is_own || server == learner));
             (0..self.rng.u8(..6)).for_each(|_| self.sell());
             for (&survivor, &(stops_at, cut_at)) in self.survivors.iter().zip(&fates) {
                 if stops_at == step {

@@ -8,7 +8,7 @@ use crate::stage::Stage;
 
 const MINUTE: i64 = 60 * SECOND as i64;
 
-/// Restarts these servers together, and gives them time to form the group anew.
+/// Restarts these servers together, and gives them time to recover the group.
 fn reboot(stage: &mut Stage, servers: &[usize], disk: Disk) {
     servers.iter().for_each(|server| stage.crash(*server));
     servers.iter().for_each(|server| stage.start(*server, disk));
@@ -127,7 +127,7 @@ fn force_keeps_the_state_of_a_server_that_was_on_its_way_back_onto_the_roster() 
 fn a_sleepers_state_from_a_wrong_clock_does_not_overwrite_a_later_one() {
     let (mut stage, old @ [a, b, c], [sleeper]) = Stage::with_spares();
     let everyone = [a, b, c, sleeper];
-    let form_anew = |stage: &mut Stage, servers: &[usize], disk| {
+    let recover = |stage: &mut Stage, servers: &[usize], disk| {
         reboot(stage, servers, disk);
         stage.force_without(0, &[], &[sleeper]);
         stage.until_view_of(servers);
@@ -135,7 +135,7 @@ fn a_sleepers_state_from_a_wrong_clock_does_not_overwrite_a_later_one() {
     stage.edit(&everyone);
     stage.until_view_of(&everyone);
     everyone.into_iter().for_each(|server| stage.set_clock_error(server, 10 * MINUTE));
-    form_anew(&mut stage, &everyone, Disk::Kept);
+    recover(&mut stage, &everyone, Disk::Kept);
     stage.isolate(sleeper);
     stage.pause(sleeper, false);
     stage.edit(&old);
@@ -145,7 +145,7 @@ fn a_sleepers_state_from_a_wrong_clock_does_not_overwrite_a_later_one() {
     old.into_iter().for_each(|server| stage.set_clock_error(server, 0));
     let ahead = stage.view().id.epoch;
     (0..2).for_each(|_| old.into_iter().for_each(|server| stage.restart(server, Disk::Old)));
-    form_anew(&mut stage, &old, Disk::Old);
+    recover(&mut stage, &old, Disk::Old);
     assert!(stage.view().id.epoch < ahead);
     let sale = stage.send_until_stable(a);
 
@@ -230,7 +230,7 @@ fn the_state_of_another_identity_is_never_overwritten() {
     stage.wait_despite_the_operator(SECOND);
     stage.until_view_of(&[x, y]);
 
-    // The holder is asked to join the empty group while that runs, and then while it forms anew.
+    // The holder is asked to join the empty group while that runs, and then while it recovers.
     stage.resume(a);
     stage.edit(&[a, x, y]);
     stage.set_roster(b, 0, &[a, b]);

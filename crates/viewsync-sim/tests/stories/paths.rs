@@ -57,7 +57,7 @@ fn a_flush_and_a_join_go_around_the_coordinators_dead_paths() {
 }
 
 #[test]
-fn a_group_is_formed_anew_around_a_dead_path() {
+fn a_group_is_recovered_around_a_dead_path() {
     let (mut stage, everyone @ [a, b, _]) = Stage::of();
     everyone.into_iter().for_each(|server| stage.crash(server));
     stage.set_paths(&[a], &[b], Path::Cut);
@@ -347,7 +347,7 @@ fn a_relay_that_is_left_over_from_a_mended_path_costs_no_place_when_another_path
     }
 }
 
-/// Patience is for a member that does not answer. This one does, and its paths are known to be dead.
+/// The timeout is for a member that does not answer. This one does, and its paths are known to be dead.
 #[test]
 fn a_patient_group_does_not_wait_for_a_member_that_only_outsiders_can_reach() {
     for (back, phase) in (0..12).flat_map(|it| [(Path::Cut, it), (Path::Open, it)]) {

@@ -8,8 +8,8 @@ use viewsync_sim::{Disk, Layout, MS, Micros, Path, SECOND};
 use crate::stage::Stage;
 
 /// All but one member restart as a learner is being admitted, and that leaves and asks to join again.
-/// Returns how long the group takes to form anew, if `meanwhile` happens to one of the others.
-fn time_to_form_anew_beside_a_leaver(meanwhile: impl Fn(&mut Stage, usize)) -> Micros {
+/// Returns how long the group takes to recover, if `meanwhile` happens to one of the others.
+fn time_to_recover_beside_a_leaver(meanwhile: impl Fn(&mut Stage, usize)) -> Micros {
     let (mut stage, everyone @ [_, b, c, d, leaver]) = Stage::of();
     stage.restart(leaver, Disk::Kept);
     stage.until_it(leaver, "a learner is ready to be admitted");
@@ -31,8 +31,8 @@ fn time_to_form_anew_beside_a_leaver(meanwhile: impl Fn(&mut Stage, usize)) -> M
 /// The second step is a fault of its own, and yet the time is counted from the first.
 #[test]
 fn a_learners_slow_leave_and_a_founders_lost_round_fit_in_five_seconds_together() {
-    let alone = time_to_form_anew_beside_a_leaver(|_, _| {});
-    let together = time_to_form_anew_beside_a_leaver(|stage, other| {
+    let alone = time_to_recover_beside_a_leaver(|_, _| {});
+    let together = time_to_recover_beside_a_leaver(|stage, other| {
         stage.until_anyone("began the second round of forming anew");
         stage.leave(other, 0);
         stage.join(other, 0);

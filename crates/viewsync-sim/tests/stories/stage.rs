@@ -8,8 +8,8 @@ use viewsync_sim::{
     Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, Wiring, World,
 };
 
-/// Promise 5, which is also all the patience that a story has.
-const PATIENCE: Micros = 5 * SECOND;
+/// Promise 5, which is also the longest that a story waits.
+const TIMEOUT: Micros = 5 * SECOND;
 
 pub struct Stage(World);
 
@@ -114,7 +114,7 @@ impl Stage {
     #[track_caller]
     pub fn force_as_printed(&mut self, gone: &[usize]) {
         let silent = Vec::from_iter(gone.iter().map(|&server| (server, Why::Silent)));
-        let is_printed = (0..PATIENCE / SECOND).any(|_| {
+        let is_printed = (0..TIMEOUT / SECOND).any(|_| {
             self.wait(SECOND);
             let obstacle = self.judge(0, Some(&Order::Force { gone: [].into() })).err();
             self.named(&obstacle.map_or(Vec::new(), |it| it.waiting_for)) == silent
@@ -283,7 +283,7 @@ impl Stage {
 
     #[track_caller]
     pub fn until(&mut self, holds: impl Fn(&Stage) -> bool) {
-        let deadline = self.now() + PATIENCE;
+        let deadline = self.now() + TIMEOUT;
         while !holds(self) {
             assert!(self.now() < deadline, "it did not come true; the views: {:?}", self.views());
             self.wait(MS / 4);
@@ -305,7 +305,7 @@ impl Stage {
     /// is then on the wire, and has reached nobody.
     #[track_caller]
     pub fn until_anyone(&mut self, mark: Mark) -> usize {
-        let deadline = self.now() + PATIENCE;
+        let deadline = self.now() + TIMEOUT;
         loop {
             match self.advance(deadline).unwrap() {
                 Some((server, reached)) if reached == mark => return server,

@@ -291,7 +291,7 @@ fn a_survivor_has_its_old_state_or_the_founders_whenever_the_founder_crashes() {
 }
 
 #[test]
-fn nothing_forms_anew_while_the_only_state_is_being_loaded_even_by_force() {
+fn nothing_recovers_while_the_only_state_is_being_loaded_even_by_force() {
     let (mut stage, sale) = feed_the_only_other_survivor(with_a_disk(5));
     stage.until_it(1, "a learner holds a whole snapshot");
     stage.set_pace(1, 0, MS);
@@ -498,7 +498,7 @@ fn the_only_state_is_not_given_up_for_being_on_a_disk_that_hangs() {
 
 /// It is asked to confirm the new epoch or, if it is paused meanwhile, finds that running.
 #[test]
-fn a_snapshot_is_loaded_to_its_end_although_the_group_forms_anew_meanwhile() {
+fn a_snapshot_is_loaded_to_its_end_although_the_group_recovers_meanwhile() {
     for is_asked in [true, false] {
         let (mut stage, sale) = with_a_large_state_in::<3>(with_a_disk(3));
         stage.pause(2, false);

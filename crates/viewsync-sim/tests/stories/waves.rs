@@ -94,7 +94,7 @@ fn a_send_that_meets_a_late_word_about_an_earlier_one_goes_at_once() {
 }
 
 #[test]
-fn a_lone_sender_of_any_rank_waits_for_no_beat_and_no_other_root() {
+fn a_lone_sender_of_any_rank_waits_for_no_batch_interval_and_no_other_root() {
     for (delivery, hops) in [(Delivery::OnReceipt, 4), (Delivery::Safe, 8)] {
         let (mut stage, ranks) = after_load(delivery);
         for sender in ranks {
@@ -108,7 +108,7 @@ fn a_lone_sender_of_any_rank_waits_for_no_beat_and_no_other_root() {
 }
 
 #[test]
-fn senders_that_share_a_root_wait_for_one_beat_at_most() {
+fn senders_that_share_a_root_wait_for_one_batch_interval_at_most() {
     let (mut stage, ranks) = Stage::of::<14>();
     stage.crash(ranks[0]);
     stage.until_view_of(&ranks[1..]);
@@ -131,7 +131,7 @@ fn many_senders_cost_little_more_than_one() {
 }
 
 #[test]
-fn the_first_send_of_a_large_view_waits_for_no_beat() {
+fn the_first_send_of_a_large_view_waits_for_no_batch_interval() {
     let (mut stage, ranks) = Stage::of::<15>();
     stage.crash(ranks[14]);
     stage.until_it(ranks[13], "installed a view");

@@ -25,12 +25,12 @@ pub(super) struct GroupLog {
     log: Log,
     writer: Mutex<Option<Writer>>,
     upkeep: Mutex<Option<Upkeep>>,
-    books: Mutex<Books>,
+    accounting: Mutex<Accounting>,
     pub meter: Mutex<Meter>,
 }
 
 #[derive(Debug, Default)]
-struct Books {
+struct Accounting {
     sizes: Sizes,
     /// The latest, with the bytes that had been appended by then.
     mark: Option<(Position, u64)>,
@@ -55,9 +55,9 @@ pub(super) struct Appended {
 
 impl GroupLog {
     pub fn new(dir: Arc<RealDir>, group: &Name) -> GroupLog {
-        let (writer, upkeep, books, meter) = Default::default();
+        let (writer, upkeep, accounting, meter) = Default::default();
         let log = Log::new(dir.clone(), group);
-        GroupLog { group: group.clone(), dir, log, writer, upkeep, books, meter }
+        GroupLog { group: group.clone(), dir, log, writer, upkeep, accounting, meter }
     }
 
     /// Opens the log, before any other call. `None` if it holds nothing.
@@ -75,7 +75,7 @@ impl GroupLog {
         if !self.take_up(opened, &mut writer, false)? {
             return Ok(None);
         }
-        lock(&self.books).sizes.appended_bytes = bytes;
+        lock(&self.accounting).sizes.appended_bytes = bytes;
         Ok(summary)
     }
 
@@ -105,13 +105,13 @@ impl GroupLog {
         let mut sizes = Sizes::default();
         sizes.checkpoint_bytes = upkeep.read()?.0.file_bytes()?;
         (*writer, *lock(&self.upkeep)) = (Some(new), Some(upkeep));
-        *lock(&self.books) = Books { sizes, ..Books::default() };
+        *lock(&self.accounting) = Accounting { sizes, ..Accounting::default() };
         Ok(true)
     }
 
     fn close(&self, writer: &mut Option<Writer>) {
         (*writer, *lock(&self.upkeep)) = (None, None);
-        *lock(&self.books) = Books::default();
+        *lock(&self.accounting) = Accounting::default();
         self.set_shortage(None);
     }
 
@@ -152,10 +152,10 @@ impl GroupLog {
         }
         let only = Some(synced).filter(|&it| it < all.len());
         let mark = (is_marked && only.is_none()).then(|| writer.commit()).transpose()?;
-        let mut books = lock(&self.books);
-        books.sizes.appended_bytes += bytes_in(&all[..synced]);
-        books.mark = mark.map(|it| (it, books.sizes.appended_bytes)).or(books.mark);
-        Ok(Appended { only, needs_tending: writer.room_bytes() < books.sizes.ahead_bytes() })
+        let mut accounting = lock(&self.accounting);
+        accounting.sizes.appended_bytes += bytes_in(&all[..synced]);
+        accounting.mark = mark.map(|it| (it, accounting.sizes.appended_bytes)).or(accounting.mark);
+        Ok(Appended { only, needs_tending: writer.room_bytes() < accounting.sizes.ahead_bytes() })
     }
 
     /// Takes the room that the log will soon need.
@@ -165,26 +165,26 @@ impl GroupLog {
 
     /// Returns whether there are more spare segments to delete. Until they are gone, they are the next checkpoint's room.
     fn tend_once(&self, upkeep: &mut Upkeep) -> bool {
-        let most_spare_bytes = lock(&self.books).sizes.most_spare_bytes();
+        let most_spare_bytes = lock(&self.accounting).sizes.most_spare_bytes();
         let has_spares = upkeep.trim_spares(most_spare_bytes).unwrap_or(false);
-        let mut books = lock(&self.books);
-        books.sizes.set_replay_bytes(upkeep.replay_bytes());
-        let mut least = books.sizes.least_room();
+        let mut accounting = lock(&self.accounting);
+        accounting.sizes.set_replay_bytes(upkeep.replay_bytes());
+        let mut least = accounting.sizes.least_room();
         // More than it needs, so that this is seldom done, and so that a checkpoint can avert a shortage.
-        let is_low = books.is_tight || upkeep.room_bytes() < least.log_bytes;
+        let is_low = accounting.is_tight || upkeep.room_bytes() < least.log_bytes;
         let mut ample = Room {
             checkpoint_bytes: least.checkpoint_bytes + least.log_bytes,
             log_bytes: if is_low { 2 * least.log_bytes } else { least.log_bytes },
         };
-        if books.checkpoint.is_some() || has_spares {
+        if accounting.checkpoint.is_some() || has_spares {
             (least.checkpoint_bytes, ample.checkpoint_bytes) = (0, 0);
         }
-        drop(books);
+        drop(accounting);
 
         let is_tight = upkeep.make_room(ample).is_err();
         let shortage = is_tight.then(|| upkeep.make_room(least).err()).flatten();
         let (used_bytes, free_bytes) = (upkeep.disk_bytes(), self.dir.free_bytes().unwrap_or(0));
-        lock(&self.books).is_tight = is_tight;
+        lock(&self.accounting).is_tight = is_tight;
         self.set_shortage(shortage.as_ref());
         let totals = &mut lock(&self.meter).totals;
         (totals.used_bytes, totals.free_bytes) = (used_bytes, free_bytes);
@@ -205,7 +205,7 @@ impl GroupLog {
     }
 
     pub fn wants_a_checkpoint(&self, snapshot_bytes: u64) -> bool {
-        let Books { sizes, checkpoint, is_tight, .. } = &*lock(&self.books);
+        let Accounting { sizes, checkpoint, is_tight, .. } = &*lock(&self.accounting);
         checkpoint.is_none()
             && (sizes.is_checkpoint_due(snapshot_bytes) || *is_tight && sizes.has_slack())
     }
@@ -213,21 +213,22 @@ impl GroupLog {
     pub fn write(&self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {
         let written = self.with_upkeep(|upkeep| {
             if is_first {
-                let mark = lock(&self.books).mark.take();
+                let mark = lock(&self.accounting).mark.take();
                 let (from, covered_bytes) = mark.ok_or(io::Error::other("the log has no mark"))?;
-                lock(&self.books).checkpoint = Some(Checkpoint { covered_bytes, written_bytes: 0 });
+                lock(&self.accounting).checkpoint =
+                    Some(Checkpoint { covered_bytes, written_bytes: 0 });
                 upkeep.begin_checkpoint(from)?;
             }
-            if let Some(checkpoint) = &mut lock(&self.books).checkpoint {
+            if let Some(checkpoint) = &mut lock(&self.accounting).checkpoint {
                 checkpoint.written_bytes += bytes_in(records);
             }
             records.iter().try_for_each(|it| upkeep.add_to_checkpoint(it))?;
             if is_last { self.finish_checkpoint(upkeep) } else { Ok(()) }
         });
         if let Err(error) = &written {
-            let mut books = lock(&self.books);
-            let overflowed = books.checkpoint.take().filter(|_| is_full(error));
-            overflowed.inspect(|it| books.sizes.overflow_bytes = it.written_bytes);
+            let mut accounting = lock(&self.accounting);
+            let overflowed = accounting.checkpoint.take().filter(|_| is_full(error));
+            overflowed.inspect(|it| accounting.sizes.overflow_bytes = it.written_bytes);
             lock(&self.meter).checkpoint_failure.get_or_insert_with(|| error.to_string());
         }
         if is_last || written.is_err() {
@@ -238,7 +239,7 @@ impl GroupLog {
 
     fn finish_checkpoint(&self, upkeep: &mut Upkeep) -> io::Result<()> {
         upkeep.finish_checkpoint()?;
-        let Books { sizes, mark, checkpoint, .. } = &mut *lock(&self.books);
+        let Accounting { sizes, mark, checkpoint, .. } = &mut *lock(&self.accounting);
         let Checkpoint { covered_bytes, written_bytes } = checkpoint.take().expect("it was begun");
         (sizes.checkpoint_bytes, sizes.overflow_bytes) = (written_bytes, 0);
         sizes.appended_bytes -= covered_bytes;
@@ -252,14 +253,14 @@ impl GroupLog {
 
     pub fn cancel(&self) {
         lock(&self.upkeep).iter_mut().for_each(Upkeep::cancel_checkpoint);
-        lock(&self.books).checkpoint = None;
+        lock(&self.accounting).checkpoint = None;
         self.tend();
     }
 
     pub fn read(&self) -> io::Result<Reading> {
         self.open(&mut lock(&self.writer), false)?;
         let (checkpoint, replay) = self.with_upkeep(|it| it.read())?;
-        let bytes = checkpoint.file_bytes()? + lock(&self.books).sizes.appended_bytes;
+        let bytes = checkpoint.file_bytes()? + lock(&self.accounting).sizes.appended_bytes;
         Ok(Reading::new(Store::Log, checkpoint.chain(records_of(replay)), bytes))
     }
 

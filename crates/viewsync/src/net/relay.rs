@@ -26,7 +26,7 @@ impl Network {
         let first_hop = via.map_or(server, |relay| &relay.server);
         let (mut stream, address) = link.unless_closed(self.connect(first_hop)).await?;
         link.set_segment_bytes(socket::segment_bytes(&stream)?)?;
-        link.trial = Some((address, socket::Impatience::with(&stream)));
+        link.trial = Some((address, socket::TcpUserTimeout::with(&stream)));
         if let Some(relay) = via {
             link.unless_closed(stream.write_all(&relay.pass.to_bytes())).await?;
         }

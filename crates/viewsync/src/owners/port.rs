@@ -21,7 +21,7 @@ const BEHIND_AFTER: Duration = Duration::from_millis(100);
 /// so that it can also run in a simulator. Any other uses [`Owners`](super::Owners). Dropping it leaves the group.
 pub struct Port {
     events: Events,
-    notes: Inbox,
+    notices: Inbox,
     timer: Option<Pin<Box<Sleep>>>,
     /// When it first gave way with events still to read, since it last found none.
     backlog_since: Option<Instant>,
@@ -40,9 +40,9 @@ impl Port {
     /// As [`Server::join`].
     pub fn join(server: &Server, group: &str) -> Result<Port, Error> {
         let (group, events) = server.join(group)?;
-        let (channel, notes) = server.channel(&format!("viewsync/owners/{}", group.name()));
+        let (channel, notices) = server.channel(&format!("viewsync/owners/{}", group.name()));
         let outlet = Outlet { group, channel, reader: Waker::noop().clone(), room: None };
-        Ok(Port { events, notes, timer: None, backlog_since: None, outlet })
+        Ok(Port { events, notices, timer: None, backlog_since: None, outlet })
     }
 
     /// The group, for [`Group::report`] and [`Group::leave`].
@@ -76,7 +76,7 @@ impl Port {
     }
 
     /// Call it when there is no event. It hands over each note, and whether the application has long had a backlog.
-    pub fn take_notes(
+    pub fn take_notices(
         &mut self,
         cx: &mut Context<'_>,
         mut each: impl FnMut(&mut dyn Network, &Request, bool),
@@ -84,14 +84,14 @@ impl Port {
         let since = || self.backlog_since.unwrap_or_else(Instant::now);
         self.backlog_since = (!self.events.is_drained()).then(since);
         let is_behind = self.backlog_since.is_some_and(|since| since.elapsed() >= BEHIND_AFTER);
-        // Events may have used up the task's turn, and notes must not wait for a backlog to end.
-        let notes = poll_fn(|cx| {
-            while let Poll::Ready(Some(note)) = self.notes.poll_next(cx) {
-                each(&mut self.outlet, &note, is_behind);
+        // Events may have used up the task's turn, and notices must not wait for a backlog to end.
+        let notices = poll_fn(|cx| {
+            while let Poll::Ready(Some(notice)) = self.notices.poll_next(cx) {
+                each(&mut self.outlet, &notice, is_behind);
             }
             Poll::Ready(())
         });
-        let _ = pin!(tokio::task::unconstrained(notes)).poll(cx);
+        let _ = pin!(tokio::task::unconstrained(notices)).poll(cx);
     }
 
     /// Ready at this deadline, or at an earlier one that it was given. A timer that rings too soon costs less than
@@ -147,8 +147,8 @@ impl Network for Outlet {
         Box::new(self.group.barrier(view))
     }
 
-    fn tell(&mut self, server: &Name, note: Bytes) {
-        self.channel.send(server, note);
+    fn tell(&mut self, server: &Name, notice: Bytes) {
+        self.channel.send(server, notice);
     }
 
     fn lateness(&self) -> Duration {

@@ -20,7 +20,7 @@ pub const SECOND_LOOK_AFTER: Duration = Duration::from_millis(1200);
 
 const CHANNEL: &str = "viewsync: standings";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const MOST_AT_ONCE: usize = 16;
 
 impl Server {
@@ -55,7 +55,7 @@ impl Server {
         };
         let order = Order::Init { absent: absent.iter().map(named).collect::<Result<_, _>>()? };
 
-        let (roster, deadline) = (spec.roster.iter().collect(), Instant::now() + PATIENCE);
+        let (roster, deadline) = (spec.roster.iter().collect(), Instant::now() + TIMEOUT);
         loop {
             let error = match self.look(&spec.name, &order, &roster).await {
                 Ok(None) => return Ok(()),

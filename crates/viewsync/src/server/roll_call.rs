@@ -36,7 +36,7 @@ use crate::state::Hold;
 const CHANNEL: &str = "viewsync: roll call";
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// For groups that have run, and have lost too much to form anew unasked.
+/// For groups that have run, and have lost too much to recover unasked.
 const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_millis(500);
 /// The least time between two calls. It doubles while a group stays unstarted, but stays well below
 /// the time for which a start is permitted, so that the permits of a roster overlap.

@@ -58,7 +58,7 @@ impl Server {
 }
 
 impl ServerBuilder {
-    // Gains: a stop loses nothing, groups form anew with fewer orders after crashes, and a survivor
+    // Gains: a stop loses nothing, groups recover with fewer orders after crashes, and a survivor
     // can rejoin a group of any size. Off because only the operator can name a directory. Turn it on
     // for every server that holds real data. See journal/2027-01-08-saving-at-a-stop.md.
     /// Gives the server a directory of its own, which is made with mode 0700 if need be. With one, the

@@ -11,7 +11,7 @@ use viewsync_proto::{
     Unsaved, ViewId,
 };
 
-use super::{Chore, State};
+use super::{State, Task};
 use crate::answer::Answer;
 use crate::app_state::AppState;
 use crate::error::Error;
@@ -110,8 +110,7 @@ impl State {
         self.unsaved.remove(group);
         self.notes.remove(group);
         self.noted.send_replace(());
-        self.chores
-            .retain(|it| !matches!(it, Chore::Remember { group: name, .. } if name == group));
+        self.tasks.retain(|it| !matches!(it, Task::Remember { group: name, .. } if name == group));
     }
 
     pub fn set_app_state(&mut self, id: GroupId, app_state: AppState) {
@@ -243,7 +242,7 @@ impl State {
         Poll::Pending
     }
 
-    /// A [`Chore::Remember`](super::Chore::Remember) is done, or has been waited for long enough.
+    /// A [`Task::Remember`](super::Task::Remember) is done, or has been waited for long enough.
     pub fn note_written(&mut self, now: Time, id: GroupId) {
         if let Some(slot) = self.groups.get_mut(&id) {
             slot.note_writes -= 1;

@@ -170,7 +170,7 @@ async fn a_server_that_is_restored_from_before_a_move_waits_for_an_order() {
 }
 
 #[tokio::test]
-async fn a_rebooted_group_forms_anew_once_every_server_answers_and_a_retired_one_is_no_obstacle() {
+async fn a_rebooted_group_recovers_once_every_server_answers_and_a_retired_one_is_no_obstacle() {
     let mut cluster = Cluster::of(&ALL);
     let _replicas: [_; 3] = cluster.form().await;
     cluster.change(|fleet| fleet.group(GROUP, ["b", "c"]));

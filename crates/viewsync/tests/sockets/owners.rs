@@ -121,7 +121,7 @@ fn share_a_view(apps: &[App]) -> bool {
         && apps.iter().all(|it| it.view() == apps[0].view())
 }
 
-/// In order of rank, so the owner is first, its successor second and the witness third.
+/// In order of rank, so the owner is first, its successor second and the arbiter third.
 async fn form(
     cluster: &mut Cluster,
     names: &[&'static str],
@@ -476,7 +476,7 @@ async fn a_joiner_that_is_given_an_empty_snapshot_turns_to_another_donor() {
     assert_eq!(state, "state");
 }
 
-/// If it claimed one, the group could be formed anew from its empty state.
+/// If it claimed one, the group could be recovered from its empty state.
 #[tokio::test]
 async fn a_joiner_that_has_refused_a_snapshot_claims_no_state() {
     let mut cluster = Cluster::of(&["a", "b", "c"]);
@@ -507,7 +507,7 @@ async fn a_joiner_that_has_refused_a_snapshot_claims_no_state() {
     assert_eq!(soon(refuse).await.state_as_of, None);
 }
 
-/// The deputies take every message and confirm none, as when only their notes are held up.
+/// The followers take every message and confirm none, as when only their notices are held up.
 #[tokio::test]
 async fn an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place() {
     let mut cluster = Cluster::of(&["a", "b", "c"]).with_settings(PATIENT_MS, 8);
@@ -515,8 +515,8 @@ async fn an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place
     let policy = |_: &View| Policy { settle_at: Stage::Committed, partitions: None };
     let mut owners = Owners::join_with(&server, GROUP, policy).unwrap();
     for name in ["b", "c"] {
-        let deputy = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
-        let (_, mut events) = deputy.join(GROUP).unwrap();
+        let follower = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
+        let (_, mut events) = follower.join(GROUP).unwrap();
         tokio::spawn(async move { while events.next().await.is_some() {} });
     }
     while owners.assignment().is_none_or(|it| it.view().members.len() < 3) {

@@ -1,4 +1,4 @@
-//! Forming anew, by itself or by `force`. Its two rounds are one step, on the strength of forming.pml.
+//! Recovery, by itself or by `force`. Its two rounds are one step, on the strength of forming.pml.
 //!
 //! It may happen at any moment, so safety owes nothing to rule 8. Orders are true: a server that is
 //! called gone has stopped.

@@ -5,7 +5,7 @@ use crate::options::Options;
 use crate::set::Set;
 use crate::state::{State, View, ViewId};
 
-/// The answers of the servers that take part in forming anew, of which some have a state.
+/// The answers of the servers that take part in recovery, of which some have a state.
 pub struct Answers<'a> {
     state: &'a State,
     options: &'a Options,

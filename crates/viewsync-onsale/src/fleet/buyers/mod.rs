@@ -24,7 +24,7 @@ pub use self::record::{Answer, Record};
 use super::clock::Clock;
 use super::plan::{Buyers, OVERLOAD, Plan};
 use crate::front_end::{Failure, FrontEnd};
-use crate::sale::{Buyer, GIVE_UP_AFTER, PATIENCE, RETRY_AFTER};
+use crate::sale::{Buyer, GIVE_UP_AFTER, RETRY_AFTER, TIMEOUT};
 
 /// Beyond this, arrivals wait their turn, and that wait counts. An overload run has no such mercy.
 const MOST_WAITING: usize = 200_000;
@@ -138,7 +138,7 @@ impl Crowd<'_> {
             waiting.attempts == 0 && self.plan.is_harmed(server, waiting.request.due_s);
         waiting.attempts += 1;
         let (id, until_s) =
-            (self.oldest_id + self.attempts.len() as u64, now_s + PATIENCE.as_secs_f64());
+            (self.oldest_id + self.attempts.len() as u64, now_s + TIMEOUT.as_secs_f64());
         let Request { seat, buyer, .. } = waiting.request;
         let sent = self.lines[server].send(Attempt { id, seat, buyer, until_s });
         sent.expect("a line lasts as long as the crowd");

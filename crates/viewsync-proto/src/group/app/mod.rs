@@ -27,8 +27,8 @@ pub(crate) struct App {
     /// A member counts itself in a gate's barrier, so that waits until its view is on disk.
     pub holds_gate: bool,
     pub is_disk_full: bool,
-    /// The beat that the traffic last called for.
-    pub beat: std::time::Duration,
+    /// The batch interval that the traffic last called for.
+    pub batch_interval: std::time::Duration,
     pub uses_reserve: bool,
 }
 
@@ -38,7 +38,7 @@ impl App {
         App {
             holds_gate: false,
             is_disk_full: false,
-            beat: Default::default(),
+            batch_interval: Default::default(),
             uses_reserve: false,
             inbox,
             outbox: Outbox::new(settings),

@@ -1,10 +1,10 @@
-//! The questions that this member has put to one other, and the answers.
+//! The probes that this member has sent to one other, and the answers.
 //!
-//! Silence is counted from a question, and only a timely answer ends it. So one test covers a member
-//! that is down, paused, mute, deaf or too far away. A question carries the time on its author's
+//! Silence is counted from a probe, and only a timely answer ends it. So one test covers a member
+//! that is down, paused, mute, deaf or too far away. A probe carries the time on its author's
 //! clock, since a frame's arrival says nothing of its age: when a cut heals, a frozen peer's kernel
 //! delivers all that was held up. That clock may have stood still, with the whole machine. So after a
-//! silence it takes a second answer, to a question that followed the first, to show that a member is back.
+//! silence it takes a second answer, to a probe that followed the first, to show that a member is back.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::group::context::Context;
 use crate::ranks::Ranks;
 use crate::time::{Time, Uptime};
 use crate::timing::Timing;
-use crate::wire::Opinion;
+use crate::wire::HealthReport;
 
 #[derive(Clone, Default)]
 pub(super) struct Contact {
@@ -24,22 +24,22 @@ pub(super) struct Contact {
     heard_since: Time,
     /// When chunks or acknowledgements last came from it.
     pub data_at: Uptime,
-    /// Its latest opinion, and when that came.
-    pub opinion: Option<(Time, Opinion)>,
+    /// Its latest health report, and when that came.
+    pub report: Option<(Time, HealthReport)>,
     /// Those whom that finds crashed, as this member has ever since. No stall makes it forget this.
     pub finds_crashed: Ranks,
     /// How long its latest answer took, in time or not.
     pub round_trip: Duration,
-    /// Its latest question that has not been answered.
-    pub question: Option<u64>,
+    /// Its latest probe that has not been answered.
+    pub probe: Option<u64>,
     asked_at: Option<Time>,
-    /// The time that the latest question carried, which unlike that is never forgotten.
-    latest_question: Time,
+    /// The time that the latest probe carried, which unlike that is never forgotten.
+    latest_probe: Time,
     /// Since when it has owed a timely answer.
     pub owed_since: Option<Uptime>,
-    /// When the newest question was asked that it has answered. It was running after that.
+    /// When the newest probe was sent that it has answered. It was running after that.
     answered: Option<Time>,
-    /// The latest question that had been asked when it first answered, in this view or after an absence.
+    /// The latest probe that had been sent when it first answered, in this view or after an absence.
     back_after: Option<Time>,
 }
 
@@ -56,23 +56,23 @@ impl Contact {
         self.heard_at.is_some_and(|at| now - at < timing.break_in_hearing())
     }
 
-    /// Whether its frames have kept coming ever since the question that it last answered. They do on a
+    /// Whether its frames have kept coming ever since the probe that it last answered. They do on a
     /// long path, where an answer takes just as long as one that a cut has held up.
     pub fn is_heard_throughout(&self, now: Time, timing: Timing) -> bool {
         self.is_still_heard(now, timing) && self.answered >= Some(self.heard_since)
     }
 
-    /// When it may be asked again, if questions are to be `gap` apart.
-    pub fn next_question_at(&self, gap: Duration) -> Time {
+    /// When it may be asked again, if probes are to be `gap` apart.
+    pub fn next_probe_at(&self, gap: Duration) -> Time {
         self.asked_at.map_or(Time::default(), |at| at + gap)
     }
 
     pub fn ask(&mut self, now: Time, owed_since: Uptime) {
-        (self.asked_at, self.latest_question) = (Some(now), now);
+        (self.asked_at, self.latest_probe) = (Some(now), now);
         self.owed_since.get_or_insert(owed_since);
     }
 
-    /// The last question may have been lost, so the next need not wait.
+    /// The last probe may have been lost, so the next need not wait.
     pub fn ask_again(&mut self) {
         self.asked_at = None;
     }
@@ -82,17 +82,17 @@ impl Contact {
         &mut self,
         cx: &Context,
         asked: Time,
-        patience: Duration,
+        timeout: Duration,
     ) -> Option<Uptime> {
         if asked > cx.now {
             return None;
         }
         self.round_trip = cx.arrived_at() - asked;
-        if self.round_trip >= patience {
+        if self.round_trip >= timeout {
             return None;
         }
         self.answered = self.answered.max(Some(asked));
-        self.back_after.get_or_insert(self.latest_question);
+        self.back_after.get_or_insert(self.latest_probe);
         self.owed_since.take()
     }
 
@@ -102,11 +102,11 @@ impl Contact {
     }
 
     /// Whether it has answered, and has not been asked since.
-    pub fn is_due_a_second_question(&self) -> bool {
-        self.back_after == Some(self.latest_question)
+    pub fn is_due_a_second_probe(&self) -> bool {
+        self.back_after == Some(self.latest_probe)
     }
 
-    /// Whether it has answered a question that was asked after an answer of its own had come.
+    /// Whether it has answered a probe that was sent after an answer of its own had come.
     pub fn has_answered_twice(&self) -> bool {
         self.back_after.is_some() && self.answered > self.back_after
     }

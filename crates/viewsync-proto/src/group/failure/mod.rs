@@ -2,13 +2,13 @@
 
 mod contact;
 mod detector;
-mod pace;
-mod paces;
-mod questions;
+mod lag;
+mod lags;
+mod probes;
 mod streaks;
 mod verdict;
 
 pub(crate) use detector::{Detector, Introspection};
-pub(crate) use pace::Progress;
-pub(crate) use paces::Paces;
+pub(crate) use lag::Progress;
+pub(crate) use lags::Lags;
 pub(crate) use verdict::Verdict;

@@ -27,17 +27,17 @@ pub(super) struct Streaks(BTreeMap<Rank, Streak>);
 impl Streaks {
     /// While the group `is_overloaded`, a streak goes on but does not grow.
     ///
-    /// A streak outlasts a short gap, since a throttled server may have no fresh opinions when it
+    /// A streak outlasts a short gap, since a throttled server may have no fresh health reports when it
     /// wakes. It outlasts a stall too, but a long one adds no more than a short gap would, since
     /// everyone may have shared it.
     pub fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) {
-        let short_gap = cx.timing().opinion_lasts(Duration::ZERO);
+        let short_gap = cx.timing().health_report_lasts(Duration::ZERO);
         self.0.retain(|_, it| cx.uptime() < it.lapses_at);
         for rank in found.iter() {
             let streak = self.0.entry(rank).or_insert(Streak { last: cx.now, ..Streak::default() });
             let gap = (cx.now - streak.last).min(short_gap);
             (streak.last, streak.is_inherited) = (cx.now, false);
-            streak.lapses_at = cx.uptime() + cx.timing().opinion_lasts(cx.lateness());
+            streak.lapses_at = cx.uptime() + cx.timing().health_report_lasts(cx.lateness());
             streak.counted += if is_overloaded { Duration::ZERO } else { gap };
         }
     }
@@ -69,7 +69,7 @@ impl Streaks {
     pub fn complete(&self, cx: &Context) -> Ranks {
         let is_complete = |it: &Streak| {
             !it.is_inherited
-                && cx.now - it.last < cx.timing().opinion_lasts(Duration::ZERO)
+                && cx.now - it.last < cx.timing().health_report_lasts(Duration::ZERO)
                 && it.counted >= cx.timing().streak_borne()
         };
         self.0.iter().filter(|(_, streak)| is_complete(streak)).map(|(&rank, _)| rank).collect()

@@ -1,9 +1,9 @@
-//! From everyone's opinions to who should go. Pure arithmetic, so members who have heard the same
-//! opinions reach the same verdict without a further exchange.
+//! From everyone's health reports to who should go. Pure arithmetic, so members who have heard the same
+//! health reports reach the same verdict without a further exchange.
 
 use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
-use crate::wire::{Opinion, Pace};
+use crate::wire::{HealthReport, Lag};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Verdict {
@@ -15,14 +15,14 @@ pub(crate) struct Verdict {
 }
 
 impl Verdict {
-    /// `opinions` has an entry for each member: `None` if nothing fresh has come from it.
-    pub fn reach(opinions: &[Option<Opinion>]) -> Verdict {
-        let everyone = Ranks::all(opinions.len());
-        let majority = opinions.len() / 2 + 1;
-        let count = |holds: &dyn Fn(&Opinion) -> bool| {
-            opinions.iter().flatten().filter(|o| holds(o)).count()
+    /// `reports` has an entry for each member: `None` if nothing fresh has come from it.
+    pub fn reach(reports: &[Option<HealthReport>]) -> Verdict {
+        let everyone = Ranks::all(reports.len());
+        let majority = reports.len() / 2 + 1;
+        let count = |holds: &dyn Fn(&HealthReport) -> bool| {
+            reports.iter().flatten().filter(|o| holds(o)).count()
         };
-        let accused = opinions.iter().flatten().fold(Ranks::NONE, |all, o| all | accused_by(o));
+        let accused = reports.iter().flatten().fold(Ranks::NONE, |all, o| all | accused_by(o));
 
         let mut verdict = Verdict::default();
         for rank in (accused & everyone).iter() {
@@ -35,14 +35,14 @@ impl Verdict {
             }
         }
         // When most are behind, that is overload, and dropping some would not help.
-        if count(&|o| o.pace == Pace::KeepingUp) >= majority {
-            let lags = |&rank: &Rank| opinions[rank].is_some_and(|o| o.pace >= Pace::Lagging);
+        if count(&|o| o.lag == Lag::KeepingUp) >= majority {
+            let lags = |&rank: &Rank| reports[rank].is_some_and(|o| o.lag >= Lag::Lagging);
             verdict.lagging = (everyone - verdict.out()).iter().filter(lags).collect();
         }
         if !(accused - verdict.out()).is_empty() {
-            verdict.cut_off = cut_off(opinions, everyone - verdict.out(), majority);
+            verdict.cut_off = cut_off(reports, everyone - verdict.out(), majority);
         }
-        let bridged = opinions.iter().flatten().fold(Ranks::NONE, |all, o| all | o.bridged);
+        let bridged = reports.iter().flatten().fold(Ranks::NONE, |all, o| all | o.bridged);
         let is_apart =
             |&rank: &Rank| count(&|o| (accused_by(o) | o.bridged).contains(rank)) >= majority;
         let apart = ((bridged & everyone) - verdict.out()).iter().filter(is_apart).collect();
@@ -83,23 +83,23 @@ impl Verdict {
     }
 }
 
-fn accused_by(opinion: &Opinion) -> Ranks {
-    opinion.crashed | opinion.silent
+fn accused_by(report: &HealthReport) -> Ranks {
+    report.crashed | report.silent
 }
 
 /// Those of `among` that are out of touch with another, and have no direct path to a majority.
 ///
 /// Two members that each have direct paths to a majority have a peer in common, which can relay.
 /// So if two stay out of touch, at least one of them is found here.
-fn cut_off(opinions: &[Option<Opinion>], among: Ranks, majority: usize) -> Ranks {
-    let either_says = |rank: Rank, named: fn(&Opinion) -> Ranks| {
+fn cut_off(reports: &[Option<HealthReport>], among: Ranks, majority: usize) -> Ranks {
+    let either_says = |rank: Rank, named: fn(&HealthReport) -> Ranks| {
         let names =
-            |one: Rank, other: Rank| opinions[one].is_some_and(|it| named(&it).contains(other));
-        (0..opinions.len()).filter(|&it| names(rank, it) || names(it, rank)).collect::<Ranks>()
+            |one: Rank, other: Rank| reports[one].is_some_and(|it| named(&it).contains(other));
+        (0..reports.len()).filter(|&it| names(rank, it) || names(it, rank)).collect::<Ranks>()
     };
     let is_cut_off = |&rank: &Rank| {
         let indirect = either_says(rank, |it| accused_by(it) | it.relayed);
-        opinions.len() - indirect.len() < majority
+        reports.len() - indirect.len() < majority
             && !(either_says(rank, accused_by) & among).is_empty()
     };
     among.iter().filter(is_cut_off).collect()
@@ -111,10 +111,10 @@ mod tests {
 
     /// The first of each pair says this of the second.
     fn verdict(size: usize, silent: &[(Rank, Rank)], relayed: &[(Rank, Rank)]) -> Verdict {
-        let mut opinions = vec![Opinion::default(); size];
-        silent.iter().for_each(|&(one, other)| opinions[one].silent.insert(other));
-        relayed.iter().for_each(|&(one, other)| opinions[one].relayed.insert(other));
-        Verdict::reach(&opinions.into_iter().map(Some).collect::<Vec<_>>())
+        let mut reports = vec![HealthReport::default(); size];
+        silent.iter().for_each(|&(one, other)| reports[one].silent.insert(other));
+        relayed.iter().for_each(|&(one, other)| reports[one].relayed.insert(other));
+        Verdict::reach(&reports.into_iter().map(Some).collect::<Vec<_>>())
     }
 
     #[test]
@@ -138,10 +138,10 @@ mod tests {
     #[test]
     fn a_laggard_goes_only_while_a_majority_keeps_up() {
         let paced =
-            |paces: [Pace; 3]| paces.map(|pace| Some(Opinion { pace, ..Opinion::default() }));
-        let one_slow = paced([Pace::KeepingUp, Pace::Lagging, Pace::KeepingUp]);
+            |lags: [Lag; 3]| lags.map(|lag| Some(HealthReport { lag, ..HealthReport::default() }));
+        let one_slow = paced([Lag::KeepingUp, Lag::Lagging, Lag::KeepingUp]);
         assert_eq!(Verdict::reach(&one_slow).lagging, Ranks::only(1));
-        let overload = paced([Pace::KeepingUp, Pace::Lagging, Pace::Behind]);
+        let overload = paced([Lag::KeepingUp, Lag::Lagging, Lag::Behind]);
         assert!(Verdict::reach(&overload).out().is_empty());
     }
 }

@@ -65,11 +65,11 @@ impl ClosedView {
     }
 
     /// Call once nobody needs the chunks. Freeing them takes long enough to hold up a wave, and this
-    /// one carries the news that the flush's sends are stable. So each member waits for its own beat,
+    /// one carries the news that the flush's sends are stable. So each member waits for its own tick,
     /// unless it needs the room.
     pub fn release(&mut self, cx: &mut Context) {
         if let Some(streams) = &self.streams {
-            let at = *self.release_at.get_or_insert_with(|| cx.now.next_multiple_of(cx.beat()));
+            let at = *self.release_at.get_or_insert_with(|| cx.now.next_multiple_of(cx.tick()));
             cx.wake_at(at);
             if cx.now >= at || streams.overshoots() {
                 self.streams = None;

@@ -86,7 +86,7 @@ impl Repair {
         }
         // The sources do not answer. Ask everyone for one chunk of each stream, and go on with
         // whoever has it.
-        if cx.every(cx.beat(), &mut self.search_at) {
+        if cx.every(cx.tick(), &mut self.search_at) {
             debug!("searching for another holder of a cut");
             self.has_searched = true;
             let wants: Vec<_> = missing.map(|want| Want { last: want.first, ..want }).collect();
@@ -109,7 +109,7 @@ impl Repair {
 
     fn note_progress(&mut self, cx: &Context) {
         self.progressed_at = Some(cx.now);
-        self.search_at = cx.now + cx.beat();
+        self.search_at = cx.now + cx.tick();
     }
 
     pub fn handle_repair(

@@ -8,7 +8,7 @@ use super::Donor;
 use crate::action::{Action, SnapshotError, SnapshotId};
 use crate::chunk::cost_of;
 use crate::group::app::Inbox;
-use crate::group::reconfigure::Wishes;
+use crate::group::reconfigure::DesiredConfigs;
 use crate::group::rig::{A, B, D, E, Rig, chunk, name};
 use crate::ranks::Rank;
 use crate::settings::MAX_MESSAGE_BYTES;
@@ -51,7 +51,7 @@ impl Scene {
         scene.queue(128);
         scene.report.is_eligible = true;
         scene.replay(32);
-        scene.rig.now = scene.rig.now + beat();
+        scene.rig.now = scene.rig.now + tick();
         scene.replay(32);
         scene
     }
@@ -98,12 +98,13 @@ impl Scene {
 
     fn review(&mut self) -> bool {
         let view = self.rig.view.clone();
-        let (streams, wishes) = (self.rig.streams(&[]), Wishes::new(view.clone(), A));
-        self.donor.review(&mut self.rig.cx(), &view, &streams, &self.inbox, &wishes)
+        let (streams, desired_configs) =
+            (self.rig.streams(&[]), DesiredConfigs::new(view.clone(), A));
+        self.donor.review(&mut self.rig.cx(), &view, &streams, &self.inbox, &desired_configs)
     }
 
     /// Returns how long the donor waits for a learner that does nothing more.
-    fn patience(&mut self) -> Duration {
+    fn timeout(&mut self) -> Duration {
         let since = self.rig.now;
         self.fill();
         while !self.donor.takes_chunks() {
@@ -150,15 +151,15 @@ impl Scene {
         self.donor.record_decision(&self.rig.cx(), &view, &decision, &streams);
     }
 
-    /// Returns how many beats the learner must stay ready before it is put forward.
+    /// Returns how many ticks the learner must stay ready before it is put forward.
     fn probation(&mut self) -> usize {
         assert!(!self.is_sponsored_after(Duration::ZERO));
-        (1..=200).find(|_| self.is_sponsored_after(beat())).unwrap()
+        (1..=200).find(|_| self.is_sponsored_after(tick())).unwrap()
     }
 }
 
-fn beat() -> Duration {
-    Timing::default().beat
+fn tick() -> Duration {
+    Timing::default().tick
 }
 
 const INSTANT: Duration = Duration::from_micros(1);
@@ -182,22 +183,22 @@ fn after_probation_it_goes_at_half_the_learners_rate_until_that_is_level() {
         assert_eq!(scene.fill(), 4);
     }
     assert!(scene.is_sponsored_after(Duration::ZERO));
-    assert_eq!(scene.patience(), 2 * beat(), "for a flush that does not come");
+    assert_eq!(scene.timeout(), 2 * tick(), "for a flush that does not come");
 }
 
 #[test]
 fn a_learner_that_stops_working_is_waited_for_briefly_and_longer_if_it_has_come_far() {
-    for (beats_worked, beats) in [(0, 2), (10, 2), (18, 4), (100, 10)] {
+    for (ticks_worked, ticks) in [(0, 2), (10, 2), (18, 4), (100, 10)] {
         let mut scene = Scene::new();
-        for _ in 0..beats_worked {
-            scene.rig.now = scene.rig.now + beat();
+        for _ in 0..ticks_worked {
+            scene.rig.now = scene.rig.now + tick();
             scene.queue(1);
             scene.receive(1);
         }
-        assert_eq!(scene.patience(), beats * beat());
+        assert_eq!(scene.timeout(), ticks * tick());
     }
     let mut scene = Scene::closing_in();
-    assert_eq!(scene.patience(), 2 * beat());
+    assert_eq!(scene.timeout(), 2 * tick());
     assert!(scene.survives(Duration::ZERO), "since its feed has room");
 }
 
@@ -226,7 +227,7 @@ fn a_learner_that_is_not_waited_for_may_be_a_full_feed_and_one_item_behind_not_c
  {
     let mut scene = Scene::new();
     scene.write_part().unwrap();
-    scene.patience();
+    scene.timeout();
     scene.queue(LIMIT / 2 + 1);
     assert!(scene.survives(Duration::ZERO));
     scene.queue(1);
@@ -309,12 +310,12 @@ fn a_learner_is_put_forward_once_it_is_level_and_stays_so_for_the_view() {
     let mut scene = Scene::new();
     scene.queue(18);
     for _ in 0..2 {
-        assert!(!scene.is_sponsored_after(beat()));
+        assert!(!scene.is_sponsored_after(tick()));
         scene.replay(1);
     }
     assert!(scene.is_sponsored_after(Duration::ZERO), "within half of the history");
     scene.queue(17);
-    assert!(scene.is_sponsored_after(beat()));
+    assert!(scene.is_sponsored_after(tick()));
 }
 
 #[test]
@@ -323,20 +324,20 @@ fn a_learner_that_is_ready_in_another_view_is_not_put_forward() {
         let mut scene = Scene::new();
         let id = scene.rig.view.id;
         scene.report.ready = Some((if is_later { id.next() } else { id }, vec![1; senders]));
-        assert!((0..3).all(|_| !scene.is_sponsored_after(beat())));
+        assert!((0..3).all(|_| !scene.is_sponsored_after(tick())));
     }
 }
 
 #[test]
 fn probation_grows_with_failures_but_not_far_in_a_view_with_no_member_to_spare() {
-    for (size, change, beats) in
+    for (size, change, ticks) in
         [(3, Change::Left, 1), (3, Change::Crashed, 16), (2, Change::Crashed, 8)]
     {
         let mut scene = Scene::in_view_of(size);
         (0..4).for_each(|_| scene.decide(change));
-        assert_eq!(scene.probation(), beats);
+        assert_eq!(scene.probation(), ticks);
         scene.decide(Change::Left);
-        assert_eq!(scene.probation(), beats, "it begins again if the learner is passed over");
+        assert_eq!(scene.probation(), ticks, "it begins again if the learner is passed over");
     }
 }
 
@@ -344,12 +345,12 @@ fn probation_grows_with_failures_but_not_far_in_a_view_with_no_member_to_spare()
 fn a_slow_learner_is_put_forward_only_by_a_donor_that_is_overloaded_too() {
     let mut scene = Scene::new();
     scene.report.strained = true;
-    assert!((0..3).all(|_| !scene.is_sponsored_after(beat())));
+    assert!((0..3).all(|_| !scene.is_sponsored_after(tick())));
     scene.inbox.push_snapshot_request(scene.rig.now, scene.snapshot);
-    assert!((0..3).any(|_| scene.is_sponsored_after(beat())));
+    assert!((0..3).any(|_| scene.is_sponsored_after(tick())));
 
     scene.inbox = Inbox::default();
     scene.decide(Change::Left);
     assert!(!scene.is_sponsored_after(Timing::default().overload_lasts()));
-    assert!(!scene.is_sponsored_after(beat()));
+    assert!(!scene.is_sponsored_after(tick()));
 }

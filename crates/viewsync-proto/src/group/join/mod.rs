@@ -10,11 +10,11 @@ mod feed;
 mod item;
 mod learner;
 mod recipient;
+mod retained_log;
 mod stash;
 mod throttle;
-mod trail;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
-pub(crate) use learner::{Learner, Lesson, Stores};
+pub(crate) use learner::{LearnOutcome, Learner, Stores};
 pub(crate) use stash::Stash;

@@ -61,7 +61,7 @@ impl Recipient {
             snapshot: None,
             is_awaited: false,
             is_returning: false,
-            // A trail may be longer than a feed, and that is no reason to stop the senders.
+            // A retained log may be longer than a feed, and that is no reason to stop the senders.
             throttle: Throttle::new(cx.uptime(), usual.max(feed.backlog_bytes() + usual / 2)),
             feed,
             earlier: Earlier::default(),
@@ -86,8 +86,8 @@ impl Recipient {
     }
 
     /// It may hold the group up for as long as a silent member may.
-    fn patience(&self, cx: &Context) -> Duration {
-        cx.timing().patience_with_learner(cx.lateness(), cx.distance(&self.learner.server))
+    fn timeout(&self, cx: &Context) -> Duration {
+        cx.timing().timeout_for_learner(cx.lateness(), cx.distance(&self.learner.server))
     }
 
     /// A slow learner would only be evicted again. But in an overloaded group all are slow, and it must still
@@ -102,7 +102,7 @@ impl Recipient {
         };
         let loaded_bytes = report.loaded_bytes.saturating_sub(self.report.loaded_bytes);
         let work_bytes = taken_bytes.saturating_add(loaded_bytes);
-        self.throttle.count_work(cx.uptime(), cx.timing(), self.patience(cx), work_bytes);
+        self.throttle.count_work(cx.uptime(), cx.timing(), self.timeout(cx), work_bytes);
         if is_idle {
             self.throttle.excuse(cx.uptime());
         }
@@ -155,7 +155,7 @@ impl Recipient {
                 false => self.throttle.close_in(cx.uptime(), cx.timing(), lag),
             }
         }
-        if !self.throttle.review(cx.uptime(), self.patience(cx)) && self.throttle.has_ceiling() {
+        if !self.throttle.review(cx.uptime(), self.timeout(cx)) && self.throttle.has_ceiling() {
             self.restart_probation();
         }
         self.is_sponsored

@@ -49,7 +49,7 @@ impl Throttle {
     }
 
     /// The learner has taken in or applied so much more.
-    pub fn count_work(&mut self, now: Uptime, timing: Timing, patience: Duration, bytes: u64) {
+    pub fn count_work(&mut self, now: Uptime, timing: Timing, timeout: Duration, bytes: u64) {
         match &mut self.ceiling {
             // So the wait for a flush that does not come is bounded too.
             Ceiling::Fixed(_) => return,
@@ -57,10 +57,10 @@ impl Throttle {
             Ceiling::None => {}
         }
         let least_rate = self.traffic_rate(now).min(self.limit_bytes as f64) * LEAST_SHARE;
-        let most = patience + timing.grace_after_learning(now - self.began);
+        let most = timeout + timing.grace_after_learning(now - self.began);
         let earned = Duration::try_from_secs_f64(bytes as f64 / least_rate.max(1.0));
-        let since = self.worked_until.max(now - patience);
-        self.worked_until = (since + earned.unwrap_or(most).min(most)).min(now + most - patience);
+        let since = self.worked_until.max(now - timeout);
+        self.worked_until = (since + earned.unwrap_or(most).min(most)).min(now + most - timeout);
     }
 
     /// The learner has had nothing to work on.
@@ -70,9 +70,9 @@ impl Throttle {
         }
     }
 
-    /// Keeps the ceiling within a beat's traffic of the lag. A learner that catches up by itself never meets it.
+    /// Keeps the ceiling within a tick's traffic of the lag. A learner that catches up by itself never meets it.
     pub fn close_in(&mut self, now: Uptime, timing: Timing, lag_bytes: u64) {
-        let slack = self.traffic_rate(now) * timing.beat.as_secs_f64();
+        let slack = self.traffic_rate(now) * timing.tick.as_secs_f64();
         let highest = lag_bytes.saturating_add(slack as u64);
         self.ceiling = match self.ceiling {
             Ceiling::None if self.deadline.is_some() => Ceiling::Falling(highest),
@@ -94,8 +94,8 @@ impl Throttle {
     }
 
     /// Returns whether the learner is working.
-    pub fn review(&mut self, now: Uptime, patience: Duration) -> bool {
-        self.deadline = Some(self.worked_until + patience).filter(|&deadline| now < deadline);
+    pub fn review(&mut self, now: Uptime, timeout: Duration) -> bool {
+        self.deadline = Some(self.worked_until + timeout).filter(|&deadline| now < deadline);
         self.deadline.is_some()
     }
 

@@ -36,7 +36,7 @@ impl Membership {
                 Some(match self.acceptor.promise(cx, &self.view, ballot) {
                     Ok(()) => {
                         self.offer_own_chunks(cx, from);
-                        self.wishes.handle_promise();
+                        self.desired_configs.handle_promise();
                         InView::Promise(ballot, Box::new(self.promise(cx, donor)))
                     }
                     Err(higher) => InView::Outbid(higher),
@@ -134,7 +134,7 @@ impl Membership {
             learners: donor.sponsored(&self.view),
             leaving: self.leaving || self.room == Room::MustLeave,
             has_taken_view: self.has_taken_view,
-            wish: self.wishes.own().cloned(),
+            desired: self.desired_configs.own().cloned(),
             window_bytes: donor.window_bytes(cx),
             resumed_as: self.resumed.as_ref().map(|it| it.name.clone()),
         }

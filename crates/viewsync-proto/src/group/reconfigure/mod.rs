@@ -3,8 +3,8 @@
 //! There is no protocol of its own for this. The configuration is part of the value that a view
 //! change decides, and the coordinator works out the next step from the members' promises.
 
+mod desired_configs;
 mod step;
-mod wishes;
 
+pub(crate) use desired_configs::DesiredConfigs;
 pub(crate) use step::Move;
-pub(crate) use wishes::Wishes;

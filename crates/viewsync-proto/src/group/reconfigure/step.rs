@@ -18,13 +18,13 @@ pub(crate) struct Move {
 }
 
 impl Move {
-    /// `wish_of` gives what a member wants, if that is not the view's own configuration.
+    /// `desired_by` gives what a member wants, if that is not the view's own configuration.
     ///
     /// A majority must want the same, and so must every member that is to stay. So one server's file
     /// can hold a move up, but never start one.
     pub fn approved<'a>(
         view: &View,
-        wish_of: impl Fn(Rank) -> Option<&'a Arc<Configuration>>,
+        desired_by: impl Fn(Rank) -> Option<&'a Arc<Configuration>>,
     ) -> Option<Move> {
         let ranks = 0..view.members.len();
         // A founder is alone in its view for a moment, while the rest of its roster catches up.
@@ -32,17 +32,19 @@ impl Move {
         let enough = view.majority().max(if is_all_there_is { 1 } else { 2 });
         let is_approved = |target: &&Arc<Configuration>| {
             let wanting: Ranks =
-                ranks.clone().filter(|&rank| wish_of(rank) == Some(*target)).collect();
+                ranks.clone().filter(|&rank| desired_by(rank) == Some(*target)).collect();
             wanting.len() >= enough && (staying(view, target) - wanting).is_empty()
         };
-        // A majority's wish is the middle one, however they are sorted.
-        let mut wishes: Vec<_> = ranks.clone().map(&wish_of).collect();
-        wishes.sort_by_key(|wish| {
-            wish.map(|it| {
+        // What a majority desires is the middle one, however they are sorted.
+        let mut desired_configs: Vec<_> = ranks.clone().map(&desired_by).collect();
+        desired_configs.sort_by_key(|desired| {
+            desired.map(|it| {
                 (&it.roster, it.delivery, it.evict_after, &it.app, it.durable, it.format, it.order)
             })
         });
-        wishes[wishes.len() / 2].filter(is_approved).map(|target| Move { target: target.clone() })
+        desired_configs[desired_configs.len() / 2]
+            .filter(is_approved)
+            .map(|target| Move { target: target.clone() })
     }
 
     pub fn target(&self) -> &Arc<Configuration> {
@@ -104,11 +106,13 @@ mod tests {
     use crate::view::Forced;
     use crate::view::tests::{configuration, view_of};
 
-    /// Each member's wish is a roster, or empty if it is content.
-    fn approved(view: &View, wishes: &[&str]) -> Option<Move> {
-        let wishes: Vec<_> =
-            wishes.iter().map(|wish| (!wish.is_empty()).then(|| configuration(wish))).collect();
-        Move::approved(view, |rank| wishes[rank].as_ref())
+    /// Each member's desired configuration is a roster, or empty if it is content.
+    fn approved(view: &View, desired_configs: &[&str]) -> Option<Move> {
+        let desired_configs: Vec<_> = desired_configs
+            .iter()
+            .map(|desired| (!desired.is_empty()).then(|| configuration(desired)))
+            .collect();
+        Move::approved(view, |rank| desired_configs[rank].as_ref())
     }
 
     #[test]

@@ -7,7 +7,7 @@ use crate::event::{Event, Messages};
 use crate::group::app::{Inbox, order};
 use crate::group::context::Context;
 use crate::group::flush::ClosedView;
-use crate::group::recovery::{Remains, Salvage};
+use crate::group::recovery::{Leftovers, Salvage};
 use crate::group::store::{Head, Record, StreamMarks, Votes};
 use crate::group::stream::Streams;
 use crate::ranks::Rank;
@@ -128,9 +128,9 @@ impl Loader {
                 let view = view.filter(|view| decision.follows(view))?.clone();
                 *closed = Some(ClosedView::restore(view, *decision, self.streams.take()));
             }
-            Record::Remains(marks) => {
+            Record::Leftovers(marks) => {
                 let streams = self.streams.take()?;
-                salvage.keep(Remains::restore(view?.clone(), streams, marks, closed.as_ref()));
+                salvage.keep(Leftovers::restore(view?.clone(), streams, marks, closed.as_ref()));
             }
             Record::Installed(view) => salvage.handle_install(view),
             Record::Member(votes) => {

@@ -170,11 +170,11 @@ impl Saver {
         has_application: bool,
         is_superseded: bool,
     ) -> Option<Unsaved> {
-        let patience = match is_superseded && inbox.snapshots_untaken() > 0 {
+        let timeout = match is_superseded && inbox.snapshots_untaken() > 0 {
             true => cx.timing().leave_timeout(),
             false => cx.timing().catching_up_believed(),
         };
-        let is_stuck = cx.has_come(self.progressed_at + patience);
+        let is_stuck = cx.has_come(self.progressed_at + timeout);
         match &self.attempt {
             None if self.failures > 0 && is_superseded => Some(Unsaved::WriteFailed),
             None => (!has_application).then_some(Unsaved::NoSnapshot),

@@ -10,13 +10,13 @@ use tracing::debug;
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::timing::{LONG_BEAT, ROOT_SHUNNED_FOR};
+use crate::timing::{LONG_BATCH_INTERVAL, ROOT_SHUNNED_FOR};
 
 /// In a view no larger than this, a shared wave saves no more frames than its posts cost.
 const UNSHARED_UP_TO: usize = 3;
 /// If so many roots have failed a sender, the fault is probably not theirs.
 pub(super) const SHARED_ROOTS: usize = 3;
-/// Each chunk of another sender counts as company for a beat. This many beats of it make a crowd.
+/// Each chunk of another sender counts as company for a batch interval. This many batch intervals of it make a crowd.
 const CROWD: u32 = 3;
 
 pub(super) struct Carrier {
@@ -50,12 +50,12 @@ impl Carrier {
     /// These senders have new chunks.
     pub fn observe(&mut self, now: Time, senders: Ranks) {
         let others = (senders - Ranks::only(self.me)).len() as u32;
-        let until = self.company_until.max(now) + others * LONG_BEAT;
-        self.company_until = until.min(now + 4 * CROWD * LONG_BEAT);
+        let until = self.company_until.max(now) + others * LONG_BATCH_INTERVAL;
+        self.company_until = until.min(now + 4 * CROWD * LONG_BATCH_INTERVAL);
     }
 
     pub fn is_crowded(&self, now: Time) -> bool {
-        self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONG_BEAT
+        self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONG_BATCH_INTERVAL
     }
 
     /// Only this member's own waves count, and a shared root's word on those ahead of it. Under load anyone is late to
@@ -81,14 +81,8 @@ impl Carrier {
         self.root = (0..SHARED_ROOTS).find(is_fit).filter(|_| shares).unwrap_or(self.me);
     }
 
-    /// Gives up on a root that has committed nothing for all of `patience`, although there `is_waiting` a send.
-    pub fn watch(
-        &mut self,
-        cx: &mut Context,
-        committed: u64,
-        is_waiting: bool,
-        patience: Duration,
-    ) {
+    /// Gives up on a root that has committed nothing for all of `timeout`, although there `is_waiting` a send.
+    pub fn watch(&mut self, cx: &mut Context, committed: u64, is_waiting: bool, timeout: Duration) {
         if std::mem::replace(&mut self.committed, committed) != committed {
             (self.failed, self.waiting_since) = (Ranks::NONE, Time::NEVER);
         }
@@ -96,13 +90,13 @@ impl Carrier {
             return self.restart_clock();
         }
         self.waiting_since = self.waiting_since.min(cx.now);
-        if cx.has_come(self.waiting_since + patience * (1 << self.failed.len())) {
+        if cx.has_come(self.waiting_since + timeout * (1 << self.failed.len())) {
             debug!(group = %cx.group(), "turned to another root, since none of its chunks was committed");
             self.failed.insert(self.root);
             self.shun(cx.now, self.failed);
             self.choose(cx.now, true);
             self.restart_clock();
-            self.watch(cx, committed, is_waiting, patience);
+            self.watch(cx, committed, is_waiting, timeout);
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::timing::{ANSWER_HELD_FOR, LONG_BEAT, POST_INTERVAL};
+use crate::timing::{ANSWER_HELD_FOR, LONG_BATCH_INTERVAL, POST_INTERVAL};
 use crate::view::View;
 use crate::wire::{Ack, Answer, Branch, Data, Gap, Progress, Wave};
 
@@ -158,7 +158,7 @@ impl Follower {
             return false;
         }
         let since = *self.held_since.get_or_insert(busy_since.unwrap_or(cx.now));
-        let wait = if is_first { ANSWER_HELD_FOR } else { LONG_BEAT };
+        let wait = if is_first { ANSWER_HELD_FOR } else { LONG_BATCH_INTERVAL };
         (busy_since.is_none() && !self.tree.has_more || cx.has_come(since + wait))
             && cursor::has_room(cx, view, self.to_parent.to)
     }
@@ -180,7 +180,7 @@ impl Follower {
         self.tree.posters().iter().any(|it| self.to_root.sent[it] < self.tree.posted[it])
     }
 
-    /// Whether to post a send now. The first in each beat goes at once, and the rest not too close together.
+    /// Whether to post a send now. The first in each batch interval goes at once, and the rest not too close together.
     /// A root that has begun no wave yet is busy with the view.
     pub fn is_post_due(&mut self, cx: &mut Context) -> bool {
         let may_repeat =

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
+use super::batching::Batching;
 use super::cursor::{self, FRAME_BYTES, Load};
 use super::routes::{DIRECT_UP_TO, Routes, Shape};
-use super::tempo::Tempo;
 use super::tree::Tree;
 use crate::configuration::Delivery;
 use crate::group::context::Context;
 use crate::group::stream::{Streams, Tally};
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::timing::{LONG_BEAT, LONGEST_CARRYING_BEAT, THIN_PATH_TAKES_FOR_A_BYTE};
+use crate::timing::{LONG_BATCH_INTERVAL, LONGEST_CARRYING_INTERVAL, THIN_PATH_TAKES_FOR_A_BYTE};
 use crate::view::View;
 use crate::wire::{Agreed, Answer, Data, Header, Progress};
 
@@ -19,13 +19,13 @@ pub(super) struct Root {
     pub tree: Tree,
     pub routes: Routes,
     tally: Tally,
-    /// Whether there is a reason for a wave besides new chunks, and one that should wait for no beat.
+    /// Whether there is a reason for a wave besides new chunks, and one that should wait for no batch interval.
     is_pressed: bool,
     /// The wave whose round is being timed.
     timed: Option<u64>,
     /// The last of its own chunks that is committed, and since when the next has been in a wave.
     uncommitted_since: Option<(u64, Time)>,
-    /// Until when it keeps to the beat, since it has lately carried the chunks of others.
+    /// Until when it keeps to the batch interval, since it has lately carried the chunks of others.
     shared_until: Time,
     /// The senders whose chunks are in the next wave although they have not posted them.
     adopted: Ranks,
@@ -77,17 +77,17 @@ impl Root {
         self.tree.senders.iter().any(|it| streams.agreed(it).stable < self.tree.last[it])
     }
 
-    /// With a long beat, nobody is in a hurry for an answer.
-    fn patience(&self, cx: &Context, tempo: &Tempo) -> Duration {
-        let beat = Duration::from_micros(self.tree.header.beat_micros.into());
-        tempo.patience(cx).max(beat.min(LONG_BEAT))
+    /// With a long batch interval, nobody is in a hurry for an answer.
+    fn timeout(&self, cx: &Context, batching: &Batching) -> Duration {
+        let batch_interval = Duration::from_micros(self.tree.header.batch_interval_micros.into());
+        batching.timeout(cx).max(batch_interval.min(LONG_BATCH_INTERVAL))
     }
 
     pub fn handle_answer(
         &mut self,
         cx: &Context,
         streams: &Streams,
-        tempo: &mut Tempo,
+        batching: &mut Batching,
         from: Rank,
         mut answer: Answer,
     ) {
@@ -102,11 +102,16 @@ impl Root {
                 .all(|(sender, it)| it.held.max(it.delivered) <= self.tree.last[sender])
             {
                 self.tally.record(ack);
-                self.routes.handle_answer(cx.now, ack.members, ack.stamp, self.patience(cx, tempo));
+                self.routes.handle_answer(
+                    cx.now,
+                    ack.members,
+                    ack.stamp,
+                    self.timeout(cx, batching),
+                );
             }
         }
         if let Some(stamp) = self.timed.take_if(|it| self.routes.has_majority_seen(*it)) {
-            tempo.record_round(cx.now - Time::from_micros(stamp));
+            batching.record_round(cx.now - Time::from_micros(stamp));
         }
     }
 
@@ -154,32 +159,34 @@ impl Root {
         &mut self,
         cx: &mut Context,
         streams: &Streams,
-        tempo: &Tempo,
+        batching: &Batching,
         has_sends: bool,
     ) -> bool {
         let (header, posters) = (self.tree.header, self.tree.posters());
         let is_wanted = has_sends || self.is_pressed || header.is_followed || !posters.is_empty();
         // A sender that has not answered a wave may not have had the outcome that went with it.
         if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unstable(streams) {
-            let patience = self.patience(cx, tempo);
-            let fails_at = self.routes.next_failure(patience).max(self.crossed_by(cx.now, streams));
+            let timeout = self.timeout(cx, batching);
+            let fails_at = self.routes.next_failure(timeout).max(self.crossed_by(cx.now, streams));
             if cx.now >= fails_at {
-                self.routes.reroute(cx.now, patience);
+                self.routes.reroute(cx.now, timeout);
                 return true;
             }
             // Where a late member holds up nobody else there is no hurry, which spares a timer for each send.
             let is_urgent = is_wanted || streams.len() > DIRECT_UP_TO || cx.now < self.shared_until;
-            cx.wake_at(if is_urgent { fails_at } else { fails_at + 3 * LONG_BEAT });
+            cx.wake_at(if is_urgent { fails_at } else { fails_at + 3 * LONG_BATCH_INTERVAL });
         }
         // A chunk that was sealed before its wave is full, and so worth a write of its own.
         let is_full = posters.contains(self.tree.root) && cx.now >= self.shared_until;
-        let beat = Duration::from_micros(header.beat_micros.into());
+        let batch_interval = Duration::from_micros(header.batch_interval_micros.into());
         let wait = match self.routes.is_answered() {
             _ if is_full => Duration::ZERO,
             true if self.is_pressed => Duration::ZERO,
-            true => beat,
+            true => batch_interval,
             // On a long path waves overlap, at a rate that even a small machine can take.
-            false => beat.max(LONG_BEAT) + cx.lateness().min(2 * LONG_BEAT),
+            false => {
+                batch_interval.max(LONG_BATCH_INTERVAL) + cx.lateness().min(2 * LONG_BATCH_INTERVAL)
+            }
         };
         is_wanted && (wait.is_zero() || cx.has_come(Time::from_micros(header.stamp) + wait))
     }
@@ -206,7 +213,7 @@ impl Root {
     }
 
     /// The `absent` may not have installed the view.
-    pub fn begin_wave(&mut self, now: Time, streams: &Streams, tempo: &Tempo, absent: Ranks) {
+    pub fn begin_wave(&mut self, now: Time, streams: &Streams, batching: &Batching, absent: Ranks) {
         let (me, tree) = (self.tree.root, &mut self.tree);
         let (stamp, posters) = (now.as_micros().max(tree.header.stamp + 1), tree.posters());
         let is_shared = !(posters - std::mem::take(&mut self.adopted) - Ranks::only(me)).is_empty();
@@ -215,13 +222,17 @@ impl Root {
             self.routes.mark_late(Ranks::all(me));
         }
         if is_shared {
-            self.shared_until = now + 4 * LONG_BEAT;
+            self.shared_until = now + 4 * LONG_BATCH_INTERVAL;
         }
         // Every send is waiting for a new view to become stable.
         let is_settled = streams.agreed(me).stable >= Streams::VIEW_CHUNK;
-        let beat = if now < self.shared_until && is_settled { tempo.beat } else { Duration::ZERO };
-        let is_followed = is_shared && beat <= LONGEST_CARRYING_BEAT;
-        let shape = match beat > LONGEST_CARRYING_BEAT && tempo.fits_one_writer {
+        let batch_interval = if now < self.shared_until && is_settled {
+            batching.batch_interval
+        } else {
+            Duration::ZERO
+        };
+        let is_followed = is_shared && batch_interval <= LONGEST_CARRYING_INTERVAL;
+        let shape = match batch_interval > LONGEST_CARRYING_INTERVAL && batching.fits_one_writer {
             true => Shape::Star,
             false if is_followed || !is_settled => Shape::Loop,
             false => Shape::Tree,
@@ -234,8 +245,8 @@ impl Root {
         }
         tree.header = Header {
             stamp,
-            beat_micros: beat.as_micros() as u32,
-            round_micros: tempo.round.as_micros().try_into().unwrap_or(u32::MAX),
+            batch_interval_micros: batch_interval.as_micros() as u32,
+            round_micros: batching.round.as_micros().try_into().unwrap_or(u32::MAX),
             is_followed,
             late: self.routes.blamed(),
         };

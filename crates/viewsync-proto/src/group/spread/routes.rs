@@ -105,7 +105,7 @@ impl Routes {
         self.has_majority_answered() && (self.owing - self.late).is_empty()
     }
 
-    pub fn handle_answer(&mut self, now: Time, members: Ranks, stamp: u64, patience: Duration) {
+    pub fn handle_answer(&mut self, now: Time, members: Ranks, stamp: u64, timeout: Duration) {
         let took = now - Time::from_micros(stamp);
         for member in (members & self.owing).iter() {
             let route = &mut self.routes[member];
@@ -118,7 +118,7 @@ impl Routes {
                 self.owing.remove(member);
             }
             route.took = took;
-            if took < patience && route.detour_until.is_none() {
+            if took < timeout && route.detour_until.is_none() {
                 self.late.remove(member);
             }
             route.detour_until.take_if(|until| *until <= now);
@@ -129,25 +129,25 @@ impl Routes {
         self.owing.iter().for_each(|it| self.routes[it].owed_since = now);
     }
 
-    fn fails_at(&self, member: Rank, patience: Duration) -> Time {
+    fn fails_at(&self, member: Rank, timeout: Duration) -> Time {
         let Route { owed_since, failures, took, .. } = self.routes[member];
         if !self.late.contains(member) {
-            return owed_since + patience;
+            return owed_since + timeout;
         }
-        let wait = patience.max(SHORTEST_RETRY) * (1 << (failures / 2).min(8));
-        owed_since + wait.min(LONGEST_RETRY).max(patience).max(3 * took)
+        let wait = timeout.max(SHORTEST_RETRY) * (1 << (failures / 2).min(8));
+        owed_since + wait.min(LONGEST_RETRY).max(timeout).max(3 * took)
     }
 
-    pub fn next_failure(&self, patience: Duration) -> Time {
+    pub fn next_failure(&self, timeout: Duration) -> Time {
         let prompt = (self.owing - self.late).iter().min_by_key(|&it| self.routes[it].owed_since);
         let members = (self.owing & self.late).iter().chain(prompt);
-        members.map(|it| self.fails_at(it, patience)).min().unwrap_or(Time::NEVER)
+        members.map(|it| self.fails_at(it, timeout)).min().unwrap_or(Time::NEVER)
     }
 
     /// Picks another way to each member that has had its time.
-    pub fn reroute(&mut self, now: Time, patience: Duration) {
+    pub fn reroute(&mut self, now: Time, timeout: Duration) {
         for member in self.owing.iter() {
-            if now < self.fails_at(member, patience) {
+            if now < self.fails_at(member, timeout) {
                 continue;
             }
             let route = &mut self.routes[member];
@@ -176,7 +176,7 @@ impl Routes {
         for member in self.owing.iter() {
             self.routes[member].owed_since = now.min(self.routes[member].owed_since);
         }
-        // Relays are counted down from the root, so that each root has others, and the first root's deputies are none.
+        // Relays are counted down from the root, so that each root has others, and the first root's successors are none.
         let prompt = self.others() - self.late - absent;
         let below = prompt & Ranks::all(self.me);
         let mut order: Vec<Rank> = (prompt - below).iter().chain(below.iter()).collect();

@@ -8,7 +8,7 @@ use super::cursor::{self, Cursor, FRAME_BYTES};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
-use crate::timing::LONG_BEAT;
+use crate::timing::LONG_BATCH_INTERVAL;
 use crate::view::View;
 use crate::wire::{Answer, Branch, Data, FRAME_TARGET_BYTES, Header, News, Wave};
 
@@ -142,9 +142,9 @@ impl Tree {
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
         // A wave that comes in several frames wakes each member several times. One that is both heavy and quick
         // shows that the paths are not thin.
-        let Header { is_followed, beat_micros, round_micros, .. } = self.header;
-        let is_quick = u128::from(round_micros) < LONG_BEAT.as_micros();
-        let frame_bytes = if is_followed && beat_micros > 0 && is_quick {
+        let Header { is_followed, batch_interval_micros, round_micros, .. } = self.header;
+        let is_quick = u128::from(round_micros) < LONG_BATCH_INTERVAL.as_micros();
+        let frame_bytes = if is_followed && batch_interval_micros > 0 && is_quick {
             FRAME_TARGET_BYTES
         } else {
             FRAME_BYTES

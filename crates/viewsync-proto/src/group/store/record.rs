@@ -48,7 +48,7 @@ pub(crate) enum Record {
     Closed(#[n(0)] Box<Proposal>),
     /// The streams were kept for a founder.
     #[n(9)]
-    Remains(#[n(0)] RemainsMarks),
+    Leftovers(#[n(0)] LeftoversMarks),
     /// The last view that was queued for the application.
     #[n(10)]
     Installed(#[n(0)] ViewId),
@@ -188,10 +188,10 @@ pub(crate) struct StreamMarks {
     pub committed: u64,
 }
 
-/// The fields of [`Remains`](crate::group::recovery::Remains) that outlast an attempt to found.
+/// The fields of [`Leftovers`](crate::group::recovery::Leftovers) that outlast an attempt to found.
 #[derive(Debug, Clone, Encode, Decode)]
 #[cbor(map)]
-pub(crate) struct RemainsMarks {
+pub(crate) struct LeftoversMarks {
     #[n(0)]
     pub me: Option<Rank>,
     #[n(1)]

@@ -57,7 +57,7 @@ fn one_of_each() -> Vec<Record> {
         Record::Streams(vec![StreamMarks { discarded: 1, queued: 2, committed: 3 }]),
         Record::Chunk(B, chunk(2)),
         Record::Closed(Box::new(proposal.clone())),
-        Record::Remains(RemainsMarks {
+        Record::Leftovers(LeftoversMarks {
             me: Some(A),
             cut,
             accepted: None,

@@ -103,7 +103,7 @@ impl Shares {
         }
     }
 
-    /// It sets no timer, since every group is polled once a beat.
+    /// It sets no timer, since every group is polled once a tick.
     pub fn poll(&mut self, cx: &mut Context, view: &View, streams: &mut Streams) {
         if cx.now < self.review_at {
             return;
@@ -137,7 +137,7 @@ impl Shares {
         }
     }
 
-    /// Its part of the pool, unless its base would outlast twice the group's patience.
+    /// Its part of the pool, unless its base would outlast twice the group's timeout.
     fn needed_bytes(&self, cx: &Context, streams: &Streams) -> u64 {
         let [own, all] = self.recent.map(|bytes| bytes as f64);
         let measured = SHARE_REVIEW_INTERVAL * MEMORY as u32;
@@ -234,7 +234,7 @@ mod tests {
             self.shares.extra_bytes() as u64
         }
 
-        /// What the group's patience lets pile up is just its base, if this much is sent in one review.
+        /// What the group's timeout lets pile up is just its base, if this much is sent in one review.
         fn busy_from(&mut self) -> u64 {
             let measured = SHARE_REVIEW_INTERVAL * MEMORY as u32;
             (BASE as f64 * measured.div_duration_f64(2 * self.rig.cx().evict_after())) as u64

@@ -8,7 +8,7 @@ use viewsync_resp::Step;
 use super::backlog::Kind;
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
 use crate::net::GroupId;
-use crate::timing::PATIENCE;
+use crate::timing::TIMEOUT;
 
 const NO_GROUP: &str = "ERR the fleet file has no group";
 
@@ -137,7 +137,7 @@ impl Connection {
         };
         let now = cx.net.clock.running;
         let is_impatient =
-            guess.is_some() && self.slow_lookup_at.is_some_and(|at| now - at < PATIENCE);
+            guess.is_some() && self.slow_lookup_at.is_some_and(|at| now - at < TIMEOUT);
         match cx.net.look_up_key(key, guess) {
             None if !is_impatient => return Err(Halt::Later),
             Some(true) if !is_impatient => self.slow_lookup_at = Some(now),

@@ -78,7 +78,7 @@ impl Memory {
     }
 
     /// How long a client may now leave its replies unread, if there is a limit.
-    pub fn patience_with_readers(&self) -> Option<Duration> {
+    pub fn timeout_for_readers(&self) -> Option<Duration> {
         match self.unread() {
             ..UNREAD_BYTES => None,
             UNREAD_BYTES..MOST_UNREAD_BYTES => Some(SURELY_STOPPED_AFTER),

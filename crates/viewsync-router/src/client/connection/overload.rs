@@ -24,8 +24,8 @@ pub struct Lag {
     /// The first read since the socket was last empty, and whether more is waiting there.
     pub arrived: Time,
     pub is_behind: bool,
-    /// When its spell of being behind began, and when it was last seen to be. A socket is empty for a moment whenever
-    /// it is read faster than its client can write a backlog, so that does not end a spell.
+    /// When its period of being behind began, and when it was last seen to be. A socket is empty for a moment whenever
+    /// it is read faster than its client can write a backlog, so that does not end a period.
     spell: Option<(Time, Time)>,
 }
 

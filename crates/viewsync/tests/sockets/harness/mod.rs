@@ -18,7 +18,7 @@ pub use replica::{Replica, Story, numbered};
 /// The group that every cluster has, with every server on its roster.
 pub const GROUP: &str = "g";
 /// Only ever reached by a test that is failing.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough that a busy machine evicts nobody.
 pub const EVICT_AFTER_MS: u64 = 2000;
 
@@ -27,7 +27,7 @@ pub const EVICT_AFTER_MS: u64 = 2000;
 pub fn soon<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
     let caller = std::panic::Location::caller();
     async move {
-        let outcome = tokio::time::timeout(PATIENCE, future).await;
+        let outcome = tokio::time::timeout(TIMEOUT, future).await;
         outcome.unwrap_or_else(|_| panic!("{caller}: it never happened"))
     }
 }

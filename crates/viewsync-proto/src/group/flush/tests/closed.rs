@@ -22,7 +22,7 @@ fn only_a_straggler_that_waits_for_an_answer_is_told_the_decision() {
 }
 
 #[test]
-fn chunks_are_served_and_counted_until_the_beat_after_their_release() {
+fn chunks_are_served_and_counted_until_the_tick_after_their_release() {
     let mut rig = Rig::new(2, A);
     let mut closed = closed(&rig);
     rig.wait(30);

@@ -4,14 +4,14 @@ use crate::group::flush::{Coordinator, Step};
 use crate::group::rig::{A, B, C, D, E, Rig};
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::wire::{Ballot, InView, Opinion, Pace, Proposal, Tone};
+use crate::wire::{Ballot, HealthReport, InView, Lag, ProbeKind, Proposal};
 
-/// One of five members, whose detector hears the same opinions every millisecond.
+/// One of five members, whose detector hears the same health reports every millisecond.
 struct Scene {
     rig: Rig,
     me: Rank,
     /// `None` for a member that says nothing.
-    opinions: [Option<Opinion>; 5],
+    reports: [Option<HealthReport>; 5],
     detector: Detector,
     coordinator: Coordinator,
     promised: Option<(Ballot, Time)>,
@@ -22,8 +22,8 @@ impl Scene {
     fn calm(me: Rank) -> Scene {
         let rig = Rig::new(5, me);
         let detector = Detector::new(rig.now, rig.view.clone(), me);
-        let (opinions, coordinator) = ([Some(Opinion::default()); 5], Coordinator::default());
-        Scene { rig, me, opinions, detector, coordinator, promised: None, last_begun: None }
+        let (reports, coordinator) = ([Some(HealthReport::default()); 5], Coordinator::default());
+        Scene { rig, me, reports, detector, coordinator, promised: None, last_begun: None }
     }
 
     /// Everyone has seen `E` crash.
@@ -35,29 +35,29 @@ impl Scene {
 
     fn crash(&mut self, rank: Rank) {
         self.detector.handle_gone(rank);
-        self.opinions[rank] = None;
-        self.everyone_says(|opinion| opinion.crashed.insert(rank));
+        self.reports[rank] = None;
+        self.everyone_says(|report| report.crashed.insert(rank));
     }
 
-    fn everyone_says(&mut self, change: impl FnMut(&mut Opinion)) {
-        self.opinions.iter_mut().flatten().for_each(change);
+    fn everyone_says(&mut self, change: impl FnMut(&mut HealthReport)) {
+        self.reports.iter_mut().flatten().for_each(change);
     }
 
-    fn says(&mut self, rank: Rank) -> &mut Opinion {
-        self.opinions[rank].get_or_insert_default()
+    fn says(&mut self, rank: Rank) -> &mut HealthReport {
+        self.reports[rank].get_or_insert_default()
     }
 
     fn poll(&mut self) -> Option<Step> {
         let view = self.rig.view.clone();
         let cx = &mut self.rig.cx();
-        for (from, opinion) in self.opinions.iter().enumerate() {
-            if let Some(opinion) = opinion.filter(|_| from != self.me) {
+        for (from, report) in self.reports.iter().enumerate() {
+            if let Some(report) = report.filter(|_| from != self.me) {
                 self.detector.hear(cx, from);
-                self.detector.handle_opinion(
+                self.detector.handle_health_report(
                     cx,
                     from,
-                    opinion,
-                    Tone::Answering(cx.now.as_micros()),
+                    report,
+                    ProbeKind::Answering(cx.now.as_micros()),
                 );
             }
         }
@@ -69,7 +69,7 @@ impl Scene {
     /// It is stalled for half a second, and then hears only this member say that `E` has crashed.
     fn wake_to_word_of_a_crash(&mut self, from: Rank) {
         self.rig.stall(500);
-        self.opinions = [None; 5];
+        self.reports = [None; 5];
         self.says(from).crashed.insert(E);
         self.poll();
     }
@@ -135,7 +135,7 @@ fn a_ballot_needs_a_reason_and_a_wedged_member_is_one() {
 fn after_a_crash_a_send_that_has_just_become_stable_shows_that_everyone_is_there() {
     for (millis_ago, begins) in [(10, true), (11, false)] {
         let mut scene = Scene::after_a_crash(A);
-        scene.opinions[D] = None;
+        scene.reports[D] = None;
         scene.coordinator.observe_stable(scene.rig.now, 7);
         scene.rig.wait(millis_ago);
         scene.coordinator.observe_stable(scene.rig.now, 7);
@@ -146,12 +146,13 @@ fn after_a_crash_a_send_that_has_just_become_stable_shows_that_everyone_is_there
 #[test]
 fn a_member_is_asked_about_a_crash_only_if_it_does_not_tell_of_it() {
     let mut scene = Scene::after_a_crash(A);
-    scene.opinions[D] = None;
+    scene.reports[D] = None;
     for (wait, is_asked) in [(0, false), (9, false), (1, true)] {
         scene.rig.wait(wait);
         scene.poll();
-        let asked =
-            scene.rig.take_recipients(|it| matches!(it, InView::Opinion(_, Tone::Asking(_))));
+        let asked = scene
+            .rig
+            .take_recipients(|it| matches!(it, InView::HealthReport(_, ProbeKind::Asking(_))));
         assert_eq!(asked.contains(&D), is_asked);
     }
 }
@@ -177,7 +178,7 @@ fn old_word_of_a_crash_does_not_count_if_it_came_before_the_members_own_finding(
 }
 
 #[test]
-fn members_take_their_turns_a_beat_apart() {
+fn members_take_their_turns_a_tick_apart() {
     let turns = [A, B, C, D].map(|me| Scene::after_a_crash(me).until_ballot());
     assert_eq!(turns, [0, 100, 200, 300].map(Some));
 }
@@ -207,7 +208,7 @@ fn turns_are_counted_afresh_when_the_first_in_line_fails() {
 fn a_member_that_is_to_be_dropped_neither_coordinates_nor_is_waited_for() {
     for (me, begins) in [(A, None), (B, Some(0))] {
         let mut scene = Scene::calm(me);
-        scene.everyone_says(|opinion| opinion.silent.insert(A));
+        scene.everyone_says(|report| report.silent.insert(A));
         assert_eq!(scene.until_ballot(), begins);
     }
 }
@@ -215,17 +216,17 @@ fn a_member_that_is_to_be_dropped_neither_coordinates_nor_is_waited_for() {
 #[test]
 fn nobody_wedges_a_view_for_a_verdict_that_would_leave_no_majority() {
     let mut scene = Scene::calm(A);
-    scene.everyone_says(|opinion| opinion.silent = [C, D, E].into_iter().collect());
+    scene.everyone_says(|report| report.silent = [C, D, E].into_iter().collect());
     assert_eq!(scene.until_ballot(), None);
 }
 
 #[test]
 fn a_leave_waits_for_everyones_answer_which_the_first_in_line_asks_for() {
-    let is_question = |body: &InView| matches!(body, InView::Opinion(_, Tone::Asking(_)));
+    let is_question = |body: &InView| matches!(body, InView::HealthReport(_, ProbeKind::Asking(_)));
     for (me, asked, begins) in [(A, vec![D], 0), (B, vec![], 100)] {
         let mut scene = Scene::calm(me);
         scene.says(C).wants_change = true;
-        scene.opinions[D] = None;
+        scene.reports[D] = None;
         assert!(scene.poll().is_none() && scene.poll().is_none());
         assert_eq!(scene.rig.take_recipients(is_question), asked);
         scene.says(D);
@@ -240,7 +241,7 @@ fn a_member_that_has_just_paused_puts_off_a_leave_for_good_and_an_eviction_for_a
     for (cause, begins) in [(leave, None), (|scene| scene.crash(E), Some(500)), (wedge, Some(0))] {
         let mut scene = Scene::calm(A);
         scene.poll();
-        scene.opinions[D] = None;
+        scene.reports[D] = None;
         scene.rig.wait(11);
         cause(&mut scene);
         assert_eq!(scene.until_ballot(), begins);
@@ -268,7 +269,7 @@ fn a_coordinator_that_is_outbid_rests_ever_longer_and_then_bids_higher() {
 }
 
 #[test]
-fn a_request_is_repeated_each_beat_to_those_who_have_not_answered() {
+fn a_request_is_repeated_each_tick_to_those_who_have_not_answered() {
     let mut scene = Scene::after_a_crash(A);
     let is_prepare = |body: &InView| matches!(body, InView::Prepare(_));
     scene.until_ballot();
@@ -308,7 +309,7 @@ fn answers_count_only_for_the_ballot_that_they_name() {
 }
 
 #[test]
-fn a_straggler_gets_its_time_once_in_a_flush_and_a_beat_in_each_later_ballot() {
+fn a_straggler_gets_its_time_once_in_a_flush_and_a_tick_in_each_later_ballot() {
     let mut scene = Scene::after_a_crash(A);
     for wait in [500, 100] {
         scene.until_ballot();
@@ -321,7 +322,7 @@ fn a_straggler_gets_its_time_once_in_a_flush_and_a_beat_in_each_later_ballot() {
 #[test]
 fn nobody_waits_for_the_promise_of_a_member_that_is_to_be_dropped() {
     let mut scene = Scene::calm(A);
-    scene.says(E).pace = Pace::Lagging;
+    scene.says(E).lag = Lag::Lagging;
     scene.until_ballot();
     scene.promise(&[A, B, C, D]);
     assert_eq!(scene.until_proposal().unwrap().0, 0);
@@ -332,10 +333,10 @@ fn nobody_waits_for_the_promise_of_a_member_that_is_to_be_dropped() {
 fn a_member_that_was_accused_when_the_ballot_began_is_dropped_even_if_it_promises() {
     for is_pardoned in [false, true] {
         let mut scene = Scene::calm(A);
-        scene.everyone_says(|opinion| opinion.silent.insert(E));
+        scene.everyone_says(|report| report.silent.insert(E));
         scene.until_ballot();
         if is_pardoned {
-            scene.everyone_says(|opinion| opinion.silent = Ranks::NONE);
+            scene.everyone_says(|report| report.silent = Ranks::NONE);
         }
         scene.promise(&[A, B, C, D, E]);
         assert_eq!(members(&scene.until_proposal().unwrap().1), "abcd");

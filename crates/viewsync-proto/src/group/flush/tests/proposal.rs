@@ -134,8 +134,8 @@ fn joiners_are_fewer_than_those_kept_and_no_server_is_listed_twice() {
 
 #[test]
 fn a_server_off_the_roster_is_admitted_only_if_the_members_want_it() {
-    for (wish, expected) in [(None, "abc"), (Some(configuration("abcd")), "abcd")] {
-        let mut made = vec![Promise { wish, ..promise(&[1; 3]) }; 3];
+    for (desired, expected) in [(None, "abc"), (Some(configuration("abcd")), "abcd")] {
+        let mut made = vec![Promise { desired, ..promise(&[1; 3]) }; 3];
         made[A].learners = vec![learner(E, &[1; 3]), learner(D, &[1; 3])];
         let proposal = propose(&view_of("abc", "abc"), made, Verdict::default());
         assert_eq!(members(&proposal), expected);
@@ -146,13 +146,13 @@ fn a_server_off_the_roster_is_admitted_only_if_the_members_want_it() {
 #[test]
 fn a_roster_shrinks_only_once_some_reporters_application_has_taken_the_view() {
     for (taken_by, roster) in [(None, "abc"), (Some(A), "ab"), (Some(C), "ab")] {
-        let wishing = |rank| Promise {
-            wish: Some(configuration("ab")),
+        let desiring = |rank| Promise {
+            desired: Some(configuration("ab")),
             leaving: rank == C,
             has_taken_view: taken_by == Some(rank),
             ..promise(&[1; 3])
         };
-        let made = [A, B, C].map(wishing).into();
+        let made = [A, B, C].map(desiring).into();
         let proposal = propose(&view_of("abc", "abc"), made, Verdict::default());
         assert_eq!(members(&proposal), "ab");
         assert_eq!(proposal.next.configuration, configuration(roster));
@@ -165,7 +165,7 @@ fn no_more_servers_enter_a_roster_than_it_has_room_for() {
     let absent = (0..124).map(|number| format!("s{number}").parse().unwrap());
     let nearly_full = Arc::new(old.with_roster(old.roster.iter().cloned().chain(absent)));
     let view = View { configuration: nearly_full, ..view_of("abc", "abc") };
-    let mut made = vec![Promise { wish: Some(configuration("abcde")), ..promise(&[1; 3]) }; 3];
+    let mut made = vec![Promise { desired: Some(configuration("abcde")), ..promise(&[1; 3]) }; 3];
     made[A].learners = vec![learner(D, &[1; 3]), learner(E, &[1; 3])];
     assert_eq!(members(&propose(&view, made, Verdict::default())), "abcd");
 }

@@ -60,7 +60,7 @@ fn only_the_next_chunk_of_a_stream_is_taken_and_none_beyond_the_cut() {
 }
 
 #[test]
-fn after_a_beat_without_progress_everyone_is_asked_and_whoever_answers_is_the_holder() {
+fn after_a_tick_without_progress_everyone_is_asked_and_whoever_answers_is_the_holder() {
     let changes = vec![(name(E), Change::Joined)];
     let mut fetcher = Fetcher::new(|rig| Proposal { changes, ..rig.proposal(&[1, 5, 1, 1], B) });
     fetcher.requests();

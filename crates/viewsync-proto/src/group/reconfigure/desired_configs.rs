@@ -17,12 +17,12 @@ use crate::time::Time;
 use crate::view::View;
 use crate::wire::InView;
 
-pub(crate) struct Wishes {
+pub(crate) struct DesiredConfigs {
     view: Arc<View>,
     me: Rank,
-    /// By rank. `None` for a member that is content, has no wish, or has not been heard.
-    wishes: Vec<Option<Arc<Configuration>>>,
-    /// Whether this member has had a wish in this view. If so, the others may still believe it.
+    /// By rank. `None` for a member that is content, desires nothing, or has not been heard.
+    desired_configs: Vec<Option<Arc<Configuration>>>,
+    /// Whether this member has desired a change in this view. If so, the others may still believe it.
     has_spoken: bool,
     approved: Option<Move>,
     has_step: bool,
@@ -31,44 +31,63 @@ pub(crate) struct Wishes {
     promised_for: BTreeSet<Name>,
 }
 
-impl Wishes {
-    pub fn new(view: Arc<View>, me: Rank) -> Wishes {
-        let wishes = vec![None; view.members.len()];
+impl DesiredConfigs {
+    pub fn new(view: Arc<View>, me: Rank) -> DesiredConfigs {
+        let desired_configs = vec![None; view.members.len()];
         let (has_spoken, approved, has_step, retiring_since, promised_for) = Default::default();
-        Wishes { view, me, wishes, has_spoken, approved, has_step, retiring_since, promised_for }
+        DesiredConfigs {
+            view,
+            me,
+            desired_configs,
+            has_spoken,
+            approved,
+            has_step,
+            retiring_since,
+            promised_for,
+        }
     }
 
     /// What this member's own file asks for.
     pub fn set_own(&mut self, cx: &mut Context, wanted: Option<&Arc<Configuration>>) {
-        let wish = wanted.filter(|wanted| **wanted != self.view.configuration);
-        if self.record(cx, self.me, wish.cloned()) {
+        let desired = wanted.filter(|wanted| **wanted != self.view.configuration);
+        if self.record(cx, self.me, desired.cloned()) {
             self.has_spoken = true;
-            self.tell(cx, Ranks::all(self.wishes.len()));
+            self.tell(cx, Ranks::all(self.desired_configs.len()));
         }
     }
 
     /// A member that had not yet installed the view has missed what this one said. It speaks when
     /// it has, so news is answered.
-    pub fn handle_wish(&mut self, cx: &mut Context, from: Rank, wish: Option<Arc<Configuration>>) {
-        if self.record(cx, from, wish) {
+    pub fn handle_desired_config(
+        &mut self,
+        cx: &mut Context,
+        from: Rank,
+        desired: Option<Arc<Configuration>>,
+    ) {
+        if self.record(cx, from, desired) {
             self.tell(cx, Ranks::only(from));
         }
     }
 
-    /// Repeats this member's wish to those who may have missed it.
+    /// Repeats this member's desired configuration to those who may have missed it.
     pub fn tell(&self, cx: &mut Context, ranks: Ranks) {
         if self.has_spoken {
-            cx.send_to_ranks(&self.view, ranks, InView::Wish(self.own().cloned()));
+            cx.send_to_ranks(&self.view, ranks, InView::DesiredConfig(self.own().cloned()));
         }
     }
 
     /// Returns whether it is news.
-    fn record(&mut self, cx: &mut Context, rank: Rank, wish: Option<Arc<Configuration>>) -> bool {
-        if self.wishes[rank] == wish {
+    fn record(
+        &mut self,
+        cx: &mut Context,
+        rank: Rank,
+        desired: Option<Arc<Configuration>>,
+    ) -> bool {
+        if self.desired_configs[rank] == desired {
             return false;
         }
-        self.wishes[rank] = wish;
-        let approved = Move::approved(&self.view, |rank| self.wishes[rank].as_ref());
+        self.desired_configs[rank] = desired;
+        let approved = Move::approved(&self.view, |rank| self.desired_configs[rank].as_ref());
         if approved.is_some() && self.approved.is_none() {
             debug!("the members have approved another configuration");
         }
@@ -85,7 +104,7 @@ impl Wishes {
     /// A ballot may admit these servers, whatever this member's file says afterwards.
     pub fn handle_promise(&mut self) {
         let approved = self.approved.as_ref().map(Move::target);
-        let targets = self.wishes[self.me].iter().chain(approved);
+        let targets = self.desired_configs[self.me].iter().chain(approved);
         self.promised_for.extend(targets.flat_map(|it| it.roster.iter().cloned()));
     }
 
@@ -94,7 +113,7 @@ impl Wishes {
     }
 
     pub fn own(&self) -> Option<&Arc<Configuration>> {
-        self.wishes[self.me].as_ref()
+        self.desired_configs[self.me].as_ref()
     }
 
     /// Whether what this member wants has been approved.
@@ -113,7 +132,8 @@ impl Wishes {
 
     /// Whether this server is on the roster, or on the one that this member wants.
     pub fn expects(&self, server: &Name) -> bool {
-        self.view.configuration.lists(server) || self.own().is_some_and(|wish| wish.lists(server))
+        self.view.configuration.lists(server)
+            || self.own().is_some_and(|desired| desired.lists(server))
     }
 
     /// Whether this server may join.
@@ -126,8 +146,8 @@ impl Wishes {
     pub fn waiting_for(&self) -> Vec<Wait> {
         let Some(target) = self.own() else { return Vec::new() };
         let wait = |why| move |server: &Name| Wait { server: server.clone(), why };
-        let members = self.view.members.iter().zip(&self.wishes);
-        let dissenting = members.filter(|(_, wish)| wish.as_ref() != Some(target));
+        let members = self.view.members.iter().zip(&self.desired_configs);
+        let dissenting = members.filter(|(_, desired)| desired.as_ref() != Some(target));
         let dissenting = dissenting.map(|(member, _)| &member.server);
         let absent = target.roster.iter().filter(|it| self.view.rank_of_server(it).is_none());
         if self.is_moving() {

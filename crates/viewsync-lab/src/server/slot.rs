@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use viewsync::{Event, Events, Group};
 
 use super::alarm::Alarm;
-use super::brief::{Brief, Order, SeatBrief};
+use super::brief::{Brief, Order, SlotBrief};
 use super::recorder::Recorder;
 use super::replica::Replica;
 use super::sender::Sender;
@@ -25,7 +25,7 @@ const TURNS_AT_ONCE: usize = 8;
 /// A slowed application looks up at least this often, to see whether it still is.
 const SLOW_CHECK: Micros = 10 * MILLISECOND;
 
-pub struct Seat {
+pub struct MemberSlot {
     group: usize,
     server: String,
     recorder: Arc<Recorder>,
@@ -40,24 +40,24 @@ pub struct Seat {
     drained: bool,
 }
 
-impl Seat {
+impl MemberSlot {
     pub fn new(
         brief: &Brief,
-        seat: &SeatBrief,
+        slot: &SlotBrief,
         group: Group,
         recorder: Arc<Recorder>,
-    ) -> Result<Seat> {
-        let state = State::new(brief.state_kib << 10, seat.state_seed);
-        let mut new = Seat {
-            group: seat.group,
+    ) -> Result<MemberSlot> {
+        let state = State::new(brief.state_kib << 10, slot.state_seed);
+        let mut new = MemberSlot {
+            group: slot.group,
             server: brief.name.clone(),
-            sender: Sender::new(group, seat.group, seat.traffic.clone(), recorder.clone()),
-            replica: Replica::new(seat.group, state, recorder.clone()),
+            sender: Sender::new(group, slot.group, slot.traffic.clone(), recorder.clone()),
+            replica: Replica::new(slot.group, state, recorder.clone()),
             recorder,
             alarm: Alarm::new(brief.clock)?,
             window: brief.window,
             busy_until_nanos: 0,
-            holdup: seat.holdup,
+            holdup: slot.holdup,
             drained: false,
         };
         if let Some(window) = brief.window {

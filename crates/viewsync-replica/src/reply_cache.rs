@@ -26,7 +26,7 @@ pub enum Fate {
 }
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct ReplyCache {
     /// No record has been dropped that is from this view or a later one.
     pub covers_from: Option<ViewId>,
     /// By a serial, which is higher for each.
@@ -44,7 +44,7 @@ struct Entry {
     given_at: Time,
 }
 
-impl Ledger {
+impl ReplyCache {
     /// The record is of a decision that was made in this view.
     pub fn insert(&mut self, view: ViewId, record: Record, now: Time) {
         self.serials += 1;
@@ -131,9 +131,9 @@ mod tests {
 
     #[test]
     fn only_a_batch_that_is_later_than_its_sessions_record_is_said_not_to_have_happened() {
-        let mut ledger = Ledger::default();
-        ledger.insert(view(1), record(7, 5, 0), START);
-        let fates = [4, 5, 6].map(|number| ledger.fate(&resent(7, number, 1)));
+        let mut reply_cache = ReplyCache::default();
+        reply_cache.insert(view(1), record(7, 5, 0), START);
+        let fates = [4, 5, 6].map(|number| reply_cache.fate(&resent(7, number, 1)));
         assert_eq!(
             fates,
             [
@@ -146,31 +146,37 @@ mod tests {
 
     #[test]
     fn recent_replies_are_kept_up_to_one_limit_and_old_ones_up_to_a_lower() {
-        let mut ledger = Ledger::default();
-        (0..300).for_each(|session| ledger.insert(view(1), record(session, 1, 1 << 20), START));
+        let mut reply_cache = ReplyCache::default();
+        (0..300)
+            .for_each(|session| reply_cache.insert(view(1), record(session, 1, 1 << 20), START));
         for (now, kept) in [(START, 256), (START + REPLIES_LAST, 8)] {
-            ledger.drop_replies(now);
-            assert_eq!(ledger.reply_bytes, (kept as usize) << 20);
-            assert_eq!(ledger.fate(&resent(299 - kept, 1, 1)), Fate::Forgotten);
-            assert!(matches!(ledger.fate(&resent(300 - kept, 1, 1)), Fate::Happened(_)));
+            reply_cache.drop_replies(now);
+            assert_eq!(reply_cache.reply_bytes, (kept as usize) << 20);
+            assert_eq!(reply_cache.fate(&resent(299 - kept, 1, 1)), Fate::Forgotten);
+            assert!(matches!(reply_cache.fate(&resent(300 - kept, 1, 1)), Fate::Happened(_)));
         }
     }
 
     #[test]
     #[should_panic(expected = "its client is left in doubt")]
     fn known_issue_a_recent_reply_outlasts_any_number_of_large_ones() {
-        let mut ledger = Ledger::default();
-        (0..1200).for_each(|session| ledger.insert(view(1), record(session, 1, 1 << 20), START));
-        assert!(ledger.fate(&resent(0, 1, 1)) != Fate::Forgotten, "its client is left in doubt");
+        let mut reply_cache = ReplyCache::default();
+        (0..1200)
+            .for_each(|session| reply_cache.insert(view(1), record(session, 1, 1 << 20), START));
+        assert!(
+            reply_cache.fate(&resent(0, 1, 1)) != Fate::Forgotten,
+            "its client is left in doubt"
+        );
     }
 
     #[test]
-    fn made_up_sessions_do_not_grow_the_ledger_and_it_does_not_speak_for_what_they_displace() {
-        let mut ledger = Ledger::default();
-        ledger.insert(view(1), record(0, 1, 0), START);
-        (1..=MAX_RECORDS as u64).for_each(|it| ledger.insert(view(2), record(it, 1, 0), START));
-        assert_eq!(ledger.records().len(), MAX_RECORDS);
-        assert_eq!(ledger.fate(&resent(0, 1, 1)), Fate::Forgotten);
-        assert_eq!(ledger.fate(&resent(0, 2, 2)), Fate::DidNotHappen);
+    fn made_up_sessions_do_not_grow_the_reply_cache_and_it_does_not_speak_for_what_they_displace() {
+        let mut reply_cache = ReplyCache::default();
+        reply_cache.insert(view(1), record(0, 1, 0), START);
+        (1..=MAX_RECORDS as u64)
+            .for_each(|it| reply_cache.insert(view(2), record(it, 1, 0), START));
+        assert_eq!(reply_cache.records().len(), MAX_RECORDS);
+        assert_eq!(reply_cache.fate(&resent(0, 1, 1)), Fate::Forgotten);
+        assert_eq!(reply_cache.fate(&resent(0, 2, 2)), Fate::DidNotHappen);
     }
 }

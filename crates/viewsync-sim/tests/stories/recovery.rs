@@ -202,7 +202,7 @@ fn a_note_of_a_later_epoch_rules_out_nothing_lost() {
 }
 
 #[test]
-fn a_hung_application_that_was_evicted_does_not_block_forming_anew() {
+fn a_hung_application_that_was_evicted_does_not_block_recovery() {
     let (mut stage, [a, b, c, d, e]) = Stage::of();
     stage.set_pace(e, 0, NEVER);
     let sale = stage.send_until_stable(a);

@@ -1,5 +1,5 @@
 //! Whether this member's application keeps up. The member judges that itself, and says so in its
-//! opinion. Falling behind costs it its place only while a majority keeps up, or once a
+//! health report. Falling behind costs it its place only while a majority keeps up, or once a
 //! majority that is busy has outpaced it for seconds. One that has stopped altogether is outpaced by any that moves.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use crate::group::app::Inbox;
 use crate::group::context::Context;
 use crate::time::Time;
 use crate::timing::Timing;
-use crate::wire::Pace;
+use crate::wire::Lag;
 
 /// How far an application has got.
 #[derive(Clone, Copy, Default)]
@@ -29,7 +29,7 @@ impl Progress {
 }
 
 #[derive(Default)]
-pub(crate) struct Pacer {
+pub(crate) struct LagMeter {
     behind_since: Option<Time>,
     /// How many events the application had acknowledged at the last review, and since when it has
     /// been behind with no more than that.
@@ -41,7 +41,7 @@ pub(crate) struct Pacer {
     lag: Duration,
 }
 
-impl Pacer {
+impl LagMeter {
     /// A view is work for every application, and more for a donor's. So among equals that have little time
     /// to spare, quick views leave one a few events behind the rest for long. Only a real backlog counts on.
     pub fn handle_view(&mut self, now: Time, timing: Timing) {
@@ -50,7 +50,7 @@ impl Pacer {
         }
     }
 
-    pub fn review(&mut self, cx: &Context, progress: Progress) -> Pace {
+    pub fn review(&mut self, cx: &Context, progress: Progress) -> Lag {
         let (now, timing, acknowledged) = (cx.now, cx.timing(), progress.acknowledged);
         let has_moved = std::mem::replace(&mut self.acknowledged, acknowledged) != acknowledged;
         let stuck_since = self.stuck_since.filter(|_| !has_moved).unwrap_or(now);
@@ -72,13 +72,13 @@ impl Pacer {
         self.behind_since = (lag > timing.behind_lag()).then(|| self.behind_since.unwrap_or(now));
         self.stuck_since = self.behind_since.map(|_| stuck_since);
         match self.behind_since {
-            Some(_) if now - stuck_since >= timing.behind_borne() => Pace::Hung,
+            Some(_) if now - stuck_since >= timing.behind_borne() => Lag::Hung,
             // What waits for such a server waits in its sockets, where no lag is measured.
-            _ if cx.hardly_runs() => Pace::Lagging,
-            None if now < self.strained_until => Pace::Strained,
-            None => Pace::KeepingUp,
-            Some(since) if now - since < timing.behind_borne() => Pace::Behind,
-            Some(_) => Pace::Lagging,
+            _ if cx.hardly_runs() => Lag::Lagging,
+            None if now < self.strained_until => Lag::Strained,
+            None => Lag::KeepingUp,
+            Some(since) if now - since < timing.behind_borne() => Lag::Behind,
+            Some(_) => Lag::Lagging,
         }
     }
 }

@@ -35,7 +35,7 @@ impl Links {
 
     /// The timeout of a group whose farthest member has this round trip.
     pub fn timeout(&self, now: Uptime, timing: Timing, distance: Duration) -> Duration {
-        let for_distance = distance + distance.min(3 * timing.beat);
+        let for_distance = distance + distance.min(3 * timing.tick);
         let for_slowness =
             timing.timeout(self.slowness.lateness(now), self.slowness.longest_pause(now));
         for_slowness.max(for_distance.min(timing.longest_timeout()))
@@ -51,9 +51,9 @@ impl Links {
         timing.timeout(peer.lateness, Duration::ZERO).max(for_relay)
     }
 
-    /// Whether that server says that it is stalled for about a beat or more, and this one is little better off.
+    /// Whether that server says that it is stalled for about a tick or more, and this one is little better off.
     pub fn shares_stalls(&self, now: Uptime, server: &Name) -> bool {
-        let alike = self.timing.beat * 9 / 10..4 * self.slowness.lateness(now);
+        let alike = self.timing.tick * 9 / 10..4 * self.slowness.lateness(now);
         self.peers.get(server).is_some_and(|peer| alike.contains(&peer.lateness))
     }
 
@@ -72,14 +72,14 @@ impl Links {
     }
 
     /// How long a server may be silent before direct messages for it fail.
-    pub(super) fn call_patience(&self, now: Uptime) -> Duration {
+    pub(super) fn call_timeout(&self, now: Uptime) -> Duration {
         self.silence_of_load(now).max(CALL_UNANSWERED).max(self.timing.evict_after)
     }
 
     /// How long it may be silent before its connection is replaced or, if it is a guest, closed.
-    pub(super) fn connection_patience(&self, now: Uptime, peer: &Peer) -> Duration {
-        let patience = 2 * self.silence_of_load(now).max(CALL_UNANSWERED);
-        if peer.is_guest { patience } else { patience.min(LONGEST_UNANSWERED) }
+    pub(super) fn connection_timeout(&self, now: Uptime, peer: &Peer) -> Duration {
+        let timeout = 2 * self.silence_of_load(now).max(CALL_UNANSWERED);
+        if peer.is_guest { timeout } else { timeout.min(LONGEST_UNANSWERED) }
     }
 
     /// Whether it is a processor that is short. No other path would then be any quicker.

@@ -1,7 +1,7 @@
 //! How often waves go, and how long anyone waits for one.
 //!
 //! A wave wakes every member, whatever it carries. So a root that carries the sends of others begins at most one
-//! in each *beat*, which is as long as the view's traffic takes to fill one.
+//! in each *batch interval*, which is as long as the view's traffic takes to fill one.
 
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use tracing::debug;
 use crate::group::context::Context;
 use crate::time::Time;
 use crate::timing::{
-    LIGHT_SEND_TAKES, LONG_BEAT, LONGEST_CARRYING_BEAT, LONGEST_RETRY, SHORTEST_PATIENCE,
-    TRAFFIC_PERIOD,
+    LIGHT_SEND_TAKES, LONG_BATCH_INTERVAL, LONGEST_CARRYING_INTERVAL, LONGEST_RETRY,
+    SHORTEST_TIMEOUT, TRAFFIC_PERIOD,
 };
 use crate::view::View;
 
@@ -20,11 +20,11 @@ const FULL_WAVE_BYTES_FOR_EACH_MEMBER: usize = 512;
 /// Most of a gigabit, which is also what a relay writes when a view of 40 carries Tidewell's whole peak.
 const ONE_WRITERS_BYTES_A_SECOND: f64 = 100e6;
 
-pub(super) struct Tempo {
+pub(super) struct Batching {
     size: usize,
     /// How long a majority takes to answer a wave, smoothed.
     pub round: Duration,
-    pub beat: Duration,
+    pub batch_interval: Duration,
     /// Whether a root could write all the traffic to everyone itself.
     pub fits_one_writer: bool,
     is_heavy: bool,
@@ -32,28 +32,28 @@ pub(super) struct Tempo {
     traffic: (usize, Time),
 }
 
-impl Tempo {
-    pub fn new(cx: &Context, view: &View) -> Tempo {
+impl Batching {
+    pub fn new(cx: &Context, view: &View) -> Batching {
         let mut distances: Vec<_> = view.members.iter().map(|it| cx.distance(&it.server)).collect();
         let size = distances.len();
         let round = *distances.select_nth_unstable(size / 2).1
             * if size > super::DIRECT_UP_TO { 2 } else { 1 };
-        Tempo {
+        Batching {
             size,
             round,
-            beat: Duration::ZERO,
+            batch_interval: Duration::ZERO,
             fits_one_writer: false,
             is_heavy: false,
             traffic: (0, cx.now),
         }
     }
 
-    /// Until this view's traffic has been measured, it goes by the `last` view's beat. After that it sets that.
+    /// Until this view's traffic has been measured, it goes by the `last` view's batch interval. After that it sets that.
     pub fn carry_over(&mut self, last: &mut Duration) {
-        if self.beat.is_zero() {
-            self.beat = *last;
+        if self.batch_interval.is_zero() {
+            self.batch_interval = *last;
         }
-        *last = self.beat;
+        *last = self.batch_interval;
     }
 
     pub fn count_bytes(&mut self, cx: &Context, bytes: usize) {
@@ -62,13 +62,14 @@ impl Tempo {
         *counted = counted.saturating_add(bytes);
         if now - *since >= TRAFFIC_PERIOD && bytes > 0 {
             let waves = *counted as f64 / (self.size * FULL_WAVE_BYTES_FOR_EACH_MEMBER) as f64;
-            let beat = (now - *since).min(LONGEST_RETRY).div_f64(waves);
-            // Posts cost as much at any beat, so one in between would save no frames.
-            let is_heavy = beat <= LONGEST_CARRYING_BEAT;
+            let batch_interval = (now - *since).min(LONGEST_RETRY).div_f64(waves);
+            // Posts cost as much at any batch interval, so one in between would save no frames.
+            let is_heavy = batch_interval <= LONGEST_CARRYING_INTERVAL;
             // It is a wave that finds a silent member, so an impatient group allows less.
             let allowed = LIGHT_SEND_TAKES.min(cx.evict_after() / 16);
-            let light_beat = allowed.saturating_sub(2 * self.round).max(LONG_BEAT);
-            self.beat = if is_heavy { beat } else { light_beat };
+            let light_batch_interval =
+                allowed.saturating_sub(2 * self.round).max(LONG_BATCH_INTERVAL);
+            self.batch_interval = if is_heavy { batch_interval } else { light_batch_interval };
             let to_everyone = *counted as f64 * self.size as f64 / (now - *since).as_secs_f64();
             self.fits_one_writer = to_everyone <= ONE_WRITERS_BYTES_A_SECOND;
             match (std::mem::replace(&mut self.is_heavy, is_heavy), is_heavy) {
@@ -84,13 +85,13 @@ impl Tempo {
 
     /// A pause of this member's own makes one sample far too long.
     pub fn record_round(&mut self, sample: Duration) {
-        let most = 2 * self.round + SHORTEST_PATIENCE;
+        let most = 2 * self.round + SHORTEST_TIMEOUT;
         self.round = (7 * self.round.min(4 * sample) + sample.min(most)) / 8;
     }
 
     /// How long a member may take to answer a wave. Going around one costs frames, so this grows when
     /// processors are short.
-    pub fn patience(&self, cx: &Context) -> Duration {
-        (3 * self.round).max(SHORTEST_PATIENCE) + (10 * cx.lateness()).min(cx.beat() / 2)
+    pub fn timeout(&self, cx: &Context) -> Duration {
+        (3 * self.round).max(SHORTEST_TIMEOUT) + (10 * cx.lateness()).min(cx.tick() / 2)
     }
 }

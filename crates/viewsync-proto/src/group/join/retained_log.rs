@@ -1,6 +1,6 @@
 //! What a member retains after another is dropped, so that the other can return without a snapshot.
 //!
-//! Nothing becomes stable without a member, so the view that drops it still has all that it lacks. The trail
+//! Nothing becomes stable without a member, so the view that drops it still has all that it lacks. The retained log
 //! is those chunks, and then all that a feed would carry. A group that has dropped nobody keeps none.
 
 use std::collections::VecDeque;
@@ -16,13 +16,13 @@ use crate::group::flush::ClosedView;
 use crate::group::stream::Streams;
 use crate::status::Change;
 use crate::time::Time;
-use crate::timing::TRAIL_LASTS;
+use crate::timing::RETAINED_LOG_LASTS;
 use crate::view::{Member, View, ViewId};
 use crate::wire::{Position, Proposal};
 
 /// Consecutive views, up to the present one.
 #[derive(Default)]
-pub(super) struct Trail(VecDeque<Segment>);
+pub(super) struct RetainedLog(VecDeque<Segment>);
 
 struct Segment {
     view: ViewId,
@@ -33,7 +33,7 @@ struct Segment {
     bytes: usize,
     /// Empty until the view has ended.
     cut: Vec<u64>,
-    /// The dropped members that may need the trail from here on, each with how long it is waited for.
+    /// The dropped members that may need the retained log from here on, each with how long it is waited for.
     awaited: Vec<(Member, Time)>,
 }
 
@@ -81,10 +81,10 @@ fn evicted(cx: &Context, view: &View, decision: &Proposal) -> Vec<(Member, Time)
     let changes = decision.changes.iter();
     let alive = changes.filter(|(_, why)| matches!(why, Change::Silent | Change::Lagging));
     let ranks = alive.filter_map(|(server, _)| view.rank_of_server(server));
-    ranks.map(|rank| (view.members[rank].clone(), cx.now + TRAIL_LASTS)).collect()
+    ranks.map(|rank| (view.members[rank].clone(), cx.now + RETAINED_LOG_LASTS)).collect()
 }
 
-impl Trail {
+impl RetainedLog {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -145,7 +145,7 @@ impl Trail {
         }
     }
 
-    /// All that follows a state, if that has nothing outside its view's cut and lacks nothing before the trail.
+    /// All that follows a state, if that has nothing outside its view's cut and lacks nothing before the retained log.
     pub fn after(&self, (view, position): &Position, window_bytes: u64) -> Option<Vec<Encoded>> {
         let mut segments = self.0.iter().skip_while(|segment| segment.view != *view);
         let fits = segments.clone().all(|segment| segment.window_bytes <= window_bytes);

@@ -10,13 +10,13 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::Detector;
-use crate::clock::Spell;
+use crate::clock::Since;
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::wire::{InView, Tone};
+use crate::wire::{InView, ProbeKind};
 
-/// How many members gather every opinion from the start of an alarm.
+/// How many members gather every health report from the start of an alarm.
 const FIRST_TO_JUDGE: usize = 3;
 
 #[derive(Default)]
@@ -26,9 +26,9 @@ pub(super) struct Alarm {
     /// Those whom others have lately named, and until when that spares this member from naming them.
     named: Ranks,
     heard_until: Time,
-    spell: Spell,
+    period: Since,
     /// While there is no alarm, and nothing is slow.
-    quiet: Spell,
+    quiet: Since,
     /// When this member may next raise it, and when it next asks its successor.
     raise_at: Time,
     ring_at: Option<Time>,
@@ -40,12 +40,12 @@ impl Alarm {
     }
 
     pub fn is_on(&self) -> bool {
-        self.spell.holds()
+        self.period.holds()
     }
 }
 
 impl Detector {
-    pub(super) fn put_questions(
+    pub(super) fn start_probes(
         &mut self,
         cx: &mut Context,
         awaited: Ranks,
@@ -53,12 +53,12 @@ impl Detector {
         is_troubled: bool,
     ) {
         let timing = cx.timing();
-        let interval = timing.question_interval(self.load(cx));
+        let interval = timing.probe_interval(self.load(cx));
         self.heed_alarm(cx, interval);
         let has_news = is_troubled || !(overdue - self.alarm.named).is_empty();
         if has_news && cx.every(interval, &mut self.alarm.raise_at) {
             debug!(group = %cx.group(), "raised the alarm");
-            self.send_questions(cx, self.others(), Tone::Alarmed(cx.now.as_micros(), overdue));
+            self.send_probes(cx, self.others(), ProbeKind::Alarmed(cx.now.as_micros(), overdue));
         }
         if is_troubled || !overdue.is_empty() {
             self.mine.relayed.iter().for_each(|rank| cx.retry_direct(self.server(rank)));
@@ -73,9 +73,9 @@ impl Detector {
         let ring_at = cx.now.next_multiple_of(timing.ring_interval(quiet_for));
         cx.wake_at(ring_at);
         if self.alarm.ring_at.replace(ring_at).is_some_and(|at| cx.now >= at) {
-            self.ask(cx, successor, cx.beat());
+            self.ask(cx, successor, cx.tick());
         }
-        // A short timeout brings the question no sooner, but it does bring the accusation.
+        // A short timeout brings the probe no sooner, but it does bring the accusation.
         let awaited_after = timing.awaited_after(self.timeout);
         let counted = (2 * awaited_after).saturating_sub(timing.overdue_after(self.timeout));
         self.ask_late(cx, awaited, awaited_after, counted);
@@ -85,7 +85,7 @@ impl Detector {
 
     fn heed_alarm(&mut self, cx: &mut Context, interval: Duration) {
         if cx.now >= self.alarm.heard_until {
-            (self.alarm.named, self.alarm.spell) = Default::default();
+            (self.alarm.named, self.alarm.period) = Default::default();
         }
         let Some(named) = self.alarm.heard.take().map(|it| it & self.others()) else { return };
         self.ask_late(
@@ -96,8 +96,8 @@ impl Detector {
         );
         (self.alarm.named, self.alarm.heard_until) =
             (self.alarm.named | named, cx.now + 2 * interval);
-        let has_lasted = cx.uptime() - self.alarm.spell.observe(cx.uptime(), true)
-            > self.timeout + cx.beat() / 2;
+        let has_lasted = cx.uptime() - self.alarm.period.observe(cx.uptime(), true)
+            > self.timeout + cx.tick() / 2;
         let ahead = Ranks::all(self.me) - named - self.suspects();
         let judges = has_lasted || ahead.len() < FIRST_TO_JUDGE;
         self.ask(cx, if judges { self.others() } else { named }, interval / 2);
@@ -116,31 +116,27 @@ impl Detector {
     /// Asks those of these members that have not been asked for `gap`. One that owes an answer is
     /// asked again only at the usual interval.
     pub fn ask(&mut self, cx: &mut Context, ranks: Ranks, gap: Duration) {
-        let interval = cx.timing().question_interval(self.load(cx));
+        let interval = cx.timing().probe_interval(self.load(cx));
         let is_due = |&rank: &Rank| {
             let contact = &self.contacts[rank];
             cx.now
-                >= contact.next_question_at(if contact.owed_since.is_some() {
-                    interval
-                } else {
-                    gap
-                })
+                >= contact.next_probe_at(if contact.owed_since.is_some() { interval } else { gap })
         };
-        self.send_questions(
+        self.send_probes(
             cx,
             ranks.iter().filter(is_due).collect(),
-            Tone::Asking(cx.now.as_micros()),
+            ProbeKind::Asking(cx.now.as_micros()),
         );
     }
 
-    fn send_questions(&mut self, cx: &mut Context, ranks: Ranks, tone: Tone) {
+    fn send_probes(&mut self, cx: &mut Context, ranks: Ranks, probe_kind: ProbeKind) {
         let ranks = (ranks & self.others()) - self.gone;
         for rank in ranks.iter() {
             self.contacts[rank].ask(cx.now, cx.uptime());
             cx.watch(self.server(rank));
         }
         if !ranks.is_empty() {
-            cx.send_to_ranks(&self.view, ranks, InView::Opinion(self.mine, tone));
+            cx.send_to_ranks(&self.view, ranks, InView::HealthReport(self.mine, probe_kind));
         }
     }
 }

@@ -24,7 +24,7 @@ const MEASURE_EVERY_US: i64 = 100_000;
 /// What `PUBLISH` answers for a channel, which may be sharded.
 pub type Subscribers = Arc<dyn Fn(&[u8], bool) -> usize + Send + Sync>;
 
-pub struct Stay {
+pub struct GroupMember {
     port: Port,
     /// `None` only while it is being dropped.
     replica: Option<Box<Replica>>,
@@ -46,7 +46,7 @@ impl Surroundings for Process {
     }
 }
 
-impl Stay {
+impl GroupMember {
     /// `None` if no roster lists this server. A reload runs on another thread, and can take the group away
     /// just before it is joined.
     pub fn join(
@@ -54,7 +54,7 @@ impl Stay {
         group: &Name,
         subscribers: Subscribers,
         gauges: GroupGauges,
-    ) -> Result<Option<Stay>, Error> {
+    ) -> Result<Option<GroupMember>, Error> {
         let port = match Port::join(server, group) {
             Err(Error::UnknownGroup(_) | Error::Join(JoinError::NotOnRoster { .. })) => {
                 return Ok(None);
@@ -71,7 +71,13 @@ impl Stay {
         };
         let budget_bytes = (server.fleet().settings().group_budget_mib as usize) << 20;
         let replica = Some(Box::new(Replica::new(config, budget_bytes, clock::read())));
-        Ok(Some(Stay { port, replica, gauges, measure_at_us: 0, reported: Default::default() }))
+        Ok(Some(GroupMember {
+            port,
+            replica,
+            gauges,
+            measure_at_us: 0,
+            reported: Default::default(),
+        }))
     }
 
     /// Poll after giving it anything.
@@ -111,8 +117,8 @@ impl Stay {
             }
         }
         let (port, replica) = self.parts();
-        port.take_notes(cx, |network, note, is_behind| {
-            replica.handle_note(network, clock::read(), &note.from, &note.payload, is_behind);
+        port.take_notices(cx, |network, notice, is_behind| {
+            replica.handle_notice(network, clock::read(), &notice.from, &notice.payload, is_behind);
         });
         let now = clock::read();
         let wait = replica.poll(port.network(), now) - now.steady();
@@ -143,7 +149,7 @@ impl Stay {
     }
 }
 
-impl Drop for Stay {
+impl Drop for GroupMember {
     fn drop(&mut self) {
         free_elsewhere(self.replica.take());
     }
@@ -194,9 +200,13 @@ mod tests {
         let server =
             Server::start(fleet.group("moved", ["b"]).build().unwrap(), "a").await.unwrap();
         for group in ["moved", "deleted"].map(|it| it.parse().unwrap()) {
-            let stay =
-                Stay::join(&server, &group, Arc::new(|_, _| 0), Metrics::default().group(&group));
-            assert!(matches!(stay, Ok(None)), "{group}");
+            let member = GroupMember::join(
+                &server,
+                &group,
+                Arc::new(|_, _| 0),
+                Metrics::default().group(&group),
+            );
+            assert!(matches!(member, Ok(None)), "{group}");
         }
     }
 }

@@ -35,7 +35,7 @@ struct Inflow {
 }
 
 #[derive(Default)]
-pub struct Pace {
+pub struct Batching {
     most_rounds: usize,
     least_gap: Duration,
     began_at: Time,
@@ -49,12 +49,12 @@ pub struct Pace {
     is_gathering: bool,
 }
 
-impl Pace {
-    pub fn new(members: usize) -> Pace {
-        Pace {
+impl Batching {
+    pub fn new(members: usize) -> Batching {
+        Batching {
             most_rounds: if members <= SMALL_VIEW { SMALL_VIEWS_ROUNDS } else { 1 },
             least_gap: GAP_PER_MEMBER * if members < LARGE_VIEW { 0 } else { members as u32 },
-            ..Pace::default()
+            ..Batching::default()
         }
     }
 
@@ -118,15 +118,15 @@ mod tests {
     /// The gap that it settles on, in milliseconds. Each round takes 2 ms, and `came` says when the last request came
     /// in a gap of some length, and how many there were.
     fn gap(members: usize, lateness_ms: u32, came: fn(Duration) -> (Duration, usize)) -> u128 {
-        let (mut pace, mut now) = (Pace::new(members), START);
+        let (mut batching, mut now) = (Batching::new(members), START);
         for _ in 0..200 {
-            let gap = (pace.next_at() - now).max(2 * MS);
+            let gap = (batching.next_at() - now).max(2 * MS);
             let (after, count) = came(gap);
-            pace.note_requests(now + after, count);
+            batching.note_requests(now + after, count);
             now = now + gap;
-            pace.begin_round(now, lateness_ms * MS);
+            batching.begin_round(now, lateness_ms * MS);
         }
-        (pace.next_at() - now).as_millis()
+        (batching.next_at() - now).as_millis()
     }
 
     #[test]
@@ -145,10 +145,10 @@ mod tests {
     #[test]
     fn a_round_waits_a_little_for_the_connections_of_the_last_if_they_came_in_several_batches() {
         for (took_ms, batches, wait_ms) in [(40, 1, None), (40, 2, Some(2)), (5, 2, Some(0))] {
-            let (mut pace, now) = (Pace::new(9), START + took_ms * MS);
-            pace.end_round(START, now, batches);
-            assert_eq!(pace.put_off(now, 0), wait_ms.map(|it| now + it * MS));
-            assert_eq!(pace.put_off(now + 2 * MS, 0), None);
+            let (mut batching, now) = (Batching::new(9), START + took_ms * MS);
+            batching.end_round(START, now, batches);
+            assert_eq!(batching.put_off(now, 0), wait_ms.map(|it| now + it * MS));
+            assert_eq!(batching.put_off(now + 2 * MS, 0), None);
         }
     }
 }

@@ -6,11 +6,11 @@
 //! hello came, and it had not ended when ours was sent. Two such spans that overlap are proof.
 
 use crate::time::Uptime;
-use crate::timing::NAMESAKES_REPORTED_FOR;
+use crate::timing::DUPLICATES_REPORTED_FOR;
 
 const PROCESSES_KEPT: usize = 4;
 
-struct Life {
+struct Incarnation {
     process: u64,
     started_by: Uptime,
     ended_after: Option<Uptime>,
@@ -18,32 +18,35 @@ struct Life {
 
 /// The latest processes that have claimed one name, newest first.
 #[derive(Default)]
-pub(super) struct Namesakes(Vec<Life>);
+pub(super) struct Duplicates(Vec<Incarnation>);
 
-impl Namesakes {
+impl Duplicates {
     pub fn note_hello(&mut self, now: Uptime, process: u64) {
-        if self.0.iter().all(|life| life.process != process) {
-            self.0.insert(0, Life { process, started_by: now, ended_after: None });
+        if self.0.iter().all(|incarnation| incarnation.process != process) {
+            self.0.insert(0, Incarnation { process, started_by: now, ended_after: None });
             self.0.truncate(PROCESSES_KEPT);
         }
     }
 
     /// This process has answered a hello that was sent at `greeted_at`.
     pub fn note_answer(&mut self, process: u64, greeted_at: Uptime) {
-        if let Some(life) = self.0.iter_mut().find(|life| life.process == process) {
-            life.ended_after = life.ended_after.max(Some(greeted_at));
+        if let Some(incarnation) =
+            self.0.iter_mut().find(|incarnation| incarnation.process == process)
+        {
+            incarnation.ended_after = incarnation.ended_after.max(Some(greeted_at));
         }
     }
 
     /// Whether two of them have lately been running at the same moment.
     pub fn overlap(&self, now: Uptime) -> bool {
-        let together = |one: &Life, other: &Life| {
+        let together = |one: &Incarnation, other: &Incarnation| {
             one.ended_after.min(other.ended_after).is_some_and(|until| {
-                until > one.started_by.max(other.started_by) && now - until < NAMESAKES_REPORTED_FOR
+                until > one.started_by.max(other.started_by)
+                    && now - until < DUPLICATES_REPORTED_FOR
             })
         };
-        let mut lives = self.0.iter().enumerate();
-        lives.any(|(index, one)| self.0[..index].iter().any(|other| together(one, other)))
+        let mut incarnations = self.0.iter().enumerate();
+        incarnations.any(|(index, one)| self.0[..index].iter().any(|other| together(one, other)))
     }
 }
 
@@ -58,23 +61,23 @@ mod tests {
     }
 
     /// One connection each second: its process, and whether that went on to answer.
-    fn after(connections: &[(u64, bool)]) -> Namesakes {
-        let mut namesakes = Namesakes::default();
+    fn after(connections: &[(u64, bool)]) -> Duplicates {
+        let mut duplicates = Duplicates::default();
         for (second, &(process, answers)) in (1..).zip(connections) {
-            namesakes.note_hello(at(second), process);
+            duplicates.note_hello(at(second), process);
             if answers {
-                namesakes.note_answer(process, at(second));
+                duplicates.note_answer(process, at(second));
             }
         }
-        namesakes
+        duplicates
     }
 
     #[test]
     fn processes_that_take_turns_are_reported_until_one_has_gone() {
-        let mut namesakes = after(&[(1, true), (2, true), (1, true), (2, true)]);
-        assert!(namesakes.overlap(at(4)));
-        namesakes.note_answer(1, at(20));
-        assert!(!namesakes.overlap(at(20)));
+        let mut duplicates = after(&[(1, true), (2, true), (1, true), (2, true)]);
+        assert!(duplicates.overlap(at(4)));
+        duplicates.note_answer(1, at(20));
+        assert!(!duplicates.overlap(at(20)));
     }
 
     #[test]

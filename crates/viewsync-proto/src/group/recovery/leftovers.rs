@@ -17,9 +17,9 @@ use crate::event::Messages;
 use crate::group::app::{Inbox, Unread, order};
 use crate::group::context::Context;
 use crate::group::flush::{ClosedView, serve_fetch, take_fetched};
-use crate::group::store::{Record, RemainsMarks};
+use crate::group::store::{LeftoversMarks, Record};
 use crate::group::stream::Streams;
-use crate::group::tail::{Foothold, Learnt};
+use crate::group::tail::{Learnt, ReturnPosition};
 use crate::name::Name;
 use crate::ranks::Rank;
 use crate::time::Time;
@@ -34,7 +34,7 @@ pub(super) type Reports = BTreeMap<Name, Vec<Holdings>>;
 pub(crate) struct Salvage {
     /// The view that it was a member of, and the one before if it still had those chunks. Or the
     /// view that its application was in as a learner.
-    views: Vec<Remains>,
+    views: Vec<Leftovers>,
     /// The rest of the application's view, unless that is replayed from its chunks.
     unread: Unread,
     /// The last view that was queued for the application.
@@ -44,24 +44,24 @@ pub(crate) struct Salvage {
 }
 
 impl Salvage {
-    pub fn keep(&mut self, remains: Remains) {
-        self.views.retain(|kept| kept.view.id != remains.view.id);
-        self.views.push(remains);
+    pub fn keep(&mut self, leftovers: Leftovers) {
+        self.views.retain(|kept| kept.view.id != leftovers.view.id);
+        self.views.push(leftovers);
     }
 
     /// `closed` may be the learner's view, if it was admitted.
     pub fn keep_learnt(&mut self, mut learnt: Learnt, closed: Option<&ClosedView>) {
         // A joiner is given the rest of the cut as it installs the next view, and none of it before.
         learnt.fed.take_if(|_| self.is_beyond(learnt.view.id));
-        self.keep(Remains::of_learner(learnt, closed));
+        self.keep(Leftovers::of_learner(learnt, closed));
     }
 
     /// `None` unless the application's state is just what it took as a member.
-    pub fn foothold(&self) -> Option<Foothold<'_>> {
-        let is_exact = |it: &&Remains| it.me.is_some() && it.is_reached && !it.follows_unread;
-        let Remains { view, given, streams, .. } =
+    pub fn return_position(&self) -> Option<ReturnPosition<'_>> {
+        let is_exact = |it: &&Leftovers| it.me.is_some() && it.is_reached && !it.follows_unread;
+        let Leftovers { view, given, streams, .. } =
             self.views.iter().filter(is_exact).max_by_key(|it| it.view.id)?;
-        (!self.has_resigned).then_some(Foothold { view, position: given, streams })
+        (!self.has_resigned).then_some(ReturnPosition { view, position: given, streams })
     }
 
     pub fn handle_install(&mut self, view: ViewId) {
@@ -91,7 +91,7 @@ impl Salvage {
 
     pub fn records(&self) -> Vec<Record> {
         let mut records = Record::of_messages(self.unread.iter(), Record::Unread);
-        records.extend(self.views.iter().flat_map(Remains::records));
+        records.extend(self.views.iter().flat_map(Leftovers::records));
         records.extend(self.installed.map(Record::Installed));
         records
     }
@@ -101,13 +101,13 @@ impl Salvage {
         newest.is_none_or(|it| it.follows_unread)
     }
 
-    pub fn of(&mut self, view: ViewId) -> Option<&mut Remains> {
-        self.views.iter_mut().find(|remains| remains.view.id == view)
+    pub fn of(&mut self, view: ViewId) -> Option<&mut Leftovers> {
+        self.views.iter_mut().find(|leftovers| leftovers.view.id == view)
     }
 
     pub fn chunks_of(&self, view: ViewId) -> Option<(&View, &Streams)> {
-        let remains = self.views.iter().find(|remains| remains.view.id == view)?;
-        Some((&remains.view, &remains.streams))
+        let leftovers = self.views.iter().find(|leftovers| leftovers.view.id == view)?;
+        Some((&leftovers.view, &leftovers.streams))
     }
 
     /// The chunks that the history does not count as well.
@@ -121,7 +121,7 @@ impl Salvage {
     }
 
     pub fn reach(&self) -> Option<Reach> {
-        let Remains { view, streams, is_reached, .. } =
+        let Leftovers { view, streams, is_reached, .. } =
             self.views.iter().max_by_key(|it| it.view.id)?;
         Some(Reach { view: view.clone(), spans: streams.spans(), is_reached: *is_reached })
     }
@@ -131,7 +131,7 @@ impl Salvage {
     }
 
     pub(super) fn holdings(&self) -> Vec<Holdings> {
-        self.views.iter().map(Remains::holdings).collect()
+        self.views.iter().map(Leftovers::holdings).collect()
     }
 
     /// The newest view whose chunks follow on from the application's state without a gap.
@@ -142,7 +142,7 @@ impl Salvage {
     /// Returns whether the founder holds all that it is to replay.
     pub(super) fn fetch(&mut self, cx: &mut Context, origin: Origin, reports: &Reports) -> bool {
         match self.reached().and_then(|view| self.of(view)) {
-            Some(remains) => remains.fetch(cx, origin, reports),
+            Some(leftovers) => leftovers.fetch(cx, origin, reports),
             None => origin != Origin::NothingLost,
         }
     }
@@ -158,13 +158,13 @@ impl Salvage {
         if self.needs_unread() {
             inbox.push_unread(now, std::mem::take(&mut self.unread));
         }
-        let remains = self.reached().and_then(|view| self.of(view));
-        remains.into_iter().for_each(|it| it.replay(now, inbox));
+        let leftovers = self.reached().and_then(|view| self.of(view));
+        leftovers.into_iter().for_each(|it| it.replay(now, inbox));
     }
 }
 
 /// The chunks of one view.
-pub(crate) struct Remains {
+pub(crate) struct Leftovers {
     view: Arc<View>,
     /// `None` for a learner.
     me: Option<Rank>,
@@ -192,15 +192,15 @@ pub(crate) struct Remains {
     fetch_at: Time,
 }
 
-impl Remains {
+impl Leftovers {
     /// Call before the inbox drops what the application has not taken.
-    pub fn new(view: Arc<View>, me: Rank, streams: Streams, inbox: &Inbox) -> Remains {
+    pub fn new(view: Arc<View>, me: Rank, streams: Streams, inbox: &Inbox) -> Leftovers {
         let mut given = streams.all_queued();
         inbox.untaken_chunks(view.id).for_each(|sender| given[sender] -= 1);
         // Half of a view may go on without a learner that has applied some of it.
         let follows_unread = inbox.is_one_view_short_of(view.id);
         let is_reached = follows_unread || inbox.has_reached(view.id);
-        let marks = RemainsMarks {
+        let marks = LeftoversMarks {
             me: Some(me),
             cut: None,
             accepted: None,
@@ -208,28 +208,28 @@ impl Remains {
             follows_unread,
             given,
         };
-        Remains::restore(view, streams, marks, None)
+        Leftovers::restore(view, streams, marks, None)
     }
 
-    pub fn with_accepted(self, accepted: Option<(Ballot, Vec<u64>)>) -> Remains {
-        Remains { accepted, ..self }
+    pub fn with_accepted(self, accepted: Option<(Ballot, Vec<u64>)>) -> Leftovers {
+        Leftovers { accepted, ..self }
     }
 
     /// If this server was a member of that view, and still has its chunks.
-    pub fn of_closed(cx: &Context, closed: &ClosedView, inbox: &Inbox) -> Option<Remains> {
+    pub fn of_closed(cx: &Context, closed: &ClosedView, inbox: &Inbox) -> Option<Leftovers> {
         let (me, streams) = (closed.view().rank_of_server(cx.server())?, closed.streams()?);
-        Some(Remains {
+        Some(Leftovers {
             shared_bytes: streams.bytes(),
             cut: Some(closed.decision().cut.clone()),
-            ..Remains::new(closed.view().clone(), me, streams.copy(closed.view()), inbox)
+            ..Leftovers::new(closed.view().clone(), me, streams.copy(closed.view()), inbox)
         })
     }
 
     /// What a learner has kept for a founder to fetch. It fetches too, unless it was given the whole view.
-    fn of_learner(learnt: Learnt, closed: Option<&ClosedView>) -> Remains {
+    fn of_learner(learnt: Learnt, closed: Option<&ClosedView>) -> Leftovers {
         let Learnt { view, streams, fed } = learnt;
         let closed = closed.filter(|it| it.view().id == view.id);
-        Remains {
+        Leftovers {
             me: None,
             shared_bytes: closed
                 .and_then(ClosedView::streams)
@@ -251,10 +251,10 @@ impl Remains {
     }
 
     fn records(&self) -> Vec<Record> {
-        let Remains { me, is_reached, follows_unread, .. } = *self;
+        let Leftovers { me, is_reached, follows_unread, .. } = *self;
         let (cut, accepted, given) = (self.cut.clone(), self.accepted.clone(), self.given.clone());
         let mut records = self.streams.records(&self.view, []);
-        records.push(Record::Remains(RemainsMarks {
+        records.push(Record::Leftovers(LeftoversMarks {
             me,
             cut,
             accepted,
@@ -269,11 +269,11 @@ impl Remains {
     pub fn restore(
         view: Arc<View>,
         streams: Streams,
-        RemainsMarks { me, cut, accepted, is_reached, follows_unread, given }: RemainsMarks,
+        LeftoversMarks { me, cut, accepted, is_reached, follows_unread, given }: LeftoversMarks,
         closed: Option<&ClosedView>,
-    ) -> Remains {
+    ) -> Leftovers {
         let shared = closed.filter(|it| it.view().id == view.id).and_then(ClosedView::streams);
-        Remains {
+        Leftovers {
             shared_bytes: shared.map_or(0, |it| streams.bytes_also_in(it)),
             view,
             me,
@@ -327,7 +327,7 @@ impl Remains {
             if !wants.is_empty() {
                 (self.asked, self.source) = (vec![0; self.streams.len()], Some(server.clone()));
                 wants.iter().for_each(|want| self.asked[want.sender] = want.last);
-                if cx.every(cx.beat(), &mut self.fetch_at) {
+                if cx.every(cx.tick(), &mut self.fetch_at) {
                     debug!("fetching chunks from a witness");
                     cx.send_in(self.view.id, server, InView::Fetch(wants));
                 }

@@ -1,4 +1,4 @@
-//! A server has one seat in each of its groups. One connection at a time sits in it, and every
+//! A server has one slot in each of its groups. One connection at a time holds it, and every
 //! connection may send from it.
 
 use std::collections::HashMap;
@@ -12,15 +12,15 @@ use super::calls::Unanswered;
 use super::snapshots::Snapshots;
 use super::waiting::Waiting;
 
-pub struct Seats {
+pub struct MemberSlots {
     pub server: Server,
     pub waiting: Waiting,
     limits: Limits,
-    seats: Mutex<HashMap<Name, Seat>>,
+    slots: Mutex<HashMap<Name, MemberSlot>>,
 }
 
-struct Seat {
-    /// Every send waits for the connection in the seat, so that has memory which no send can take.
+struct MemberSlot {
+    /// Every send waits for the connection in the slot, so that has memory which no send can take.
     taken: Arc<tokio::sync::Mutex<Reserve>>,
     /// Stays after it has left, when its group refuses whatever is asked of it.
     latest: Option<Arc<Membership>>,
@@ -33,21 +33,21 @@ pub struct Membership {
     pub requests: Unanswered,
 }
 
-/// The right to a seat, until this is dropped.
-pub struct Claim {
+/// The right to a slot, until this is dropped.
+pub struct SlotGuard {
     group: Name,
     taken: OwnedMutexGuard<Reserve>,
 }
 
-impl Claim {
+impl SlotGuard {
     pub fn reserve(&self) -> Reserve {
         self.taken.clone()
     }
 }
 
-impl Seats {
-    pub fn new(server: Server, limits: Limits) -> Seats {
-        Seats { server, waiting: Waiting::default(), limits, seats: Mutex::default() }
+impl MemberSlots {
+    pub fn new(server: Server, limits: Limits) -> MemberSlots {
+        MemberSlots { server, waiting: Waiting::default(), limits, slots: Mutex::default() }
     }
 
     /// Whether the group's roster lists this server, in its file or as agreed.
@@ -56,27 +56,31 @@ impl Seats {
     }
 
     pub fn membership(&self, group: &Name) -> Option<Arc<Membership>> {
-        self.seats.lock().unwrap().get(group)?.latest.clone()
+        self.slots.lock().unwrap().get(group)?.latest.clone()
     }
 
-    /// Waits until nobody has the seat.
-    pub async fn claim(&self, group: &Name) -> Claim {
-        let vacant = || Seat { taken: Arc::new(Reserve::new(&self.limits).into()), latest: None };
+    /// Waits until nobody has the slot.
+    pub async fn claim(&self, group: &Name) -> SlotGuard {
+        let vacant =
+            || MemberSlot { taken: Arc::new(Reserve::new(&self.limits).into()), latest: None };
         let taken =
-            self.seats.lock().unwrap().entry(group.clone()).or_insert_with(vacant).taken.clone();
-        Claim { group: group.clone(), taken: taken.lock_owned().await }
+            self.slots.lock().unwrap().entry(group.clone()).or_insert_with(vacant).taken.clone();
+        SlotGuard { group: group.clone(), taken: taken.lock_owned().await }
     }
 
-    /// Joins as a new member, once the last one in this seat has finished leaving.
-    pub async fn join(&self, claim: &Claim) -> Result<(Arc<Membership>, Events), viewsync::Error> {
+    /// Joins as a new member, once the last one in this slot has finished leaving.
+    pub async fn join(
+        &self,
+        claim: &SlotGuard,
+    ) -> Result<(Arc<Membership>, Events), viewsync::Error> {
         if let Some(previous) = self.membership(&claim.group) {
             previous.group.leave().await;
         }
         let (group, events) = self.server.join(&claim.group)?;
         let (snapshots, requests) = Default::default();
         let membership = Arc::new(Membership { group, snapshots, requests });
-        let mut seats = self.seats.lock().unwrap();
-        seats.entry(claim.group.clone()).and_modify(|seat| seat.latest = Some(membership.clone()));
+        let mut slots = self.slots.lock().unwrap();
+        slots.entry(claim.group.clone()).and_modify(|slot| slot.latest = Some(membership.clone()));
         Ok((membership, events))
     }
 }
