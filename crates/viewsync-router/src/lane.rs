@@ -73,7 +73,7 @@ impl Lane {
         self.stall = Some((since, now));
         net.note_waiting(self.id, since);
         net.clock.wake_in(TICK);
-        if now - since >= net.groups[self.id].timeout() {
+        if now - since >= net.groups[self.id].timeout(&net.clock) {
             self.give_up(net, clients);
         }
         (0..SESSIONS).for_each(|session| self.try_again(session, net));

@@ -34,6 +34,7 @@ struct Outsider {
     now: Time,
     /// What it is told when it asks who the owner is. With none, it is not answered.
     placement: Option<Placement>,
+    is_minority: bool,
     batches: VecDeque<(u64, Batch)>,
 }
 
@@ -51,6 +52,7 @@ impl Outsider {
             router,
             now: Time::default(),
             placement: Some(PLACEMENT.clone()),
+            is_minority: false,
             batches: [].into(),
         }
     }
@@ -67,7 +69,7 @@ impl Outsider {
                 (_, Some(it)) => {
                     let lead = Lead {
                         group: "g".parse().unwrap(),
-                        route: Route::Primary(it),
+                        route: if self.is_minority { Route::Minority } else { Route::Primary(it) },
                         servers: Vec::new(),
                     };
                     self.reply(ticket, Reply::Lead(lead));
@@ -166,6 +168,23 @@ fn a_write_that_every_owner_has_turned_back_is_not_in_doubt() {
         }
     }
     assert!(it.heard().starts_with("-CLUSTERDOWN"));
+}
+
+#[test]
+fn an_outsider_refuses_nothing_that_arrives_once_the_majority_is_back() {
+    let mut it = Outsider::new();
+    it.is_minority = true;
+    for wait in [1200, 200] {
+        it.say("SET seat ann\n");
+        it.wait(wait);
+        assert!(it.heard().starts_with("-CLUSTERDOWN no majority"));
+    }
+    it.is_minority = false;
+    it.say("SET seat bob\n");
+    it.wait(200);
+    assert_eq!(it.heard(), "");
+    it.serve();
+    assert_eq!(it.heard(), "+OK\r\n");
 }
 
 /// Whether a write, so long after the owner's last answer, goes into a connection that has died since.

@@ -10,7 +10,7 @@ use viewsync_replica::{
 
 use super::paths::Way;
 use crate::FiledGroup;
-use crate::timing::{CUT_OFF_WAIT, LOADING_WAIT, TIMEOUT};
+use crate::timing::{CUT_OFF_WAIT, Clock, LOADING_WAIT, TIMEOUT};
 
 /// Where this server sends a group's requests.
 #[derive(Clone, Default, PartialEq)]
@@ -42,6 +42,8 @@ pub struct Group {
     pub reach: Reach,
     /// When a member that vouched for the owner was last asked.
     pub confirmed_at: Option<Time>,
+    /// When one was last asked that said that it has no majority.
+    pub(super) minority_at: Time,
     pub era: KnownEra,
     /// While an answer is being handed out: the changes that its requests are known to have seen.
     pub answer_is_after: Option<Position>,
@@ -68,6 +70,7 @@ impl Group {
             membership,
             reach,
             confirmed_at,
+            minority_at: Time::default(),
             era,
             answer_is_after: None,
             approach,
@@ -114,9 +117,11 @@ impl Group {
     }
 
     /// How long a request is held while the group answers nothing.
-    pub fn timeout(&self) -> Duration {
+    pub fn timeout(&self, clock: &Clock) -> Duration {
         match self.reach {
             Reach::Loading => LOADING_WAIT,
+            // The majority may be back, so an outsider refuses only what arrived before it last asked.
+            Reach::Minority if self.is_outside() => CUT_OFF_WAIT.min(clock.now - self.minority_at),
             Reach::Minority => Duration::ZERO,
             Reach::CutOff => CUT_OFF_WAIT,
             Reach::Owner(_) => TIMEOUT,

@@ -313,6 +313,9 @@ impl Net {
             (Reply::Failed(_), _) => Some(Reach::CutOff),
             _ => Some(Reach::Loading),
         };
+        if let (Some(Reach::Minority), Goal::Owner(id)) = (&said, goal) {
+            self.groups[id].minority_at = asked.at.max(self.groups[id].minority_at);
+        }
         let Some(search) = self.searches.get_mut(&goal) else { return };
         search.add(referrals, false);
         let place = search.candidates.iter().position(|it| it.server == asked.to);

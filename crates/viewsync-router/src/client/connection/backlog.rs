@@ -114,7 +114,8 @@ impl Connection {
 
     /// Fails what has waited too long. Returns whether anything is left of its run or, if it has none, at all.
     pub fn expire(&mut self, net: &Net, stats: &mut Stats, id: GroupId) -> bool {
-        let is_due = |it: &Request| net.clock.running - it.arrived >= net.groups[id].timeout();
+        let timeout = net.groups[id].timeout(&net.clock);
+        let is_due = |it: &Request| net.clock.running - it.arrived >= timeout;
         while self.backlogs.get(&id).and_then(|it| it.requests.front()).is_some_and(is_due) {
             self.fail_first(net, stats, id);
         }
