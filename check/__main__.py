@@ -76,7 +76,8 @@ def _drive(fleets: list[plans.Plan], out: Path, arguments: argparse.Namespace) -
     if failed:
         sys.exit(f"could not finish driving {', '.join(failed)}")
     took = round(time.monotonic() - began)
-    (out / "run.json").write_text(json.dumps({"commit": commit, "seed": arguments.seed, "seconds": took}))
+    run = {"commit": commit, "seed": arguments.seed, "seconds": took}
+    (out / "run.json").write_text(json.dumps(run | {"form": arguments.form, "bouts": arguments.bouts}))
     print(f"drove {len(fleets)} fleets for {took} s", flush=True)
 
 
@@ -102,7 +103,7 @@ def _judge(fleets: list[plans.Plan], out: Path) -> dict[str, dict[str, Verdict]]
     return verdicts
 
 
-def _merge(parts: list[Path], fleets: list[plans.Plan]) -> tuple[report.Verdicts, dict]:
+def _merge(parts: list[Path], form: str, fleets: list[plans.Plan]) -> tuple[report.Verdicts, dict]:
     """The parts of one run, which is only as long as the shortest of them."""
     runs = [json.loads((part / "run.json").read_text()) for part in parts]
     verdicts: report.Verdicts = defaultdict(dict)
@@ -114,6 +115,8 @@ def _merge(parts: list[Path], fleets: list[plans.Plan]) -> tuple[report.Verdicts
                 verdicts[name][where] = Verdict(**found | {"figures": Counter(found["figures"])})
     if missing := [plan.name for plan in fleets if plan.name not in verdicts["probes"]]:
         sys.exit(f"no part has {', '.join(missing)}")
+    if any(run["form"] != form or run["bouts"] for run in runs):
+        sys.exit("a part ran another form, or only some bouts")
     if len({run["commit"] for run in runs}) > 1:
         sys.exit("the parts ran different commits")
     seeds = ", ".join(dict.fromkeys(str(run["seed"]) for run in runs))
@@ -157,7 +160,8 @@ def main() -> None:
     if not (fleets := [plan for plan in named if (plan.batch - first) % step == 0]):
         sys.exit("no fleet matches --only and --part")
     out = (arguments.out or Path(f"target/check/{arguments.form}-{arguments.seed}")).resolve()
-    verdicts, run = _merge(arguments.merge, fleets) if arguments.merge else _run(fleets, out, arguments)
+    parts = arguments.merge
+    verdicts, run = _merge(parts, arguments.form, fleets) if parts else _run(fleets, out, arguments)
     print(report.as_text(verdicts))
     is_narrowed = arguments.seconds is not None or arguments.bouts or len(fleets) < len(form)
     failures = [f"{name} is broken" for name, each in verdicts.items() if report.total(each).broken]
@@ -165,8 +169,8 @@ def main() -> None:
     if arguments.publish:
         report.publish(verdicts, run, failures)
     if failures:
-        sys.exit(f"FAILED: {'; '.join(failures)}" + ("" if arguments.merge else f". The record is in {out}"))
-    if not (arguments.out or arguments.merge):
+        sys.exit(f"FAILED: {'; '.join(failures)}" + ("" if parts else f". The record is in {out}"))
+    if not (arguments.out or parts):
         shutil.rmtree(out)
     print("ok")
 
