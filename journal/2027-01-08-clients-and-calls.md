@@ -45,3 +45,11 @@ Eight runs of each in turn, with three sidecars and `redis-benchmark` on two cor
 
 The ranges overlap, and it has not been timed on a quiet machine. The library is still ten times as fast. The rest is spread over allocations for each command and event,
 so the next step is the cache's design: handle a whole read at once, with one lease and one reply for each run of sends.
+
+## Answers and repairs that outlived a loss
+
+[An independent tester](2027-01-08-independent-test-4.md) sold a seat twice in two ways. A stored answer from before a loss overruled the operator's repair, and `resume` ended a later halt than the one that had been repaired.
+The cache already had the rule for both: nothing from one epoch vouches for the next if that may have lost data. Now a loss voids every stored answer, and `resume` names the epoch in which its replica began to repair. A replica that resumes for another still cannot tell.
+
+Afterwards one run of the Go inventory failed, because a shop ended with no word while it was paused. Its shell had exited in that second, and the kernel hangs up an orphaned process group that has a stopped member. That is a likely cause, and is not proven.
+Twelve more runs of 50 faults passed, and the fixture now prints each exit status.

@@ -100,3 +100,18 @@ impl Carrier {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it takes itself for the only sender")]
+    fn known_issue_busy_senders_go_on_sharing_a_root_whose_waves_are_slow() {
+        let (mut carrier, wave_at) = (Carrier::new(40, 7, 0), Time::default());
+        carrier.observe(wave_at, Ranks::all(40));
+        assert!(carrier.is_crowded(wave_at));
+        let next_wave_at = wave_at + Duration::from_millis(100);
+        assert!(carrier.is_crowded(next_wave_at), "it takes itself for the only sender");
+    }
+}
