@@ -36,7 +36,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
 - **Sharper tests:** [the simulator](2027-01-04-sharper-simulator.md), [early "stable" in the lab](2027-01-04-early-stable-in-the-lab.md),
   [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md), [mutants of the flush](2027-01-05-mutants-of-the-flush.md), [the new spreading](2027-01-05-testing-the-spreading.md), [seeds of the new design](2027-01-05-seeds-of-the-new-design.md),
   [a review of the tests that were replaced](2027-01-05-replaced-tests.md)
-- **A power cut loses nothing:** [durable groups](2027-01-08-durable-groups.md), [driving the log](2027-01-08-driving-the-log.md), [a faster group](2027-01-08-a-faster-group.md), [backups](2027-01-08-backups.md), [slow starts](2027-01-08-slow-starts.md).
+- **A power cut loses nothing:** [durable groups](2027-01-08-durable-groups.md), [driving the log](2027-01-08-driving-the-log.md), [a faster group](2027-01-08-a-faster-group.md), [one sync in series](2027-01-08-one-sync-in-series.md), [cold restarts](2027-01-08-cold-restarts.md), [backups](2027-01-08-backups.md), [slow starts](2027-01-08-slow-starts.md).
 - **A power cut loses nothing:** [durable groups](2027-01-08-durable-groups.md), [an independent test](2027-01-08-independent-test-2.md).
 - **A stop loses nothing:** [saving and resuming](2027-01-08-saving-and-resuming.md), [the files](2027-01-08-saving-at-a-stop.md), [the codec](2027-01-08-tagged-codec.md), [formats and upgrades](2027-01-08-formats.md), [snapshots on disk](2027-01-08-snapshots-on-disk.md), [a learner keeps its state](2027-01-08-a-learner-keeps-its-state.md),
   [the simulator](2027-01-08-simulating-stops.md), [the outside check](2027-01-08-checking-stops-from-outside.md), [a review](2027-01-08-review-of-resuming.md), [the changed tests](2027-01-08-review-of-changed-tests.md), [the tests that the rewrites changed](2027-01-08-review-of-changed-tests-2.md), [those that changed after that](2027-01-08-review-of-changed-tests-3.md), [those of the release](2027-01-08-review-of-changed-tests-4.md), [an independent test](2027-01-08-independent-test.md)
