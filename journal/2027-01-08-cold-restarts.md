@@ -68,3 +68,22 @@ The old story missed it because it sends nothing while the member returns.
 
 **The replica's samples did not hold its format.** I planted three mistakes, and the four tests of `formats.rs` passed with each: dropping the ledger's records from a restored snapshot, exchanging the two fields of `Skipped`, and exchanging the numbers of `Halt` and `Resume`.
 The first had been caught until the cure of the last double sale rightly changed that test's `+OK` to `Forgotten`. The others hid behind zeros and a missing sample. Three new tests catch all three.
+
+## As released
+
+A full release build of 5765c8c0, in three runs on the 32-core machine. The host kept each waiting for 11 to 17 s, over all its benchmarks.
+
+| | runs | limit |
+| --- | --- | --- |
+| 1 GiB restarts cold, s | 3.65, 2.58, 3.01 | 5 |
+| from the page cache | 3.49, 2.20, 2.89 | |
+| the disk alone | 2.02, 1.39, 1.58 | |
+| most on disk, MiB | 3,067, 2,850, 2,829 | 3,072 |
+| p99 through two checkpoints, ms | **497**, 10.6, 8.7 | 20 |
+| 600 servers are killed: every group sells, s | 1.53, 1.42, 1.86 | 5 |
+| every server is ready | 3.38, 3.43, **16.52** | |
+
+**The first run in a directory has now fallen behind three times of three,** and none of the six later runs has. That fits disk blocks that the host has yet to allocate, but I did not trace it.
+Nor did I trace the 16.5 s. It looks like the 15 s for which a member stays out once its application has been blamed for lag.
+
+With a debug build of b4c186f2 on two busy cores, the shared `power-cut.py` passed ten runs of ten, with 46,000 to 64,000 confirmed writes in each. Just before that commit was rebased, all three cases of stops and power cuts passed, and so did 1,000 durable seeds from 53,000,000.

@@ -36,3 +36,30 @@ Overlapping waves gain 0.55 ms, and would leave durability at 1.1 ms, which stil
 They would need a bound, and a root that is never fully answered is a state that the seeds have met only on long paths. Tidewell's average group takes 530 requests a second, where rounds seldom meet.
 The larger gain, by arithmetic, is to let a connection have several batches under way.
 
+## As released
+
+A full release build of 5765c8c0, in three runs. The host was less quiet, and kept each waiting for 11 to 17 s. The second was plainly disturbed.
+
+| ms | in memory | durable |
+| --- | --- | --- |
+| p50 at 1,000 a second | 0.82, 0.70, 0.71 | 1.36, 2.22, 1.25 |
+| p50 at 10,000 | 0.96, 1.65, 1.00 | 2.78, 3.17, 2.72 |
+| p99 at 200,000 | | 15.4, 51.0, 12.6 |
+
+**So the limit is missed: durability adds 1.5 to 1.8 ms at 10,000 a second.** At 1,000 it adds 0.54 in the two undisturbed runs, which is little more than one append.
+
+## One field of a large hash
+
+These are ns of the server's main thread for an `HSET`, from `redis-benchmark -c 8 -P 64`, with a group of one that is not durable. The small hash has 1,000 fields and the large one a million.
+The first two rows are four alternate runs on two cores. The rest are from the three runs above, so only compare rows within each part.
+
+| | the cache | Redis 7 |
+| --- | --- | --- |
+| one field of the small hash | 604 to 606 | 346 to 348 |
+| one field of the large hash | 634 to 642 | 344 to 346 |
+| any field of the small hash | 1,274, 2,738, 1,531 | 851, 1,263, 736 |
+| any of 1,000 fields of the large hash | 1,945, 3,853, 2,330 | 777, 1,833, 951 |
+| any field of the large hash | 2,480, 4,368, 2,391 | 1,442, 2,437, 1,429 |
+
+The deeper tree costs 5%. Scattered fields take the same steps, and cost 1.6 to 1.9 times as much as in the small hash. Redis's cost 1.7 to 1.9 times.
+So the rest is waiting for memory, by elimination: I read no hardware counters. The tree feels it sooner than Redis's table, since each field brings its nodes into the cache too. Prefetching fields, as is done for keys, was not tried.
