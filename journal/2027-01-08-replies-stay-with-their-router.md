@@ -32,6 +32,7 @@ So the reading was right: the buyers' own traffic is about 3.5 MB/s by arithmeti
 
 1,000 fresh `--cache` seeds passed. A new planted mistake, which leaves the router no replies, is caught at the fourth seed, so the simulator takes this path often.
 The other 15 are still caught, but a read without its barrier only at seed 9,888.
+Porcupine rejected four of its six planted mistakes, in one run on three cores. With `no-deputy` the group noticed and halted at the second fault, before any client was misled. `early-owner` left no trace in 100 faults. The simulator catches both.
 
 ## Not done: fewer changes of owner at committed
 
