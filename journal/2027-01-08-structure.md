@@ -1,6 +1,6 @@
 # One harness, imports that run one way, and the field's words
 
-**The problem.** Six places started and killed processes, each in its own way. Fifteen import circles tied 156 modules together,
+**The problem.** Six places started and killed processes, each in its own way. Sixteen import circles tied 156 modules together,
 79 of them in the protocol, so that no part could be read first. And the code spoke a dialect that the manual no longer does.
 None of the changes here is meant to alter behaviour, and none was timed.
 
