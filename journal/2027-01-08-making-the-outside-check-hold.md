@@ -10,7 +10,7 @@ My first estimate was 22 cores. It came from fleets that were already starved, a
 
 ## A sidecar grew by 5 MiB
 
-It was no leak. I sampled `mallinfo2` in the sidecars of `larger`, through a preloaded library. Between floods one of them had 1.5 to 1.9 MiB in use for eleven minutes, while its heap stood at 4.6, then 8.3, then 4.6 MiB. glibc returns only the top of its heap, so one small allocation keeps a whole flood resident until it happens to be freed. The old record is gone, so that this was the cause there is an inference from the size of the step.
+It was no leak. I sampled `mallinfo2` in the sidecars of `larger`, through a preloaded library. Between floods one of them had 1.4 to 1.8 MiB in use for eleven minutes, while its heap stood at 4.5, then 8.1, then 4.5 MiB. glibc returns only the top of its heap, so one small allocation keeps a whole flood resident until it happens to be freed. The old record is gone, so that this was the cause there is an inference from the size of the step.
 
 | option | |
 | --- | --- |
@@ -18,6 +18,28 @@ It was no leak. I sampled `mallinfo2` in the sidecars of `larger`, through a pre
 | mimalloc, as in the cache | Not tried. It too [keeps freed memory unless it is told](2027-01-08-a-file-of-6000.md), and would change every figure of the sidecar |
 
 My first guess was a buffer for each of 23 connections that kept its largest size. The deframer frees its buffer after each frame.
+
+## A slow link held sends up for over 5 s
+
+I reproduced it by giving three fleets six cores (seed 1111317284). In the failing case both ends of all three slow links had a relay after 0.21 s. But the median send already took 2.3 s in the second before the fault. The judge excuses a late send on a starved machine only if it does become stable, and two members were dropped for lagging meanwhile. So the delay was the machine's, and nothing in the product changed.
+
+I suspected a collapse on the narrow links, since a root writes directly to every late member. One seed settles it: `heavy-safe` had medians of 0.5 to 3.9 s for 100 s on three cores of a busy host, and mostly 50 to 300 ms in the same bouts with a core and a half idle.
+
+## Two servers took over a minute to rejoin
+
+I could not reproduce it. The old `status` shows learners with 3 to 5 MiB of backlog in a group whose clients lagged, which is what a donor's throttle has since been written for. With all of `heavy` on one crowded core, a killed server was ready again in 8 to 23 s at 9cd1684, and in 6 to 12 s at b8bb7256, in five and seven kills.
+
+## `CLUSTERDOWN` after the majority was back (seed 4136747983)
+
+This one was new. After a three-way split, servers outside the group refused 21 requests up to 0.67 s after its majority was back, although every server was ready. An outsider that believed in a minority refused at once, and asked one server every 100 ms, taking members and up to eight neighbours in turn.
+
+| option | |
+| --- | --- |
+| Ask only members again | Not tried. It would still refuse on an answer that is 100 ms old, and would miss a group that has moved |
+| Hold every request for 1.5 s, as for a group that is out of reach | Not tried. It delays every error by that much |
+| Refuse only what arrived before the last question that was answered "minority", or after those 1.5 s | Chosen. An error now waits for a member's next answer |
+
+A scratch bout that splits the group and then pauses a member gave 12 wrong refusals in 16 bouts before, and none in 15 after.
 
 ## Half of a view waited for `force` (seed 2979705817)
 

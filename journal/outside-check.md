@@ -3,8 +3,7 @@
 The simulator and the lab were written by people who knew the code. [`check/`](../check/README.md) was written, and later
 reviewed, from the documents alone. This file lists its long runs, the failed ones included.
 
-To add one: `cargo build --release --workspace && check/run full --publish --out DIR`. It drives for 30 minutes,
-judges for about three more, and records 7 GB. Eighteen cores are too few to keep the heavy fleets from starving. That rewrites the figures in [the promises](../docs/promises.md). Then add a row here.
+To add one, run the seven parts on eight cores each, and then `check/run full --merge DIR... --publish`. Then add a row here.
 
 | commit | seed | what | faults | verdict |
 | --- | --- | --- | --- | --- |
@@ -70,6 +69,14 @@ judges for about three more, and records 7 GB. Eighteen cores are too few to kee
 | 273bfce | 3169556773 | `cache-joins` and `cache-operated`, 8 minutes on two cores | 617 | held |
 | 273bfce | 619647531 | `heavy` alone, 15 minutes on two cores, which starved it | 247 | **failed**: `recovery`, whose judge [was wrong](2027-01-05-the-full-check-after-the-fixes.md#a-cut-that-left-a-group-whole). Judged again with the change, the record holds |
 | 6a68ce0 | 3582895696 | full, fifteen fleets, 30 minutes on 18 saturated cores | 7,039 | **failed**: [`no-creep`, `probes` and `slow-links`](2027-01-06-the-last-look.md#the-full-outside-check), none of them traced. Every judge of safety held, and so did the audit. It was run once |
+| 2fdcd870 | 1111317284 | `larger` and two heavy fleets on six cores, three kinds of bout, 3 minutes | 160 | **failed**: [`slow-links`, once, on a starved fleet](2027-01-08-making-the-outside-check-hold.md) |
+| b8bb7256 | | `larger`, `heavy` and `ordered-durable` on six cores, beside builds | | stopped after 2 minutes, since `heavy` was starved. Not judged |
+| b8bb7256 | 2506692636 | `larger`, 30 minutes on three cores | 522 | held |
+| b8bb7256 | 485414728, 989942580 twice, 3569429760 | one heavy fleet at a time, on one to four cores, 40 s to 3 minutes | 105 | held |
+| b8bb7256 | 4136747983 | `cache-operated`, 20 minutes | 259 | **failed**: [`view-changes-only-delay`, 21 requests](2027-01-08-making-the-outside-check-hold.md) |
+| b8bb7256 | 4028609719 | `cache-small`, 20 minutes | 469 | held |
+| b8bb7256 | 2523977579, 2291246837, 1150210222, 3155309011 | `ordered`, `ordered-durable` and `cache-durable` for 13 minutes, and `durable` for 7 | 1,615 | held |
+| 1987c4bc | | 10 s of each part, to try seven machines | | **failed** in two parts (1978848198, 2779148540): the auditor declines a group that has met no fault |
 
 ## All fourteen fleets, with owners of keys
 

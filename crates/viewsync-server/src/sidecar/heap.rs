@@ -1,7 +1,7 @@
 //! Giving freed memory back to the system.
 //!
 //! glibc returns only the top of its heap. After a burst of large messages one small allocation up
-//! there keeps all of the burst resident: 7.7 MiB was held for 1.6 MiB in use.
+//! there keeps all of the burst resident: 7.6 MiB was held for 1.6 MiB in use.
 
 use std::time::Duration;
 
