@@ -469,3 +469,25 @@ fn known_issue_a_new_durable_epoch_takes_sends_in_time_however_long_its_state_ta
     stage.wait(5 * SECOND);
     assert!(stage.is_stable(sale), "no send is stable in time");
 }
+
+/// It votes from an old copy, and then restarts from a later one, which has sends that its vote left out of the cut.
+#[test]
+fn a_disk_that_is_restored_twice_brings_nothing_into_a_view_from_outside_the_cut() {
+    for copy in 1..4 {
+        let patient = Layout { timeouts: vec![SECOND], ..layout(5) };
+        let (mut stage, everyone @ [a, .., restored]) = Stage::from::<5>(patient);
+        let sale = stage.send_until_stable(a);
+        everyone.into_iter().for_each(|server| stage.isolate(server));
+        stage.chatter(&[restored], 900 * MS);
+        cut_power(&mut stage, &everyone);
+        stage.heal();
+        stage.start(restored, Disk::OldSave(copy));
+        stage.start_all(&everyone);
+        stage.until_anyone("installed a view");
+
+        cut_power(&mut stage, &everyone);
+        stage.start(restored, Disk::OldSave(0));
+        stage.start_all(&everyone);
+        assert_returns_whole(&mut stage, &everyone, sale);
+    }
+}

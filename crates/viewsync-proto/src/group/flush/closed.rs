@@ -52,6 +52,11 @@ impl ClosedView {
         self.streams.is_some()
     }
 
+    pub fn has_queued_past_the_cut(&self) -> bool {
+        let queued = self.streams.iter().flat_map(Streams::all_queued);
+        queued.zip(&self.decision.cut).any(|(queued, &last)| queued > last)
+    }
+
     pub fn bytes(&self) -> usize {
         self.streams.as_ref().map_or(0, Streams::bytes)
     }
