@@ -10,9 +10,9 @@ Roughly 250 statements, by an estimate for each page and not an itemized count. 
 | Pages | About | What |
 | --- | --- | --- |
 | operations | 60 | `init`, a move, adding and removing a group, exit statuses, file names and modes, seven rows of the table of recoveries, `force`, a refill, two primaries, backups, full and damaged disks, the operator port, metrics and alerts' names |
-| cache, its clients | 70 | Special commands, error codes, both sides of seven limits, commands across groups, Sentinel, pub/sub, tracking, a paused owner at each `answer_at` |
+| cache, its clients | 70 | Special commands, error codes, both sides of seven limits, commands across groups, Sentinel, pub/sub, tracking, a deadline, a paused owner at each `answer_at` |
 | sidecar | 50 | Commands and their errors, the events of a start, an eviction, a leave and a join, channels, limits |
-| configuration, security | 30 | Ranges, names, TLS and tokens, renewal, turning TLS on, the time to authenticate |
+| configuration, security | 30 | Ranges, names, TLS and tokens, renewal, changing the authority, turning TLS on, the time to authenticate |
 | README, guide, Python client, lab | 30 | Their examples, and the report's keys |
 | changelog, upgrades | 10 | The five steps from 0.1.0's own binary, and renaming files that were set aside |
 
@@ -45,6 +45,6 @@ The known issues said that a note holds a view, and to "revoke" a key, against t
 
 - Anything that needs a build: installing, the Debian package, the Rust examples and API, the Go client, the simulator and `./test`.
 - systemd, Kubernetes, Docker, DNS, many machines, `viewsync-onsale`, and a format above 6.
-- Wrong clocks, old, slow or failing disks, partitions and relays, and changing the authority.
-- `BUSY` from a deadline, `INDOUBT`, `FULL`, `QUICKRETURN`, and the limits on buffers and memory.
+- Wrong clocks, old, slow or failing disks, partitions and relays.
+- The sidecar's `INDOUBT`, `FULL` and `QUICKRETURN`, and the limits on buffers and memory.
 - Client libraries other than redis-py, and every measured figure.
