@@ -85,3 +85,9 @@ It lists those about deliveries in the order of the views, so none from an earli
 | `init` and `force` | They need every server of the fleet to answer or be named, where `force` needed more than half |
 
 The assumptions that 9cd1684 did not list are: no process is rolled back, a server that is called gone is erased, at most one disk is old, clients send each command once, a refill is complete, and at most one clock in a cache group is wrong. The changelog now points to them.
+
+## What the authors did afterwards
+
+`restore` now counts a group's keys only at a server that has loaded them all. No test stages that race.
+The write from a lost epoch is a known issue, with a story that shows it. A cure would have each state list the epochs that it has passed through, and would then answer `INDOUBT` after any founding that was cut short, which is far more common.
+`reload` still returns before a newly durable group's first checkpoint, and the manual now says so.

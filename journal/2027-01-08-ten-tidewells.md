@@ -51,13 +51,15 @@ That is as on the first set, so I compared with that run, and did not repeat it 
 1. CPU was 0.96 times one fleet's for each server, and memory 0.99 times. Both runs were saturated, so the CPU could hardly have grown. The larger did 4% less work for each server, and evicted 1.3 times as many.
 2. After 50 machines lost power, the median group had its view in 0.96 s. **Four of 336 missed the five seconds**, with 5.2, 5.5, 6.2 and 8.4. All four have 40 members. Eleven groups lost their majority, refused within 0.6 s, and were back 1.2 s after their machines.
 
-**The lab's verdict was that promises were broken, 35 times.** I did not change the judge, or merge again with looser bounds. This is my own reading of the objections.
+**The lab's verdict was that promises were broken, at least 35 times**, since it lists three at most for each promise and group. I did not change the judge, or merge again with looser bounds. This is my own reading of the objections.
 
 | objection | count | what it was |
 | --- | --- | --- |
 | `stable-not-early` | 5 | All were reported by two machines, 111 to 142 ms before a delivery elsewhere. Minutes later `viewsync-lab paths` found those two clocks the slowest of the thousand, at 125 and 86 ms behind. For each pair of machines the clocks differed by more than the gap: 156 against 133, 157 against 142, 126 against 115, 119 against 117, and 154 against 111. The judge allows 100. I should have measured the clocks first, as the lab's guide says |
 | `same-deliveries` | 18 | Each is in the last view of a copy's busiest group, installed under 4 s before the servers were ended. The members' runs of messages begin at the same number, and the slower had not finished. No member installed a later view before the end |
 | `no-lost-sends` | 12 | The busiest groups of eight copies had not drained their backlogs when the run ended, 10 s after the last send was due |
+
+A reviewer found this reading plausible, and checked the clocks. The five early reports stand for 188 sampled deliveries, of which only those five were traced.
 
 The rehearsal also found a mistake in the lab: the seconds that an outside fault held were written off for stable sends, and not for committed ones. That is mended.
 

@@ -82,6 +82,9 @@ impl Connection {
         let (mut body, mut info) = ((&mut self.0).take(length.parse::<u64>()? + 2), String::new());
         tokio::time::timeout(ANSWER_WITHIN, body.read_to_string(&mut info)).await??;
         let figures = info.lines().find_map(|it| it.strip_prefix(&format!("group_{group}:")));
+        // A server that is rejoining shows only the keys that it has loaded so far.
+        let has_all = |it: &&str| it.starts_with("state=halted") || it.starts_with("state=serving");
+        let figures = figures.filter(has_all);
         let count = figures.and_then(|it| it.split(',').find_map(|it| it.strip_prefix("keys=")));
         Ok(count.with_context(|| format!("the server has left {group}"))?.parse()?)
     }

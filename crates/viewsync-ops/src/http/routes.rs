@@ -204,7 +204,7 @@ impl Port {
     async fn owner(&self, group: &str) -> Response {
         match self.owned.contains(group) {
             true => self.health().await,
-            false => say(StatusCode::SERVICE_UNAVAILABLE, "this server does not serve that group"),
+            false => say(StatusCode::SERVICE_UNAVAILABLE, "this server does not own that group"),
         }
     }
 

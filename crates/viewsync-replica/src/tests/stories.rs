@@ -140,6 +140,23 @@ fn a_write_from_before_a_loss_is_not_repeated_though_the_new_epoch_ranks_lower()
     assert_eq!([group.resume(), group.send_again(&mut write)], ["+OK", "Forgotten"]);
 }
 
+#[test]
+#[should_panic(expected = "the write ran again")]
+fn known_issue_a_write_from_a_lost_epoch_is_not_repeated_once_a_later_one_outranks_it() {
+    let mut group = Group::new();
+    let (empty, mut write) = (group.snapshot(0), group.batch([run("DECR left")]));
+    assert_eq!(group.send(&write), ":-1");
+    let later = Epoch { round: group.view.id.epoch.round + 1, nonce: 1 };
+
+    (group.view.id.epoch, group.view.origin) = (Epoch { round: 3, nonce: 1 }, Origin::MayHaveLost);
+    group.restart_from(&empty);
+    assert_eq!(group.resume(), "+OK");
+    let resumed = group.snapshot(0);
+    (group.view.id.epoch, group.view.origin) = (later, Origin::NothingLost);
+    group.restart_from(&resumed);
+    assert_eq!(group.send_again(&mut write), "Forgotten", "the write ran again");
+}
+
 /// Every view of an epoch repeats how that began, so a group that has been resumed must remember its epoch.
 #[test]
 fn a_loaded_state_keeps_its_halt_and_its_era_unless_there_is_a_new_loss() {

@@ -19,7 +19,8 @@ use std::process::ExitCode;
 pub enum Command {
     /// Show each group's view and members, and who it is waiting for
     ///
-    /// Exits with 3 if a group has no primary, has had two, is halted or failing, or if none of its servers answers.
+    /// Exits with 3 if a group has no primary, has had two, is halted, failing or contested, or if none of its servers answers.
+    /// It does so too for a hung founder, a failing path, or two processes with one name.
     Status(status::Args),
     /// Show recent views, the reason for each, and how long its flush took
     Views(views::Args),
