@@ -2,11 +2,15 @@
 
 **The problem.** No full run had held on this design. [The last](2027-01-06-the-last-look.md#the-full-outside-check) failed in three ways, and none was traced. The short form, which draws fresh seeds in CI, had also failed twice.
 
-## The question for many machines
+## Enough CPU for every fleet
 
-Do all 21 fleets hold for 30 minutes when each has the CPU that it needs? One machine cannot say. `heavy` alone takes 2.5 cores and `larger` 2.6, and I estimate 35 to 40 for all. The last run had 18. So the full form is now seven batches, each for a machine of eight cores, and `--merge` adds up their verdicts. No fleet, load, bout, judge or limit changed.
+Do all 21 fleets hold for 30 minutes when each has the CPU that it needs? `heavy` alone takes 2.5 cores and `larger` 2.6, and I estimate 35 to 40 for all. The last run had 18. So the full form is now seven batches, each for eight cores, and `--merge` adds up their verdicts. No fleet, load, bout, judge or limit changed.
 
 My first estimate was 22 cores. It came from fleets that were already starved, and so used less.
+
+**I first called this a question for many machines, and wrote that one machine could not answer it. That was wrong.** The batches are independent, so one machine can run them in turn. No fleet spans two machines, so it was no test at scale, and borrowing a cluster could only save waiting.
+
+I did borrow seven machines, and started the full form on them at 1987c4bc. Our own machine was shut down before the verdicts were fetched, so **that run was lost unread**. It counts neither way.
 
 ## A sidecar grew by 5 MiB
 

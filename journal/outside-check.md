@@ -77,6 +77,7 @@ To add one, run the seven parts on eight cores each, and then `check/run full --
 | b8bb7256 | 4028609719 | `cache-small`, 20 minutes | 469 | held |
 | b8bb7256 | 2523977579, 2291246837, 1150210222, 3155309011 | `ordered`, `ordered-durable` and `cache-durable` for 13 minutes, and `durable` for 7 | 1,615 | held |
 | 1987c4bc | | 10 s of each part, to try seven machines | | **failed** in two parts (1978848198, 2779148540): the auditor declines a group that has met no fault |
+| 1987c4bc | | full, on seven borrowed machines | **unknown**: [lost before it was read](2027-01-08-making-the-outside-check-hold.md#enough-cpu-for-every-fleet) |
 
 ## All fourteen fleets, with owners of keys
 
