@@ -491,3 +491,17 @@ fn a_disk_that_is_restored_twice_brings_nothing_into_a_view_from_outside_the_cut
         assert_returns_whole(&mut stage, &everyone, sale);
     }
 }
+
+#[test]
+fn a_spent_file_does_not_vote_again_beside_a_log_that_has_no_checkpoint() {
+    let (mut stage, [only]) = Stage::from(Layout { durable: false, ..layout(1) });
+    let sale = stage.send_until_stable(only);
+    stage.shut_down(&[only]);
+    set_durable(&mut stage, true);
+    stage.start(only, Disk::Kept);
+    stage.until_it(only, "began a checkpoint");
+    stage.abandon(only, 0);
+    stage.join(only, 0);
+    stage.force_as_asked();
+    assert!(stage.has(only, sale) && stage.count("resumed its place") == 1);
+}

@@ -112,7 +112,12 @@ impl SavedFile {
     }
 
     pub fn is_a_vote(&self) -> bool {
-        self.spending.is_some() && self.head().is_some_and(|head| head.has_place)
+        // A log that has no checkpoint yet leaves the head to a saved file, which has been spent.
+        let is_unspent = self.spending.as_ref().is_some_and(|it| match it {
+            Spending::Request(kind, _) => *kind == self.kind,
+            Spending::Record => self.kind == Kind::Log,
+        });
+        is_unspent && self.head().is_some_and(|head| head.has_place)
     }
 
     pub fn is_failing(&self) -> bool {
