@@ -91,6 +91,8 @@ pub enum Part<'a> {
         skipped: Skipped,
         #[n(5)]
         reply_cache_covers_from: Option<ViewId>,
+        #[n(6)]
+        ancestors: Option<Vec<Epoch>>,
     },
     #[n(1)]
     Record(#[n(0)] ViewId, #[n(1)] Record),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use viewsync_proto::{Time, ViewId};
+use viewsync_proto::{Epoch, Time, ViewId};
 
 use crate::batch::{Batch, Outcome, Replies};
 use crate::format::Record;
@@ -17,6 +17,7 @@ const REPLIES_LAST: Duration = Duration::from_secs(10);
 /// Beyond this much, they are dropped however recent.
 const MAX_REPLY_BYTES: usize = 256 << 20;
 const MAX_RECORDS: usize = 1 << 16;
+const MAX_ANCESTORS: usize = 64;
 
 #[derive(Debug, PartialEq)]
 pub enum Fate {
@@ -29,6 +30,9 @@ pub enum Fate {
 pub struct ReplyCache {
     /// No record has been dropped that is from this view or a later one.
     pub covers_from: Option<ViewId>,
+    /// The epochs that the present one descends from with nothing lost, latest first. Their numbers cannot show that,
+    /// since servers that have lost every disk number their epoch by the clock.
+    pub ancestors: Vec<Epoch>,
     /// By a serial, which is higher for each.
     entries: BTreeMap<u64, Entry>,
     serial_of_session: BTreeMap<u64, u64>,
@@ -45,6 +49,18 @@ struct Entry {
 }
 
 impl ReplyCache {
+    /// A new epoch has begun with all that this one decided.
+    pub fn inherit(&mut self, epoch: Epoch) {
+        self.ancestors.insert(0, epoch);
+        self.ancestors.truncate(MAX_ANCESTORS);
+    }
+
+    /// Decisions from before this view may be missing.
+    pub fn begin_at(&mut self, view: ViewId) {
+        self.covers_from = Some(view);
+        self.ancestors.clear();
+    }
+
     /// The record is of a decision that was made in this view.
     pub fn insert(&mut self, view: ViewId, record: Record, now: Time) {
         self.serials += 1;
@@ -79,12 +95,10 @@ impl ReplyCache {
     /// What became of the batch's earlier attempts, once every decision that may have one has been applied.
     pub fn fate(&self, batch: &Batch) -> Fate {
         let entry = self.serial_of_session.get(&batch.session).map(|it| &self.entries[it]);
+        let is_whole = |epoch| epoch == batch.term.view.epoch || self.ancestors.contains(&epoch);
         // A founder's last decisions may have reached nobody, and the lost members may have sold the same seats.
-        let precedes_a_loss =
-            entry.zip(self.covers_from).is_some_and(|(it, from)| it.view.epoch < from.epoch);
-        // Servers that have lost every disk number their epoch by the clock, so a lost one can rank higher.
-        let is_covered =
-            |view: ViewId| Some(view) >= self.covers_from && view.epoch <= batch.term.view.epoch;
+        let precedes_a_loss = entry.is_some_and(|it| !is_whole(it.view.epoch));
+        let is_covered = |view: ViewId| is_whole(view.epoch) && Some(view) >= self.covers_from;
         match entry.map(|it| &it.record) {
             Some(record) if record.number == batch.number && !precedes_a_loss => {
                 record.outcome().map_or(Fate::Forgotten, Fate::Happened)

@@ -69,7 +69,8 @@ impl State {
             self.host.share.get_or_init(|| settings.share.clone());
         }
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
-        let recovered = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
+        let previous = self.epoch.replace(view.id.epoch);
+        let recovered = previous != Some(view.id.epoch);
         // An old note may say to carry on although every file has since been changed to halt.
         let halts =
             settings.is_none_or(|it| it.on_loss == OnLoss::Halt) || view.app_settings_in_doubt;
@@ -79,7 +80,9 @@ impl State {
             self.era = Era::of_loss(view.id.epoch, now);
         }
         if recovered && view.origin != Origin::NothingLost {
-            self.reply_cache.covers_from = Some(view.id);
+            self.reply_cache.begin_at(view.id);
+        } else if recovered && let Some(previous) = previous {
+            self.reply_cache.inherit(previous);
         }
         self.skipped.enter_view(view.members.len());
     }
@@ -135,6 +138,7 @@ impl State {
             era: self.era.age(now),
             skipped: self.skipped.clone(),
             reply_cache_covers_from: self.reply_cache.covers_from,
+            ancestors: Some(self.reply_cache.ancestors.clone()).filter(|it| !it.is_empty()),
         };
         let records = self.reply_cache.records().into_iter().map(|(view, record)| {
             let bytes = reply_bytes(&record);
@@ -149,7 +153,15 @@ impl State {
     pub fn restore(&mut self, piece: &[u8], now: Time) -> Result<(), Unreadable> {
         let Some(part) = format::join_pieces(&mut self.arriving, piece)? else { return Ok(()) };
         match format::decode(&part)? {
-            Part::Header { share, epoch, is_halted, era, skipped, reply_cache_covers_from } => {
+            Part::Header {
+                share,
+                epoch,
+                is_halted,
+                era,
+                skipped,
+                reply_cache_covers_from,
+                ancestors,
+            } => {
                 if let Some(share) = share {
                     let share = Some(share).filter(|it| it.is_possible());
                     let _ = self.host.share.set(share.ok_or("no fleet has its share")?);
@@ -158,6 +170,7 @@ impl State {
                 self.is_halted |= is_halted;
                 self.skipped.inherit(&skipped);
                 self.reply_cache.covers_from = reply_cache_covers_from;
+                self.reply_cache.ancestors = ancestors.unwrap_or_default();
             }
             Part::Record(view, record) => self.reply_cache.insert(view, record, now),
             Part::Data(part) => self.loader.add(part)?,

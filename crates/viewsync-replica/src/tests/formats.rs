@@ -45,7 +45,7 @@ fn the_samples_record_answers_its_batch_if_nothing_has_been_lost_since() {
 
 /// No two fields of one type are equal here, so none can take another's place unnoticed.
 #[test]
-fn a_header_with_every_field_set_is_written_as_its_sample_and_restored_whole() {
+fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored_whole() {
     const HEADER: &[u8] = b"\x02\x82\0\xa6\0\xa4\0aa\x01\x81bab\x02\x01\x03\x02\x01\xa2\0\x08\x01\t\x02\xf5\x03\xa2\0\xa2\0\xa2\0\x04\x01\x05\x01\x01\x01\x82\x02\x19\x0b\xb8\x04\x82\x1b\x189\xbfv\xcaj\xd6m\0\x05\xa2\0\xa2\0\x06\x01\x07\x01\x05";
     let prefixes = ["a", "a", "a", "a", "ab"].into_iter().enumerate();
     let prefixes = BTreeMap::from_iter(prefixes.map(|(at, it)| (name(at), it.to_owned())));
@@ -60,11 +60,22 @@ fn a_header_with_every_field_set_is_written_as_its_sample_and_restored_whole() {
         era: Era::of_loss(epoch(4), began).next(began).age(began + Duration::new(2, 3000)),
         skipped,
         reply_cache_covers_from: Some(ViewId { epoch: epoch(6), number: 5 }),
+        ancestors: None,
     };
     assert_eq!(format::encode(&header, 0), HEADER);
 
     let parts = [HEADER, SNAPSHOT[1], SNAPSHOT[2]].map(Bytes::from_static);
     group.load(0, &[&group.snapshot(0)[..2], &parts].concat());
+    assert_eq!(group.snapshot(0)[2..], parts);
+}
+
+#[test]
+fn a_headers_ancestors_are_restored_and_written_as_their_sample() {
+    const HEADER: &[u8] = b"\x02\x82\0\xa6\0\xa4\0`\x01\x80\x02\0\x03\0\x01\xa2\0\x08\x01\n\x02\xf5\x03\xa2\0\xa2\0\xa2\0\x08\x01\n\x01\0\x01\x82\0\0\x04\x82\0\0\x06\x81\xa2\0\x07\x01\t";
+    let mut group = Group::new();
+    let parts = [HEADER, SNAPSHOT[1], SNAPSHOT[2]].map(Bytes::from_static);
+    group.load(0, &[&group.snapshot(0)[..2], &parts].concat());
+    assert_eq!(group.replicas[0].state.reply_cache.ancestors, [Epoch { round: 7, nonce: 9 }]);
     assert_eq!(group.snapshot(0)[2..], parts);
 }
 

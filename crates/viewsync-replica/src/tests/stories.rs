@@ -141,8 +141,7 @@ fn a_write_from_before_a_loss_is_not_repeated_though_the_new_epoch_ranks_lower()
 }
 
 #[test]
-#[should_panic(expected = "the write ran again")]
-fn known_issue_a_write_from_a_lost_epoch_is_not_repeated_once_a_later_one_outranks_it() {
+fn a_write_from_a_lost_epoch_is_not_repeated_once_a_later_one_outranks_it() {
     let mut group = Group::new();
     let (empty, mut write) = (group.snapshot(0), group.batch([run("DECR left")]));
     assert_eq!(group.send(&write), ":-1");
@@ -155,6 +154,21 @@ fn known_issue_a_write_from_a_lost_epoch_is_not_repeated_once_a_later_one_outran
     (group.view.id.epoch, group.view.origin) = (later, Origin::NothingLost);
     group.restart_from(&resumed);
     assert_eq!(group.send_again(&mut write), "Forgotten", "the write ran again");
+}
+
+#[test]
+fn a_write_in_doubt_happens_once_after_recoveries_that_lost_nothing() {
+    let mut group = Group::new();
+    let mut done = group.batch([run("INCR n")]);
+    assert_eq!(group.send(&done), ":1");
+    let mut unsent = group.batch([run("INCR n")]);
+    for _ in 0..3 {
+        let saved = group.snapshot(0);
+        group.view.id.epoch.round += 1;
+        group.view.origin = Origin::NothingLost;
+        group.restart_from(&saved);
+    }
+    assert_eq!([group.send_again(&mut done), group.send_again(&mut unsent)], [":1", ":2"]);
 }
 
 /// Every view of an epoch repeats how that began, so a group that has been resumed must remember its epoch.
