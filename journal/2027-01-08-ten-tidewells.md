@@ -64,3 +64,7 @@ A reviewer found this reading plausible, and checked the clocks. The five early 
 The rehearsal also found a mistake in the lab: the seconds that an outside fault held were written off for stable sends, and not for committed ones. That is mended.
 
 The three clusters cost 417 core-hours, of which 235 went on starting the thousand.
+
+## Third question: with fewer control frames too, does one copy fit on 100 machines?
+
+This was written before the machines were borrowed. The trials above left the control frames alone, and did not say which they were. The answer depends on what a packet costs, so it needs the same 100 machines of one core.
