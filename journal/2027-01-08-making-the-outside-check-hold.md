@@ -63,3 +63,18 @@ The record has no debug log, so I aimed a scratch bout at that moment: it kills 
 ## A forced view took 7.3 s (seed 52734405)
 
 The servers were stalled for 54 to 65% of the time. By their logs, `force` took 3.2 s to survey the fleet, and the founder installed the view 0.33 s after it had the plan. So the view came after 3.5 s. The driver then took 3.4 s to notice, since it asks the servers in turn over new TLS connections. I changed nothing: the measure errs on the strict side, and CI gives the lane cores of its own.
+
+## The full run on one machine
+
+It ran at d9746c09, three batches at a time, on eight cores each. Each batch was run once. [The table](outside-check.md) has the seeds and verdicts.
+
+### A flood was blamed on a slow link (seed 2297911049)
+
+In `heavy`, three of s07's links were slowed to 450 ms. Of 64 sends in the fifth second, 9 took longer than that, where 6 may. Nothing was lost.
+
+- Both ends of all three links had a relay after 0.21 s, and kept one until the links healed.
+- The bout before was `squeeze`, which queues up to 48 MiB. When the links were slowed, s06 had 45 sends waiting, the oldest for 4.9 s, and s11 had 30. Eight of the nine late sends were theirs, behind those queues. s11 was prompt again at 4.5 s, and s06 at 4.75 s.
+- In the sixth second, with the links still slow, no send took over 183 ms.
+- The last send from before the fault was stable 3.6 s into it. In the three heavy fleets of that round, 36 squeezes were followed by some other bout, and the same figure was 0 to 6.4 s. Ten took at least as long as this one.
+
+So the queue was there before the fault, and drained in a usual time. s01 was also evicted at 4.55 s. Its client had been 100 to 260 ms behind the others for 2.5 s, which is [the documented rule](../docs/protocol.md#failure-detection-and-links), and the fleet was starved for most of that time.

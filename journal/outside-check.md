@@ -77,7 +77,10 @@ To add one, run the seven parts on eight cores each, and then `check/run full --
 | b8bb7256 | 4028609719 | `cache-small`, 20 minutes | 469 | held |
 | b8bb7256 | 2523977579, 2291246837, 1150210222, 3155309011 | `ordered`, `ordered-durable` and `cache-durable` for 13 minutes, and `durable` for 7 | 1,615 | held |
 | 1987c4bc | | 10 s of each part, to try seven machines | | **failed** in two parts (1978848198, 2779148540): the auditor declines a group that has met no fault |
-| 1987c4bc | | full, on seven borrowed machines | **unknown**: [lost before it was read](2027-01-08-making-the-outside-check-hold.md#enough-cpu-for-every-fleet) |
+| 1987c4bc | | full, on seven borrowed machines | | **unknown**: [lost before it was read](2027-01-08-making-the-outside-check-hold.md#enough-cpu-for-every-fleet) |
+| d9746c09 | 4011283081 | full, batch 1: `heavy-larger`, `tight`, `cache-stops` | 2,371 | held |
+| d9746c09 | 2297911049 | full, batch 3: `heavy`, `operated`, `ordered-durable` | 2,511 | **failed**: `slow-links`, [once, behind a flood](2027-01-08-making-the-outside-check-hold.md#a-flood-was-blamed-on-a-slow-link-seed-2297911049) |
+| d9746c09 | 1094896691 | full, batch 4: `heavy-safe`, `cache-operated`, `stops` | 2,202 | held |
 
 ## All fourteen fleets, with owners of keys
 
