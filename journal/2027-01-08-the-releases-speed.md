@@ -65,3 +65,61 @@ Other runs of these sittings, all on a starved host: `hot-churn` took 8.6 / 41 /
 | 13 | 13.3 | 18.4 | 54 | 26.5 |
 | 5.6 | 13.1 | 18.4 | 73 | 26.2 |
 | 59 | 14.0 | 20.2 | 48 | 26.3 |
+
+## The final runs
+
+From here on, *steal* is the kernel's count of the wait during one scenario, and *wait* is the host's count for a whole step of several scenarios. No run broke a promise.
+
+### The README's rows, in turn with the first release
+
+Whole scenarios, at 570ea18c (new) and 9cd1684 (old). Each cell has three runs, in order. No healthy member was evicted.
+The steps with `hot-churn` waited 75, 3.6 and 6.2, and those with the other two 2,405, 4.8 and 35.
+
+| scenario | build | steal | stable p99 | stable p99.9 | committed p99.9 | longest stall | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hot-churn` | old | 73, 2.1, 2.6 | 8.6, 4.3, 4.4 | 15.1, 6.5, 7.1 | 9.7, 5.6, 5.6 | 29.5, 21.3, 21.4 | 10.1, 9.9, 10.0 |
+| | new | 0.6, 0.7, 0.6 | 3.39, 3.33, 3.33 | 4.80, 4.48, 4.35 | 4.67, 4.35, 4.29 | 11.8, 11.1, 11.9 | 8.17, 8.20, 8.10 |
+| | new, total order | 1.6, 0.7, 2.9 | 4.7, 4.3, 4.9 | 6.27, 5.70, 6.53 | 4.7, 4.4, 4.9 | 12.7, 11.1, 12.7 | 9.2, 9.1, 9.1 |
+| | bare TCP, no faults | | 2.67 each | 4.45, 3.28, 2.93 | | | 6.37, 6.31, 6.51 |
+| `hot-silent` | old | 898, 1.2, 3.0 | 188, 4.9, 5.5 | 549, 231, 207 | 71, 5.8, 6.5 | 627, 296, 244 | 9.6, 10.5, 10.6 |
+| | new | 575, 0.7, 0.8 | 114, 4.2, 4.0 | 287, 203, 203 | 119, 5.3, 5.6 | 346, 241, 239 | 5.8, 8.5, 8.4 |
+| `hiccups` | old | 470, 0.7, 31 | 135, 123, 126 | 147, 131, 137 | 31, 9.7, 12.9 | 171, 137, 150 | 10.8, 11.8, 11.7 |
+| | new | 250, 2.2, 0.7 | 129, 120, 120 | 145, 127, 127 | 62, 12.7, 10.0 | 149, 134, 133 | 6.5, 8.9, 8.9 |
+
+- **Commits beside a pause gained nothing** over the first release. On the starved host they were slower, by about twice, although the new build had less steal. The bare floor's p99.9 was then 47.
+- Total order costs 1.31, 1.27 and 1.50 times the p99.9, against a limit of 1.5. The third pair is on the limit, and its two steals differ.
+- The baseline f56deb8 took 4.3 / 9.0 / 98 in `hot-churn`, with a stall of 115, on 23.7 cores (steal 16, wait 23).
+- In the same step, JGroups' default stack delivered 71,899 of the 80,000 a second in 7.0 / 33 / 47, and with a kill 69,859 in 11 / 51 / 83, on 31.5 cores.
+
+### The other scenarios
+
+One run each at 570ea18c. A scenario that several tiers name ran once, and its report was held against each. Only the figures in bold missed.
+
+| scenario | steal; wait | figures | verdict |
+| --- | --- | --- | --- |
+| `hot-impatient` | 1.1; 1,562 | stall 52.1, 4 views | `harder` holds |
+| `hot-400k` | 38; the same | 3.0 / 221 / **442**, stall **373**, **15.0** cores, rejoin 763. The stalls at its four view changes were 9 to 25 | misses `harder` |
+| `fleet-peak` | 973; the same | 238 / **12,190** / **20,709**, stall **14,373**, 18.8 cores (**14.0 allowed by `fast`**), rejoin **4,253**, **14 healthy members evicted**. The bare floor's p99 was 120 | misses `works`, `fast` and `harder` |
+| `fleet-quarter` | 296; the same | 6.9 / **532** / 811, **15.5** cores | misses `harder` |
+| `burst` | 7.3; 302 | slowest 22.3 | `fast` holds |
+| `max-3`, `max-40` | 0, 103; the same | 4,143,000 and 1,016,000 a second, which is 0.41 and 0.89 of the floor | `fast` holds |
+| `slow-member` | 69; the same | slowest 618, 4 views | `works` and `fast` hold |
+| `fleet-idle` | 1.2; the same | 0.67 cores | `fast` and `harder` hold |
+| `patient` | wait 1.7 | committed p99.9 **15.7** | misses `stragglers` |
+| `dead-paths` | the same | stall 30, 4 views | `stragglers` holds |
+| `small-hiccups` | the same | my script lost its output | |
+| `flush-crash`, `partitions` | wait 0.3 | stalls of 280 and 338 | `works` and the audit hold |
+| `reboots`, `stale-majority` | wait 0.4 | rejoin 249 | `works` and the audit hold |
+
+### Keeping a shared root under load
+
+8ceb02cb, which keeps senders on a shared root while load slows its waves, ran in turn with its parent. The scenarios were cut to 15 s, and `fleet-peak` to 20. The waits were 132, 103 and 50 before, and 232, 91 and 5.6 after. Steal is in brackets.
+
+| | before | after |
+| --- | --- | --- |
+| `fleet-peak`, p99 | 56 (76), 26 (33), 42 (48) | 145 (90), 20 (18), 13.6 (1.1) |
+| `hot-churn`, p99.9 | 10.2 (2.1), 7.4 (0.4), 6.6 (0.1) | 8.5 (7.1), 7.1 (0.9), 5.0 (0.1) |
+| `hiccups`, committed p99.9 | 18.7 (7.3), 11.4 (1.2), 10.2 (0.1) | 14.0 (0.4), 19.7 (13), 10.4 (0.1) |
+| the on-sale at the owners, steady p99 | 50.1, 43, 35 | 57, 38, 33 |
+
+The figures follow the steal, and show neither a cost nor a gain on one machine. The 145 is the one doubt.
