@@ -119,7 +119,6 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
 - **Tests that stopped biting:** [five planted mistakes](2027-01-08-five-mistakes-uncaught.md), and [tests that bit by chance](2027-01-08-flaky-tests.md)
 - **A loss that seeds found:** [an old disk as a witness](2027-01-08-an-old-disk-as-witness.md)
 - **Checked from outside:** [the request path, total order, upgrades and dry runs](2027-01-08-independent-test-3.md), [answers that cross a loss](2027-01-08-independent-test-4.md), [the last check](2027-01-08-the-last-check.md)
-- **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md)
 - **The full outside check:** [making it hold](2027-01-08-making-the-outside-check-hold.md)
-- **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md), [twelve failures traced](2027-01-08-twelve-seeds-traced.md)
+- **Seeds:** [after total order and the new waves](2027-01-08-fresh-seeds-3.md), [twelve failures traced](2027-01-08-twelve-seeds-traced.md), [towards a million](2027-01-08-a-million-seeds.md)
 - **The code's structure:** [one harness, imports that run one way, and the field's words](2027-01-08-structure.md)

@@ -80,6 +80,10 @@ impl Backings {
         self.0.iter().filter(move |it| it.epoch > epoch)
     }
 
+    pub fn highest(&self) -> Option<Epoch> {
+        self.0.iter().map(|it| it.epoch).max()
+    }
+
     /// Whether the server has confirmed this epoch, or a later one.
     pub fn reach(&self, epoch: Epoch) -> bool {
         self.0.iter().any(|it| it.epoch >= epoch)

@@ -416,6 +416,58 @@ fn a_force_that_is_cut_short_still_leads_to_a_report_of_possible_loss() {
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
 
+/// Otherwise that founding would always seem the later, and its roster be needed for every recovery.
+#[test]
+fn an_epoch_outranks_a_founding_that_was_confirmed_and_cut_short() {
+    let (mut stage, everyone @ [a, b, _], sale) = after_a_sale();
+    let reboot = |stage: &mut Stage, clock_error| {
+        cut_power(stage, &everyone);
+        stage.heal();
+        everyone.into_iter().for_each(|server| stage.set_clock_error(server, clock_error));
+        stage.start(a, Disk::Empty);
+        stage.start_all(&everyone);
+    };
+    reboot(&mut stage, 600 * SECOND as i64);
+    let founder = stage.until_anyone("began the second round of forming anew");
+    everyone.into_iter().for_each(|server| stage.mute(server, &[founder]));
+    stage.wait(A_MOMENT);
+    reboot(&mut stage, 0);
+    assert_returns_whole(&mut stage, &everyone, sale);
+
+    stage.edit(&[a, b]);
+    stage.until_view_of(&[a, b]);
+    stage.wait(SECOND);
+    reboot(&mut stage, 0);
+    assert_returns_whole(&mut stage, &[a, b], sale);
+}
+
+/// A log never forgets that it confirmed a later epoch, although the old one went on.
+#[test]
+#[should_panic(expected = "it waits for force")]
+fn known_issue_a_recovery_that_was_overtaken_does_not_hinder_a_later_one() {
+    let (mut stage, everyone @ [a, b, c, d, e], sale) = after_a_sale();
+    cut_power(&mut stage, &[c, d, e]);
+    stage.wait(3 * SECOND);
+    assert!(stage.force(0, &[c, d, e]));
+    let founder = stage.until_anyone("began the second round of forming anew");
+    stage.isolate(founder);
+    stage.wait(A_MOMENT);
+    cut_power(&mut stage, &[a, b]);
+    stage.heal();
+    stage.start_all(&everyone);
+    assert_returns_whole(&mut stage, &everyone, sale);
+    stage.edit(&[a, b]);
+    stage.until_view_of(&[a, b]);
+    stage.wait(SECOND);
+    assert_eq!(stage.epochs(), 1);
+
+    cut_power(&mut stage, &everyone);
+    stage.start(a + b - founder, Disk::Empty);
+    stage.start_all(&everyone);
+    stage.wait(5 * SECOND);
+    assert!(stage.epochs() > 1, "it waits for force");
+}
+
 #[test]
 fn a_member_whose_vote_waits_for_a_hung_disk_is_named() {
     let (mut stage, both, sale) = after_a_sale::<2>();

@@ -270,6 +270,10 @@ impl SavedFile {
         let Err(error) = result else { return self.log.handle_success() };
         error!(group = %self.group, error, "cannot write its log");
         self.log.handle_failure(now);
+        if !self.has_log {
+            // It is being removed, so no later append could end the failure.
+            return self.log.discard();
+        }
         self.append(Record::Break);
         self.append(Record::Backings(self.backings.clone()));
         self.append(Record::Split(self.head().and_then(|head| head.split.clone())));

@@ -1,14 +1,16 @@
-//! The format of the records of a saved file or a log. `samples.txt` has the bytes that every later build must read.
+//! Saved files and logs, and the format of their records. `samples.txt` has the bytes that every later build must read.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::*;
+use crate::action::Action;
 use crate::format::Format;
 use crate::group::rig::{A, B, Rig, chunk, name};
 use crate::status::Change;
 use crate::storage::BadRecord;
+use crate::time::Time;
 use crate::view::{Epoch, Forced, View};
 use crate::wire::{Backed, Backings, Ballot, Extent, HeldState, Proposal, Span, Split, StateMark};
 
@@ -136,4 +138,17 @@ fn a_record_of_a_later_kind_or_format_is_not_taken_for_damage() {
     for bytes in records.iter().map(Record::to_bytes).chain([of_later_kind]) {
         assert!(matches!(Record::parse(&bytes), Err(BadRecord::OfLaterBuild(_))), "{bytes:?}");
     }
+}
+
+#[test]
+fn a_failed_append_is_forgotten_with_the_log_that_was_removed_meanwhile() {
+    let (mut file, now) = (SavedFile::none(name(A)), Time::default());
+    file.know_log(head());
+    file.append(Record::GaveUp);
+    assert!(matches!(file.poll_action(now, 1000), Some(Action::Append { .. })));
+    file.delete();
+    file.handle_append(now, Err("read-only".into()));
+    assert!(matches!(file.poll_action(now, 1000), Some(Action::Log { .. })));
+    file.handle_reply(now, Ok(Vec::new()));
+    assert!(!file.is_failing() && file.may_begin_checkpoint(now));
 }

@@ -1,0 +1,24 @@
+# Towards a million fresh seeds
+
+## Two campaigns whose logs were lost
+
+A million seeds from 60000000 were run, split among plain, `--durable`, `--cache` and `--total-order`, and a second million from 61000000 was begun.
+The machine was then shut down, and the logs of both were lost. So neither is counted here. This much is known:
+
+- Durable 60774662 gave a **wrong answer**. A server voted from one old copy of its disk and restarted from a later one. It was cured in 4ab6f918, and the planted bug is 254.
+- Three failures were noted as "not mere delays". Their seeds are unknown.
+- An unfinished change cured a **wrong answer** that was probably one of them. A server resumed from a saved file, which spent it, and the group became durable. Beginning the first checkpoint made the disk count as a vote again, while its head was still the spent file's.
+  An application that joined again at that moment resumed the same place twice, and one view had two successors. It was cured in d9746c09, and the planted bug is 255.
+
+## The failing seeds
+
+| seed | check | cause | outcome |
+| --- | --- | --- | --- |
+| durable 61565567 | `restarts` | A founder with a fast clock was confirmed, and crashed. After a restart the next epoch was numbered lower, so the logs took the abandoned one for the later, and the proof by two disks needed its roster for ever. One server of that had retired, so one damaged disk called for `force` | Cured. An epoch is meant to be above all that its servers know of, and that left out what their logs had confirmed. The planted bug is 256 |
+| durable 58000002, from another run | `restarts` | The same wait with no wrong clock: a founder was confirmed, and the old epoch went on instead | A new known issue, `a_recovery_that_was_overtaken_does_not_hinder_a_later_one`. To forget the confirmation would weaken a rule of safety, and the model has not checked when that is safe |
+| durable 61773951 | `recovery` | Every disk was lost, and `force` began afresh with a slow clock. One server was then restored from before that. `status` asks the operator to choose between two histories, but this check expects no operator | The refusal is right, and is among the documented costs |
+| durable 61763572 | `recovery` | One member of three had a path of 425 ms with 4 KiB in flight, which is under 10 KB a second. It kept answering, so it stayed in the view | Below the stated range. See `a_view_comes_in_time_however_thin_the_path_to_a_survivor` |
+| cache 61818681 | `recovery` | The first in rank was 729 ms away, and led two view changes in a row | Known: `sends_are_stable_in_time_through_view_changes_that_a_distant_member_leads` |
+| cache 59002806, from another run | `recovery` | Three joiners with no disk took 70 KB through a budget of 8 KiB | Known: `senders_go_on_while_a_joiner_with_no_disk_slowly_loads_its_snapshot` |
+| cache 61829220 | `recovery` | The same, with one joiner | The same |
+| durable 61568142 | `everyone-returns` | An append failed while a retired server's log was being removed. Only a later append ends a failure, and with no log there was none. So when the server was wanted back, it never began a checkpoint, and stayed a learner until it was restarted | Cured. The failure goes with the log. A unit test holds that |
