@@ -92,6 +92,12 @@ impl Batching {
     /// How long a member may take to answer a wave. Going around one costs frames, so this grows when
     /// processors are short.
     pub fn timeout(&self, cx: &Context) -> Duration {
-        (3 * self.round).max(SHORTEST_TIMEOUT) + (10 * cx.lateness()).min(cx.tick() / 2)
+        (3 * self.round).max(SHORTEST_TIMEOUT) + delay_of_load(cx).min(LONGEST_RETRY)
     }
+}
+
+/// What a shortage of processors may add to a wave, and so to the gap between two. A sender that took such a gap for
+/// a quiet view, or for a failed root, would add waves of its own to the load.
+pub(super) fn delay_of_load(cx: &Context) -> Duration {
+    10 * cx.lateness()
 }

@@ -54,8 +54,9 @@ impl Carrier {
         self.company_until = until.min(now + 4 * CROWD * LONG_BATCH_INTERVAL);
     }
 
-    pub fn is_crowded(&self, now: Time) -> bool {
-        self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONG_BATCH_INTERVAL
+    pub fn is_crowded(&self, now: Time, delay_of_load: Duration) -> bool {
+        self.size > UNSHARED_UP_TO
+            && self.company_until + delay_of_load > now + CROWD * LONG_BATCH_INTERVAL
     }
 
     /// Only this member's own waves count, and a shared root's word on those ahead of it. Under load anyone is late to
@@ -106,12 +107,12 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "it takes itself for the only sender")]
-    fn known_issue_busy_senders_go_on_sharing_a_root_whose_waves_are_slow() {
+    fn busy_senders_go_on_sharing_a_root_whose_waves_are_slowed_by_load() {
         let (mut carrier, wave_at) = (Carrier::new(40, 7, 0), Time::default());
         carrier.observe(wave_at, Ranks::all(40));
-        assert!(carrier.is_crowded(wave_at));
+        assert!(carrier.is_crowded(wave_at, Duration::ZERO));
         let next_wave_at = wave_at + Duration::from_millis(100);
-        assert!(carrier.is_crowded(next_wave_at), "it takes itself for the only sender");
+        assert!(carrier.is_crowded(next_wave_at, Duration::from_millis(50)));
+        assert!(!carrier.is_crowded(next_wave_at, Duration::ZERO), "the view has gone quiet");
     }
 }

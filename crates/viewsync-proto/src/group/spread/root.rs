@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::batching::Batching;
+use super::batching::{Batching, delay_of_load};
 use super::cursor::{self, FRAME_BYTES, Load};
 use super::routes::{DIRECT_UP_TO, Routes, Shape};
 use super::tree::Tree;
@@ -213,8 +213,14 @@ impl Root {
     }
 
     /// The `absent` may not have installed the view.
-    pub fn begin_wave(&mut self, now: Time, streams: &Streams, batching: &Batching, absent: Ranks) {
-        let (me, tree) = (self.tree.root, &mut self.tree);
+    pub fn begin_wave(
+        &mut self,
+        cx: &Context,
+        streams: &Streams,
+        batching: &Batching,
+        absent: Ranks,
+    ) {
+        let (now, me, tree) = (cx.now, self.tree.root, &mut self.tree);
         let (stamp, posters) = (now.as_micros().max(tree.header.stamp + 1), tree.posters());
         let is_shared = !(posters - std::mem::take(&mut self.adopted) - Ranks::only(me)).is_empty();
         if is_shared && now >= self.shared_until {
@@ -222,7 +228,7 @@ impl Root {
             self.routes.mark_late(Ranks::all(me));
         }
         if is_shared {
-            self.shared_until = now + 4 * LONG_BATCH_INTERVAL;
+            self.shared_until = now + 4 * LONG_BATCH_INTERVAL + delay_of_load(cx);
         }
         // Every send is waiting for a new view to become stable.
         let is_settled = streams.agreed(me).stable >= Streams::VIEW_CHUNK;
