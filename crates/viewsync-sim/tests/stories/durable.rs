@@ -250,6 +250,21 @@ fn a_member_that_was_evicted_for_its_disk_returns_although_its_application_is_no
 }
 
 #[test]
+fn a_member_that_hears_of_its_eviction_only_after_a_power_cut_returns_at_once() {
+    let (mut stage, everyone @ [a, b, c], _) = after_a_sale();
+    stage.set_health(a, Health::Hung);
+    stage.chatter(&[b], 2 * SECOND);
+    stage.until_view_of(&[b, c]);
+    cut_power(&mut stage, &everyone);
+    stage.set_health(a, Health::Sound);
+    stage.start_all(&everyone);
+    stage.set_pace(a, 0, 100);
+    stage.wait(500 * MS);
+    stage.chatter(&[b], 3 * SECOND);
+    assert_eq!(stage.view().members.len(), everyone.len());
+}
+
+#[test]
 fn a_group_with_no_room_refuses_sends_and_goes_on_once_it_has_some() {
     let (mut stage, everyone @ [a, b, c], sale) = after_a_sale();
     [a, b].into_iter().for_each(|server| stage.set_health(server, Health::Full));
