@@ -257,8 +257,10 @@ fn a_member_that_hears_of_its_eviction_only_after_a_power_cut_returns_at_once() 
     stage.until_view_of(&[b, c]);
     cut_power(&mut stage, &everyone);
     stage.set_health(a, Health::Sound);
-    stage.start_all(&everyone);
+    stage.start(a, Disk::Kept);
     stage.set_pace(a, 0, 100);
+    stage.wait(500 * MS);
+    stage.start_all(&everyone);
     stage.wait(500 * MS);
     stage.chatter(&[b], 3 * SECOND);
     assert_eq!(stage.view().members.len(), everyone.len());

@@ -89,11 +89,17 @@ impl Batching {
         self.round = (7 * self.round.min(4 * sample) + sample.min(most)) / 8;
     }
 
-    /// How long a member may take to answer a wave. Going around one costs frames, so this grows when
-    /// processors are short.
+    /// That of this member's own waves.
     pub fn timeout(&self, cx: &Context) -> Duration {
-        (3 * self.round).max(SHORTEST_TIMEOUT) + delay_of_load(cx).min(LONGEST_RETRY)
+        wave_timeout(cx, self.round)
     }
+}
+
+/// How long a member may take to answer a wave, if a majority takes a `round`. Lateness outlasts its cause, so it
+/// adds much only while the majority is slow too.
+pub(super) fn wave_timeout(cx: &Context, round: Duration) -> Duration {
+    let most = (8 * round).min(LONGEST_RETRY).max(cx.tick() / 2);
+    (3 * round).max(SHORTEST_TIMEOUT) + delay_of_load(cx).min(most)
 }
 
 /// What a shortage of processors may add to a wave, and so to the gap between two. A sender that took such a gap for
