@@ -24,6 +24,7 @@ pub(super) struct Carrier {
     size: usize,
     pub root: Rank,
     company_until: Time,
+    crowded_until: Option<Time>,
     shunned_until: [Time; SHARED_ROOTS],
     /// The roots that have been given up on since a chunk was last committed.
     failed: Ranks,
@@ -40,6 +41,7 @@ impl Carrier {
             size,
             root,
             company_until,
+            crowded_until: None,
             shunned_until,
             failed,
             committed,
@@ -52,11 +54,13 @@ impl Carrier {
         let others = (senders - Ranks::only(self.me)).len() as u32;
         let until = self.company_until.max(now) + others * LONG_BATCH_INTERVAL;
         self.company_until = until.min(now + 4 * CROWD * LONG_BATCH_INTERVAL);
+        if self.company_until > now + CROWD * LONG_BATCH_INTERVAL {
+            self.crowded_until = Some(self.company_until - CROWD * LONG_BATCH_INTERVAL);
+        }
     }
 
     pub fn is_crowded(&self, now: Time, delay_of_load: Duration) -> bool {
-        self.size > UNSHARED_UP_TO
-            && self.company_until + delay_of_load > now + CROWD * LONG_BATCH_INTERVAL
+        self.size > UNSHARED_UP_TO && self.crowded_until.is_some_and(|it| now < it + delay_of_load)
     }
 
     /// Only this member's own waves count, and a shared root's word on those ahead of it. Under load anyone is late to
@@ -114,5 +118,12 @@ mod tests {
         let next_wave_at = wave_at + Duration::from_millis(100);
         assert!(carrier.is_crowded(next_wave_at, Duration::from_millis(50)));
         assert!(!carrier.is_crowded(next_wave_at, Duration::ZERO), "the view has gone quiet");
+    }
+
+    #[test]
+    fn load_alone_makes_no_crowd() {
+        let (mut carrier, now) = (Carrier::new(40, 7, 0), Time::default());
+        carrier.observe(now, Ranks::only(3));
+        assert!(!carrier.is_crowded(now, Duration::from_secs(1)));
     }
 }
