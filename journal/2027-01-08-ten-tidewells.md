@@ -69,4 +69,4 @@ The three clusters cost 417 core-hours, of which 235 went on starting the thousa
 
 This was written before the machines were borrowed. The trials above left the control frames alone, and did not say which they were. The answer depends on what a packet costs, so it needs the same 100 machines of one core.
 
-The last question for 100 machines was whether the chosen build, timed in turn with the old, also changes views in time after a power cut.
+The last question for 100 machines was whether the chosen build, timed in turn with the old, also changes views in time after a power cut. [The next entry](2027-01-08-starved-waves.md) has both answers.
