@@ -78,3 +78,16 @@ In `heavy`, three of s07's links were slowed to 450 ms. Of 64 sends in the fifth
 - The last send from before the fault was stable 3.6 s into it. In the three heavy fleets of that round, 36 squeezes were followed by some other bout, and the same figure was 0 to 6.4 s. Ten took at least as long as this one.
 
 So the queue was there before the fault, and drained in a usual time. s01 was also evicted at 4.55 s. Its client had been 100 to 260 ms behind the others for 2.5 s, which is [the documented rule](../docs/protocol.md#failure-detection-and-links), and the fleet was starved for most of that time.
+
+| option | |
+| --- | --- |
+| Drain the load before each slow link | [Rejected before](outside-check.md#a-slow-link-behind-a-flood), since no slow link would meet a flood again |
+| Excuse a sender that was overdue before the fault, and is prompt again within the 5 s | I wrote it, and this record passes it. **Its reviewer rejected it**, with a record in which nothing is stable for 5 s and one prompt send earns the excuse |
+| An expected failure in the simulator | I wrote one: 200 large messages for applications that take 25 ms each. It took 5.029 s both with and without three slow links. But that is only the applications' own time, which no change to the product could cure, so I dropped it |
+| Leave the judge alone, and state the limit | Chosen. A sender's messages stay in order, so they wait behind its flood. The run stands as failed |
+
+One of the six slow links that followed a squeeze in that round failed, so this will come again. A fair replacement would keep the link slow until the flood has drained, and judge a further second then. It was not built.
+
+### Nobody was told `BUSY`
+
+A full run fails if a judge has no case, and `busy-had-no-effect` had none. The run at 6a68ce0 had 507,755 such errors. Since then `BUSY` has come to need a deadline, and the check set none. So **no full run could have held**, and neither the short form nor a single batch could show it, since only a whole run demands cases. `known-errors` also still accepted `BUSY` where the manual forbids it.

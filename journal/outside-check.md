@@ -81,6 +81,9 @@ To add one, run the seven parts on eight cores each, and then `check/run full --
 | d9746c09 | 4011283081 | full, batch 1: `heavy-larger`, `tight`, `cache-stops` | 2,371 | held |
 | d9746c09 | 2297911049 | full, batch 3: `heavy`, `operated`, `ordered-durable` | 2,511 | **failed**: `slow-links`, [once, behind a flood](2027-01-08-making-the-outside-check-hold.md#a-flood-was-blamed-on-a-slow-link-seed-2297911049) |
 | d9746c09 | 1094896691 | full, batch 4: `heavy-safe`, `cache-operated`, `stops` | 2,202 | held |
+| d9746c09 | 2804638572 | full, batch 2: `heavy-larger-safe`, `quiet`, `cache-durable` | 2,244 | held |
+| d9746c09 | 1979511699 | full, batch 5: `larger`, `cache-large`, `patient` | 1,792 | held |
+| d9746c09 | 1611344744 | full, batch 6: `small`, `cache-small`, `durable` | 2,622 | held |
 
 ## All fourteen fleets, with owners of keys
 
