@@ -252,16 +252,20 @@ fn a_member_that_was_evicted_for_its_disk_returns_although_its_application_is_no
 #[test]
 fn a_member_that_hears_of_its_eviction_only_after_a_power_cut_returns_at_once() {
     let (mut stage, everyone @ [a, b, c], _) = after_a_sale();
+    // The new process times its application on what the log replays.
+    for _ in 0..3 {
+        stage.send_until_stable(b);
+    }
     stage.set_health(a, Health::Hung);
     stage.chatter(&[b], 2 * SECOND);
     stage.until_view_of(&[b, c]);
-    cut_power(&mut stage, &everyone);
+    cut_power(&mut stage, &[a]);
+    stage.isolate(a);
     stage.set_health(a, Health::Sound);
     stage.start(a, Disk::Kept);
     stage.set_pace(a, 0, 100);
-    stage.wait(500 * MS);
-    stage.start_all(&everyone);
-    stage.wait(500 * MS);
+    stage.until_it(a, "resumed its place");
+    stage.heal();
     stage.chatter(&[b], 3 * SECOND);
     assert_eq!(stage.view().members.len(), everyone.len());
 }
