@@ -118,10 +118,13 @@ class Buyers:
 
         await pipeline.call(command, on_reply)
 
-    async def rush(self, rate: float, group: str, seconds: float) -> None:
+    async def rush(self, rate: float, group: str, seconds: float, deadline_ms: int) -> None:
         """One more connection, which sends whether or not it is answered."""
         pipeline = Pipeline(await connect(self.folder, self.host, self.random.choice((2, 3))))
         connection, began = f"{self.server}.rush{next(self.connections)}", now()
+        if deadline_ms:
+            connection += ".deadline"
+            await pipeline.call(["CLIENT", "DEADLINE", deadline_ms], lambda _: None)
         for n in range(int(RUSH_RATE * seconds)):
             if now() < began + n * SECOND / RUSH_RATE:
                 await asyncio.sleep(RUSH_TURN_S)
@@ -165,7 +168,7 @@ async def main(folder: str, server: str, host: str, rate: str, seed: str, *group
                 buyers.overwrite(order[1], float(order[2]))
                 continue
             if order[0] == "rush":
-                await buyers.rush(float(rate), order[1], float(order[2]))
+                await buyers.rush(float(rate), order[1], float(order[2]), int(order[3]))
             else:
                 buyers.buying = False
                 while buyers.in_flight:

@@ -58,6 +58,7 @@ class Bouts:
             bouts += [self.change_route, self.kill, self.pause, self.partial, *[self.crash_in_flush] * 2]
         if self.fleet.plan.cache:
             bouts += [self.restart_while_halted, self.break_forwarding]
+            bouts += [self.overload_past_a_deadline] * bool(self.long_share)
         else:
             bouts += [self.slow_client, self.lose_client, self.flood, self.squeeze]
             bouts += [self.stuck_group] * (len(self.fleet.plan.groups) > 1)
@@ -336,13 +337,13 @@ class Bouts:
             time.sleep(0.15)
         self.inject("kill", doomed)
 
-    def overload(self) -> None:
+    def overload(self, deadline_ms: int = 0) -> None:
         """A client sends far more than its distant server can pass on. Often another fails meanwhile."""
         (near,), name = self.pick(1), self.group.name
         far = [server for server in self.fleet.plan.servers if server != near]
         self.inject("slow-link", [near], far=far, delay=0.1)
-        cache = self.fleet.plan.cache
-        self.fleet.tell(near, f"rush {name} {OVERLOAD_S}" if cache else f"flood {FLOOD_MESSAGES} in {name}")
+        cache, rush = self.fleet.plan.cache, f"rush {name} {OVERLOAD_S} {deadline_ms}"
+        self.fleet.tell(near, rush if cache else f"flood {FLOOD_MESSAGES} in {name}")
         time.sleep(OVERLOAD_S - 1)
         if kind := self.rng.choice((None, "kill", "pause")):
             self.inject(kind, self.pick(1, kind))
@@ -351,6 +352,10 @@ class Bouts:
         if cache:
             waiting = self.fleet.await_answers([near])
             self.record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
+
+    def overload_past_a_deadline(self) -> None:
+        """A cache says `BUSY` only to a client that has asked for it."""
+        self.overload(self.rng.choice((10, 50, 200)))
 
     def change_route(self) -> None:
         """A fault just as the senders go back to the long beat, or take a short one."""

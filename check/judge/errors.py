@@ -11,53 +11,12 @@ from .views import DEADLINE
 
 DOCUMENTED = (None, "CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "LOST")
 DEADLY = ("kill", "vanish", "stop")
-OVERLOADED_AFTER, STARVED_ROUND_TRIP = 2 * SECOND, SECOND // 25  # from the manual
-CONGESTED = SECOND // 125  # how late a server's own peers are when it says that they are slow
-
-
-def _may_be_outside(requests: Requests, request: Request) -> bool:
-    """Whether its server is off the group's roster, or was ended or logged the loss of its place in this bout."""
-    timeline, server = requests.timeline, request.server
-    group = next(group for group in requests.plan.groups if group.name == request.group)
-    bout = max((bout["t"] for bout in timeline.lines["bout"] if bout["t"] < request.began), default=0)
-    upsets = (t for t, *who in requests.warnings if who == [server, group.name])
-    return (
-        server not in timeline.wanted(group, request.end).roster
-        or any(bout < t < request.end for t in upsets)
-        or bool(timeline.hits(server, bout, request.end, DEADLY))
-    )
-
-
-def _mostly_waited(requests: list[Request], at_least: int) -> bool:
-    return 2 * sum(it.end - it.began >= at_least for it in requests) > len(requests)
-
-
-def _has_been_slow(requests: Requests, request: Request) -> bool:
-    """Whether its server's clients, for the two seconds before, mostly waited as long as overload takes.
-
-    At a server that the driver was stalling they always have, so the others' must have waited too.
-    """
-    since = request.began - OVERLOADED_AFTER
-    lately = requests.begun(since, request.began)
-    faults = requests.timeline.hits(request.server, since, request.began, ("slow",))
-    is_stalled = any(fault.get("kind") == "stall" for fault in faults)
-    return _mostly_waited([it for it in lately if it.server == request.server], STARVED_ROUND_TRIP) and (
-        not is_stalled or _mostly_waited([it for it in lately if it.server != request.server], CONGESTED)
-    )
-
-
-def _is_overloaded(requests: Requests, request: Request) -> bool:
-    """Either its connection is, or its server is and would have had to ask another."""
-    return request.rushed or _may_be_outside(requests, request) and _has_been_slow(requests, request)
 
 
 def known_errors(requests: Requests, verdict: Verdict):
     for request in requests.all:
-        verdict.expect(
-            request.error in DOCUMENTED or request.error == "BUSY" and _is_overloaded(requests, request),
-            "%s",
-            request,
-        )
+        known = request.error in DOCUMENTED or request.error == "BUSY" and request.has_deadline
+        verdict.expect(known, "%s", request)
         verdict.figures[request.error or "answered"] += 1
     verdict.figures["halts resumed"] = len(requests.timeline.lines["resume"])
 

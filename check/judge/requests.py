@@ -27,8 +27,8 @@ class Request(NamedTuple):
         return self.command[2] if self.command[0] == "SET" else None
 
     @property
-    def rushed(self) -> bool:
-        return "rush" in (self.connection or "")
+    def has_deadline(self) -> bool:
+        return (self.connection or "").endswith(".deadline")
 
     @property
     def group(self) -> str:

@@ -109,7 +109,7 @@ def cache_record() -> dict[str, list[dict]]:
         request["connection"] = "a.0"
         if request["reply"] in errors.DOCUMENTED[1:]:
             request |= {"server": "c", "error": request.pop("reply")}
-    busy = {"server": "a", "connection": "a.rush1", "error": "BUSY"}
+    busy = {"server": "a", "connection": "a.rush1.deadline", "error": "BUSY"}
     requests += [line(8.2, "request", began=8.1 * SECOND, command=["SET", "g:cell:1", "z"], **busy)]
     requests += [line(5.2, "request", began=5.1 * SECOND, command=["INCR", "g:count:1"], **busy)]
     faults = [line(16, "resume", group="g", began=16 * SECOND), fault(17.6, 1, "kill", "c")]
@@ -256,6 +256,8 @@ CACHE_CASES = [
     ("halted-until-resumed", change("requests", 15, error=None)),
     ("known-errors", change("requests", 3, error="ERR")),
     ("known-errors", change("requests", 8.2, connection="a.0")),
+    ("known-errors", change("requests", 8.2, connection="a.rush1")),
+    ("known-errors", change("requests", 8.2, server="d", connection="d.0")),
     ("busy-had-no-effect", change("requests", 9, reply="z")),
     ("minority-errs", change("requests", 22, error=None)),
     ("view-changes-only-delay", change("requests", 21, error="INDOUBT")),
@@ -370,37 +372,6 @@ class Doctored(Trial):
 
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)
-
-    def test_a_modest_connection_gets_busy_only_at_an_outsider_whose_clients_have_been_waiting(self):
-        def is_broken(server="d", waits=(0.05, 0.05, 0.01), began=7.0, dropped=0.0, faults=()):
-            change("requests", 8.2, server=server, connection="d.0")(record := cache_record())
-            asked = {"server": server, "command": ["GET", "g:other:1"], "reply": None}
-            record["requests"] += [line(began + it, "request", began=began * SECOND, **asked) for it in waits]
-            record["faults"] += [line(5, "bout"), *faults]
-            record["warnings"] = [(dropped * SECOND, server, "g")]
-            return bool(judge_cache(record)["known-errors"].broken)
-
-        self.assertFalse(is_broken())
-        self.assertTrue(is_broken(waits=()))
-        self.assertTrue(is_broken(waits=(0.05, 0.03, 0.01)))
-        self.assertTrue(is_broken(began=6))
-        self.assertFalse(is_broken(server="b", dropped=6))
-        self.assertFalse(is_broken(server="b", faults=[fault(6, 9, "kill", "b")]))
-        self.assertTrue(is_broken(server="b", faults=[fault(6, 9, "pause", "b")]))
-        self.assertTrue(is_broken(server="b", dropped=4))
-        self.assertTrue(is_broken(server="b", dropped=8.5))
-
-    def test_a_stalled_server_may_refuse_only_if_the_other_servers_are_slow_too(self):
-        def is_broken(others_wait: float) -> bool:
-            change("requests", 8.2, server="d", connection="d.0")(record := cache_record())
-            for server, wait in [("d", 0.2)] + [("b", others_wait)] * 20:
-                asked = {"server": server, "command": ["GET", "g:other:1"], "reply": None}
-                record["requests"].append(line(7 + wait, "request", began=7 * SECOND, **asked))
-            record["faults"].append(fault(6, 9, "slow", "d") | {"kind": "stall"})
-            return bool(judge_cache(record)["known-errors"].broken)
-
-        self.assertTrue(is_broken(0.002))
-        self.assertFalse(is_broken(0.02))
 
     def test_a_connection_may_be_found_broken_late_only_if_it_was_to_the_process_that_ended(self):
         def is_broken(connection: str) -> bool:
