@@ -1,0 +1,177 @@
+# Bugs
+
+A review of 20d61ca reproduced those with an id. [Known issues](../../docs/known-issues.md) lists the ones that are still open.
+
+## Lost data and wrong answers
+
+- [W1: a joiner applied decisions before its snapshot, which then undid them](2027-01-05-w1-joiner-undoes-writes.md)
+- [W2: the cache confirmed a sale that a surviving member lacked](2027-01-05-w2-answer-at-stable.md)
+- [W3: survivors gave up their states before they had another](2027-01-05-w3-survivor-wipes-its-state.md)
+- [W4: the founder overwrote a survivor that held more](2027-01-05-w4-founder-overwrites-a-survivor.md)
+- [W5: one wrong file made a sidecar hand out empty snapshots](2027-01-05-w5-one-wrong-file-empties-the-state.md)
+- [W6: `auto_init` started a second copy of a running group](2027-01-05-w6-auto-init-starts-a-second-group.md)
+- [W7: servers that a group had left formed a second primary by themselves](2027-01-05-w7-second-primary-without-an-order.md)
+- [W8: the printed cure for two primaries destroyed other groups](2027-01-05-w8-cure-for-two-primaries.md)
+- [W9: `init` and `force` could give two cache groups the same keys](2027-01-05-w9-two-groups-one-key.md)
+- [W10: a mistaken order was not caught once the two sides could talk](2027-01-05-w10-false-orders.md)
+- [W11: recovery discarded the best state while its holder was up](2027-01-05-w11-best-state-discarded.md)
+- [W12: a snapshot from before a sidecar's restart became a joiner's state](2027-01-05-w12-late-snapshot-after-a-restart.md)
+- [W13: `RESUME` answered with an error, and had opened the group](2027-01-05-w13-resume-in-doubt.md)
+- [W14: `OOM` from a half-empty group, just after a `DEL`](2027-01-05-w14-oom-after-a-delete.md)
+- [W15: off a channel's roster, `NEXT` gave the same messages for ever](2027-01-05-w15-channel-repeats-itself.md)
+- [W16: a write that got `INDOUBT` landed after the next write of its key](2027-01-05-w16-doubtful-write-overtakes.md)
+
+## Security
+
+- [S1: one TLS handshake froze a server for 20 s](2027-01-05-s1-one-handshake-freezes-a-server.md)
+- [S2: blank lines at the client port got a server evicted](2027-01-05-s2-blank-lines-get-a-server-evicted.md)
+- [S3: a key that was revoked as the manual says still read and overwrote seats](2027-01-05-s3-revoked-key-still-obeyed.md)
+- [S4: a server on no roster stopped a group for good, or was sent its state](2027-01-05-s4-outsider-stops-a-group.md)
+- [S5: `reload` exited with 0 while a client port stayed open](2027-01-05-s5-reload-leaves-a-port-open.md)
+- [S6: a peer's nonsense ended servers, or made one loop](2027-01-05-s6-nonsense-ends-servers.md)
+- [S7: a peer took memory without limit](2027-01-05-s7-peer-takes-memory.md)
+- [S8: a stranger's connections closed the operator's](2027-01-05-s8-stranger-closes-operators-connections.md)
+
+## Hangs and crashes
+
+- [H1: after a panic the process stayed up, dead, with `/healthz` at 200](2027-01-05-h1-dead-server-looks-healthy.md)
+- [H2: a server that was stalled again and again never accused anybody](2027-01-05-h2-stalled-server-never-accuses.md)
+- [H3: a hung application was not evicted while the healthy ones were busy](2027-01-05-h3-hung-application-not-evicted.md)
+- [H4: one dead path and one restart stopped a group of three for good](2027-01-05-h4-outsider-relay-keeps-group-down.md)
+- [H5: a fleet of caches never recovered from a burst, and never said `BUSY`](2027-01-05-h5-fleet-never-recovers.md)
+- [H6: the sidecar's client port deadlocked, and one stuck group held up the others](2027-01-05-h6-client-port-deadlocks.md)
+- [H7: a close was not seen while a command waited](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md)
+- [H8: a large pipeline from a stock client deadlocked, partly applied](2027-01-05-h8-large-pipeline-deadlocks.md)
+- [H9: after `remove`, a server never found the next group for those keys](2027-01-05-h9-removed-group-hides-its-successor.md)
+- [H10: a stale DNS answer was kept for ever if another server listened there](2027-01-05-h10-stale-dns-answer.md)
+- [H11: a member that answered questions but got no data was never evicted](2027-01-05-h11-member-that-passes-no-data.md)
+- [H12: a majority that was joined by a slow path stayed in a minority for good](2027-01-05-h12-majority-on-a-slow-path.md)
+- [H13: a verdict that would have dropped too many dropped nobody](2027-01-05-h13-too-many-cut-off.md)
+- [H14: a joiner with a much smaller budget hung its group](2027-01-05-h14-joiner-with-a-small-budget.md)
+- [H15: owners with many decisions in flight froze their own servers](2027-01-05-h15-busy-owners-freeze.md)
+- [H16, in part: lowering `evict_after_ms` overflowed a shift in probation](2027-01-05-h16-probation-overflow.md)
+- [H16: a reload could end a server](2027-01-05-h16-reloads-end-servers.md)
+
+## Other promises
+
+- [P1: a graceful leave made a healthy member report a minority](2027-01-05-p1-installer-taken-for-silent.md)
+- [P2, in part: a long cut took more than five seconds to fetch](2027-01-05-p2-long-cut.md)
+- [P2: stalled handshakes outlasted the heal](2027-01-05-p2-stalled-handshakes.md)
+- [P3: a write that was never sent got `INDOUBT`](2027-01-05-p3-unsent-write-in-doubt.md)
+- [P4: the ledger forgot the records that were about to be needed](2027-01-05-p4-ledger-forgets.md)
+- [P5: the cache's errors came long after their deadlines](2027-01-05-p5-late-errors.md)
+- [P6, first half: an edit to a roster of one halted the group](2027-01-05-p6-edit-to-one-server-halts.md)
+- [P6, second half: one crash halted a group of three](2027-01-05-p6-one-crash-halts-a-group-of-three.md)
+- [P7, in part: a server never rejoined while a moderate load lasted](2027-01-05-p7-never-rejoins-under-load.md)
+- [P7: between regions a dial through a relay always timed out](2027-01-05-p7-relay-between-regions.md)
+- [P8: one slow member does delay others (open)](2027-01-05-p8-one-slow-member-delays-others.md)
+- [P9: large requests or replies closed a healthy connection](2027-01-05-p9-large-messages-close-a-connection.md)
+- [P10: a note that later ones had replaced held up recovery](2027-01-05-p10-replaced-note-holds-up-recovery.md)
+- [P11: changing the authority as documented locked OpenSSL clients out](2027-01-05-p11-changing-the-authority.md)
+- [P12: offered chunks outgrew the budget](2027-01-05-p12-offered-chunks.md)
+- [P12, in part: two views each overshoot the budget](2027-01-05-p12-two-views-overshoot.md)
+- [P13: a path that failed just before a flush cost a healthy member its place](2027-01-05-p13-path-fails-at-a-flush.md)
+- [P14, in part: `leave` refused sends that it had taken](2027-01-05-p14-leave-refuses-sends.md)
+- [P14: a second SIGTERM waited for DNS](2027-01-05-p14-second-sigterm-waits-for-dns.md)
+- [P15: a member can forge a message's sender](2027-01-05-p15-forged-sender.md)
+- [P16: after congestion, a slow path in a large view was not gone around](2027-01-05-p16-slow-path-after-congestion.md)
+
+## Found later, with no id
+
+- [Stale files' `carry_on` was believed against a note that said `halt`](2027-01-05-n-carry-on-against-a-note.md)
+- [A client took a channel's empty snapshot for its group's state](2027-01-05-n-client-takes-a-channels-snapshot.md)
+- [A coordinator whose large packets were lost kept everyone else from leading](2027-01-05-n-coordinator-behind-lossy-paths.md)
+- [A member ignored the decision that it had voted for, if only a joiner could tell it](2027-01-05-n-decision-from-a-joiner-ignored.md)
+- [A long run of early entries froze a member that uses `owners`](2027-01-05-n-early-terms-freeze-a-member.md)
+- [A founder that was a view behind dropped sales that it held](2027-01-05-n-founder-a-view-behind.md)
+- [A founder gave up its epoch again and again, for what it was replayed](2027-01-05-n-founder-over-its-budget.md)
+- [A group never formed anew, if its founder and a survivor did not name each other](2027-01-05-n-founder-that-a-survivor-does-not-name.md)
+- [A group with a short timeout cost its server a place in other groups](2027-01-05-n-hasty-group-evicts-from-others.md)
+- [A learner waited a minute for a hung donor](2027-01-05-n-hung-donor.md)
+- [`init` said "not started" of a group that it had started](2027-01-05-n-init-fails-although-the-group-starts.md)
+- [A long leave ended like a crash if its client then went](2027-01-05-n-long-leave-ends-like-a-crash.md)
+- [Made-up names in a peer's answers took memory without limit](2027-01-05-n-made-up-names.md)
+- [A new epoch stopped a survivor halfway through loading its snapshot](2027-01-05-n-new-epoch-stops-a-load-halfway.md)
+- [The only state was taken for one of two histories](2027-01-05-n-one-state-taken-for-two-histories.md)
+- [The simulator blamed a server for a short stop of its clock](2027-01-05-n-oracle-missed-a-short-stop-of-the-clock.md)
+- [An outsider's claims could hide a split](2027-01-05-n-outsider-hides-a-split.md)
+- [Relay passes could be predicted](2027-01-05-n-predictable-relay-passes.md)
+- [A relay that lost large packets kept a slow path from being used](2027-01-05-n-relay-that-loses-large-packets.md)
+- [A server that was taken off the roster left its sends in doubt, with no fault](2027-01-05-n-retiring-drops-sends.md)
+- [Under `auto_init`, a server that slept through a move went by an old roll call](2027-01-05-n-roll-call-outlives-a-run.md)
+- [A cache server dialled itself, and told its operator to correct the address](2027-01-05-n-server-dials-itself.md)
+- [A snapshot with an impossible share ended a cache server](2027-01-05-n-share-in-a-snapshot.md)
+- [A disk that hung for ten seconds cost a group its only state](2027-01-05-n-slow-disk-drops-the-only-state.md)
+- [A small window kept a learner out, or made a storm of views](2027-01-05-n-small-windows-keep-a-learner-out.md)
+- [A learner took a snapshot of another epoch, and the group later saw two histories](2027-01-05-n-snapshot-of-another-epoch.md)
+- [A joiner took a snapshot whose logs it could not read](2027-01-05-n-snapshot-without-logs.md)
+- [A group whose servers were all starved got no view (partly open)](2027-01-05-n-starved-group-gets-no-view.md)
+- [A starved on-sale leaves buyers unanswered (open)](2027-01-05-n-starved-sale.md)
+- [A large group whose servers were all throttled recovered late](2027-01-05-n-throttled-large-group-recovers-late.md)
+- [Under `auto_init`, two overlapping roll calls started two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
+- [O2: the `force` that `status` printed could fail](2027-01-05-o2-force-as-printed.md)
+- [An abandoned refill overwrote later sales](2027-01-06-n-abandoned-refill.md)
+- [A survivor's backlog took the room that its snapshot needed](2027-01-06-n-backlog-takes-the-snapshots-room.md)
+- [A channel's reader skipped messages with no `missed`](2027-01-06-n-channel-gap-with-no-word.md)
+- [An error for one key made stock clients repeat a pipeline's writes](2027-01-06-n-clients-resend-pipelines.md)
+- [One path that kept clogging cost a healthy member its place at a flush](2027-01-06-n-clogged-path-at-a-flush.md)
+- [Discarding a side that had not met the other did not halt the group](2027-01-06-n-discarding-an-unmet-side.md)
+- [A member that was distant from the start was evicted and rejoined for ever](2027-01-06-n-distant-from-the-start.md)
+- [A write that got `INDOUBT` could land after a read that was pipelined behind it](2027-01-06-n-doubtful-write-behind-a-read.md)
+- [`force` passed over a learner that was loading a later snapshot](2027-01-06-n-force-passes-over-a-loading-learner.md)
+- [Former groups outgrew the dry run, and blocked `reload` and `force`](2027-01-06-n-former-groups-outgrow-the-dry-run.md)
+- [Two escapes in inline commands were stored as letters](2027-01-06-n-inline-escapes.md)
+- [A failed write of `known-groups.json` was not tried again, and nothing showed it](2027-01-06-n-known-groups-unwritten.md)
+- [Two learners held 489 keys each, and `force` started empty](2027-01-06-n-learners-with-equal-counts.md)
+- [A leave evicted the third member, and the leaver went with the other copy](2027-01-06-n-leave-evicts-the-third.md)
+- [Two leavers were kept, and the only member that stayed was dropped](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md)
+- [A mark from another server in the same process acknowledged events](2027-01-06-n-mark-of-another-server.md)
+- [A view of two asks for `force` during a move, with nothing missing](2027-01-06-n-needless-halts-in-a-move.md)
+- [One group that was not running locked ioredis out of a whole server](2027-01-06-n-one-loading-group-locks-clients-out.md)
+- [Two orders ignored the groups of earlier files, and seats were sold twice](2027-01-06-n-orders-ignore-earlier-files.md)
+- [A rebuilt server said that it was ready although its group missed it](2027-01-06-n-ready-though-out-of-its-group.md)
+- [A refill overwrote sales in a healthy group with the same prefix](2027-01-06-n-refill-of-a-shared-prefix.md)
+- [A part that was refused with `ERR` ended its snapshot](2027-01-06-n-refused-part-ends-a-snapshot.md)
+- [`reload` succeeded before the servers that had left had saved the move](2027-01-06-n-reload-and-departing-notes.md)
+- [`reload` exited with 0 when every server of a moving group fell silent](2027-01-06-n-reload-succeeds-when-all-fall-silent.md)
+- [A retired server threw away the only copy of committed sales](2027-01-06-n-retired-server-drops-the-cut.md)
+- [Several members behind partial black holes hold a majority up](2027-01-06-n-several-partial-black-holes.md)
+- [Equally slow applications lost their places, or had no stable send, while others came and went](2027-01-06-n-slow-applications-under-churn.md)
+- [One bad bit on a joiner's disk became its state](2027-01-06-n-spill-has-no-checksum.md)
+- [A story and the outside check's driver had been loosened](2027-01-06-n-tests-that-had-been-loosened.md)
+- [Two truthful forces look like two primaries (open)](2027-01-06-n-true-forces-look-like-two-primaries.md)
+- [A write behind a read of its key waited twice for its error](2027-01-06-n-write-waits-twice.md)
+- [The cache deleted any file named `probe` in its data directory](2027-01-06-o-cache-deletes-a-file-named-probe.md)
+- [A `NEXT` after `left` read a channel](2027-01-06-o-channel-read-after-left.md)
+- [A damaged `known-groups.json` was overwritten, and `force` then overlooked a successor](2027-01-06-o-damaged-list-overwritten.md)
+- [`force` overlooked the silent roster of a file that had been put back, and seats were sold twice](2027-01-06-o-force-overlooks-a-roster-that-was-put-back.md)
+- [Four seeds that recover too slowly (open)](2027-01-06-o-four-slow-recoveries.md)
+- [A halted group kept its expired keys](2027-01-06-o-halted-group-keeps-expired-keys.md)
+- [A dead founder's last answer was taken for a second primary (open)](2027-01-06-o-last-answer-of-a-dead-founder.md)
+- [A pipeline whose end arrived after its first error was resent](2027-01-06-o-late-end-of-a-pipeline.md)
+- [A cache server that waited to leave served none of its keys](2027-01-06-o-leaver-holds-keys-up.md)
+- [A leaver in a minority went at once, with the last copy of committed sends](2027-01-06-o-leaver-in-a-minority.md)
+- [A server that was being stopped refused the `force` that `status` printed](2027-01-06-o-leaver-refuses-force.md)
+- [A server that was stopped went too soon](2027-01-06-o-leavers-go-too-soon.md)
+- [A note from another cluster halts a healthy group (open)](2027-01-06-o-note-of-another-cluster.md)
+- [Two tests failed when the shell that had started them ended](2027-01-06-o-paused-servers-woken-by-the-kernel.md)
+- [A server that rejoined a halted group was ready for a moment](2027-01-06-o-ready-for-a-moment-while-halted.md)
+- [A rebuilt server said that it was ready although the last member of its group missed it](2027-01-06-o-ready-though-one-member-misses-it.md)
+- [The cache forgot replies that were still awaited](2027-01-06-o-recent-replies-forgotten.md)
+- [A tool that reconnected shed its `REFILL` line](2027-01-06-o-reconnecting-tool.md)
+- [A refill went into a halt for which its file was not made](2027-01-06-o-refill-names-its-halt.md)
+- [The refill that `status` printed erased the sales of a healthy group](2027-01-06-o-refill-without-a-password.md)
+- [`reload` exited with 0 while the whole old roster was serving](2027-01-06-o-reload-beside-a-second-primary.md)
+- [A note that `remove` could not delete was never tried again](2027-01-06-o-remove-cannot-be-repeated.md)
+- [`remove` succeeded while a group's whole roster was silent and still selling](2027-01-06-o-remove-overlooks-a-silent-roster.md)
+- [A `RESUME` went through behind a refill that had lost its first line](2027-01-06-o-resume-after-a-lost-refill-line.md)
+- [A `RESUME` with half of its guard opened the group](2027-01-06-o-resume-with-half-a-guard.md)
+- [Five seeds that failed after the fixes for leavers](2027-01-06-o-seeds-after-the-fixes-for-leavers.md)
+- [A side that ended before the two had met told nobody (partly open)](2027-01-06-o-side-that-ended-unmet.md)
+- [A side with no majority, off the other's roster, never stopped the other](2027-01-06-o-side-with-no-majority.md)
+- [A sleeper stopped a healthy group, although every order was true (open)](2027-01-06-o-sleeper-stops-a-healthy-group.md)
+- [Stopping one of the last holders lost stable sends (partly open)](2027-01-06-o-stopping-one-of-the-last-holders.md)
+- [At the cache, a stuck group held up large commands for the others](2027-01-06-o-stuck-cache-group-takes-the-memory.md)
+- [Three faults in a cache server's wait before it leaves](2027-01-06-o-the-wait-before-a-leave.md)
+- [Two fixes for leavers each caused a fault in the wait](2027-01-06-o-two-faults-in-a-leavers-wait.md)
+- [A data directory that could not be listed was taken for an empty one](2027-01-06-o-unreadable-directory-looks-new.md)
