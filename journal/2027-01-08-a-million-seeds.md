@@ -22,3 +22,7 @@ The machine was then shut down, and the logs of both were lost. So neither is co
 | cache 59002806, from another run | `recovery` | Three joiners with no disk took 70 KB through a budget of 8 KiB | Known: `senders_go_on_while_a_joiner_with_no_disk_slowly_loads_its_snapshot` |
 | cache 61829220 | `recovery` | The same, with one joiner | The same |
 | durable 61568142 | `everyone-returns` | An append failed while a retired server's log was being removed. Only a later append ends a failure, and with no log there was none. So when the server was wanted back, it never began a checkpoint, and stayed a learner until it was restarted | Cured. The failure goes with the log. A unit test holds that |
+| durable 61584792 | `restarts` | Fourteen members had budgets of 28 KiB, and one disk was emptied. Views came faster than applications were given them, so member after member gave up its place, and the next epoch reported a possible loss. With `stops-lose-nothing` made to apply, it had every committed send | A new known issue, `views_that_overflow_most_budgets_lead_to_no_report_of_a_loss`. Which condition of the proof failed is untraced. Two scripts did not reproduce it, so its test is the seed |
+| plain 61092000, 61212020 | `recovery` | Of a view of four, one was dead and one had an old saved file. That one lacked chunks which the others had freed, so it could not enter the view and vote | A new known issue, `a_member_with_an_old_file_makes_up_a_quorum`. The check excuses this in durable groups only, and was left so |
+| total order 61944963 | `recovery` | A throttled member of three was evicted just as another's application hung | A view of two needs both, as the promises say |
+| total order 61969023 | `recovery` | The sequencer was 890 ms away, and one path to it was cut | Beyond the stated range, like 61818681 |

@@ -259,3 +259,28 @@ fn a_restart_does_not_prolong_an_old_files_search_for_its_cut() {
     assert!(stage.has(restored, sale) && stage.view().origin == Origin::NothingLost);
     assert!(was_in_time, "the group is back in time");
 }
+
+/// It needs a chunk that the others have let go of, so it cannot enter the view and vote.
+#[test]
+#[should_panic(expected = "there is no view in time")]
+fn known_issue_a_member_with_an_old_file_makes_up_a_quorum() {
+    let (mut stage, everyone @ [crashed, .., restored], []) = Stage::with_spares::<4, 0>();
+    stage.isolate(restored);
+    let sale = stage.send(crashed);
+    stage.until(|stage| stage.is_committed(0, sale));
+    stage.shut_down_in_place(&everyone);
+    stage.start_all(&everyone);
+    stage.until_view_of(&everyone);
+    stage.chatter(&everyone, 100 * MS);
+    let views = stage.views();
+
+    stage.crash(crashed);
+    stage.restart(restored, Disk::OldSave(0));
+    stage.until_it(restored, "searching for another holder of a cut");
+    stage.wait(5 * SECOND);
+    let is_in_time = stage.views() != views;
+    stage.start(crashed, Disk::Kept);
+    stage.until_view_of(&everyone);
+    assert!(stage.has(restored, sale) && stage.view().origin != Origin::MayHaveLost);
+    assert!(is_in_time, "there is no view in time");
+}
