@@ -68,6 +68,10 @@ The servers were stalled for 54 to 65% of the time. By their logs, `force` took 
 
 It ran at d9746c09, three batches at a time, on eight cores each. Each batch was run once. [The table](outside-check.md) has the seeds and verdicts.
 
+**It failed, in the two ways below, and gave no wrong answer in 15,917 faults.** Of the old failures, the most that a process grew was 2.4 MiB, and the longest wait for a fleet to be ready was 17 s.
+
+Judges excused 14 of 736 cases of `paths-evict-nobody` and 4 of 295 of `slow-links` for lack of CPU, all but two in batch 2. I did not trace those. In the second round the host took up to a core from us, and I let the first round be judged on the same cores for up to five minutes. A low scheduling weight did not make that harmless: waits for a CPU were about twice as long. Judge under `chrt --idle`.
+
 ### A flood was blamed on a slow link (seed 2297911049)
 
 In `heavy`, three of s07's links were slowed to 450 ms. Of 64 sends in the fifth second, 9 took longer than that, where 6 may. Nothing was lost.
@@ -91,3 +95,5 @@ One of the six slow links that followed a squeeze in that round failed, so this 
 ### Nobody was told `BUSY`
 
 A full run fails if a judge has no case, and `busy-had-no-effect` had none. The run at 6a68ce0 had 507,755 such errors. Since then `BUSY` has come to need a deadline, and the check set none. So **no full run could have held**, and neither the short form nor a single batch could show it, since only a whole run demands cases. `known-errors` also still accepted `BUSY` where the manual forbids it.
+
+A new bout repeats `overload` with `CLIENT DEADLINE`, and `known-errors` now accepts `BUSY` only on such a connection. The old bout stays. A reviewer who did not write the change found it stricter. In three short runs the judge held in 78,085 cases. No full run has had that bout, and it changes what an old seed draws in a timed cache fleet.

@@ -84,6 +84,12 @@ To add one, run the seven parts on eight cores each, and then `check/run full --
 | d9746c09 | 2804638572 | full, batch 2: `heavy-larger-safe`, `quiet`, `cache-durable` | 2,244 | held |
 | d9746c09 | 1979511699 | full, batch 5: `larger`, `cache-large`, `patient` | 1,792 | held |
 | d9746c09 | 1611344744 | full, batch 6: `small`, `cache-small`, `durable` | 2,622 | held |
+| d9746c09 | 2377288091 | full, batch 7: `large`, `ordered`, `cache-joins` | 2,175 | held |
+| d9746c09 | | **those seven, merged**: 21 fleets, 30 minutes each | 15,917 | **failed**: `slow-links`, once in 291, and [`busy-had-no-effect` had no case](2027-01-08-making-the-outside-check-hold.md#nobody-was-told-busy). Every other judge held, and so did the audit. It was run once |
+| 0fdf057d | 3215290689, 3253855271 | `cache-stops` and `cache-small`, 13 minutes | 763 | held |
+| 0fdf057d | 2434765205, 487725646 | the new bout with a deadline alone, on `cache-small` for 30 s and `cache-large` for 7 minutes | 139 | held |
+| 0fdf057d | 83766258 | `cache-small`, with that bout in its deck, 8 minutes | 183 | held |
+| 0fdf057d | 3215290689, 3253855271, 487725646 | `cache-durable`, `cache-joins` and `cache-small`, which came next in three of those runs | | stopped after 3 minutes, to free the cores. Not judged |
 
 ## All fourteen fleets, with owners of keys
 
