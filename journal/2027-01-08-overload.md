@@ -69,3 +69,43 @@ c3368db7, a full release build. Cells are three runs, none discarded, whose wait
 | any 10,000 | steady | 6.0 / 5.9 / 6.8 | 21.7 / 20.2 / 23.7 | 26.3 / 25.0 / 30.8 | 23.88 / 24.36 / 23.84 |
 | | faults | 6.2 / 6.1 / 6.5 | 120.5 / 115.4 / 121.4 | 320.6 / 314.7 / 322.1 | 25.16 / 25.09 / 24.82 |
 | | edit | 8.1 / 7.1 / 7.6 | 48.3 / 36.0 / 41.1 | 81.7 / 62.1 / 75.5 | 25.02 / 24.66 / 24.60 |
+
+## The final runs
+
+The owner's row and the last three searches are from 1b4d7f46. The rest are from shortly before, with the waves of 95d51ee1. No run was discarded. Every on-sale passed, with 60 to 62 view changes.
+
+| buyers, rate | waits | steady p50 | steady p99 | p99 with faults | p99 in the edit |
+| --- | --- | --- | --- | --- | --- |
+| owner 80,000 | 2.6, 9.8, 2.7 | 12.8, 15.6, 13.4 | 31.1, 35.4, 31.8 | 63.0, 53.1, 53.5 | 66.7, 57.3, 48.6 |
+| event 40,000 | 78, 13, 9.5 | 37.3, 23.6, 27.5 | **126.3**, 60.3, 67.1 | 199.7, 80.8, 92.8 | 195.5, 109.3, 122.7 |
+| any 10,000 | the same | 7.0, 6.5, 6.7 | 24.1, 23.3, 23.5 | 120.7, 117.9, 120.9 | 58.3, 49.9, 44.6 |
+
+[Six more runs of the owner's row](2027-01-08-the-releases-speed.md#keeping-a-shared-root-under-load) had a busier host.
+
+**The stores' judge held in 18 of its 19 runs** (wait 1.2). None sold a seat twice, lost a sale or read a stale value.
+
+| run | 3 members | 5 members | limit |
+| --- | --- | --- | --- |
+| the owner is killed: p99 | 2.4 | 3.7 | 10 |
+| the owner, and another member, is frozen: slowest | 231, 231 | 234, 235 | 250 |
+| a member keeps pausing: slowest | 130 | 133 | 150 |
+| at committed, the owner, and another, is frozen: p99 | 2.5, 2.2 | 4.9, 3.0 | 20 |
+| at committed, the owner, and another, keeps pausing: p99 | 2.1, 2.1 | 4.2, 4.8 | 20 |
+| 200,000 claims a second: p99 | 12.6 | | 20 |
+| 350,000 requests a second: p99 | **40.3** | | 20 |
+| a restart with a million seats: p99, p99.9 | | 3.6, 7.2 | 10, 30 |
+
+Then came searches for the highest rate with a p99 under 20, in runs of 3 s. Cells are thousands a second, and the p99. The waits were 0.2 and 0.5. Redis was not installed for the first three.
+
+| viewsync | Redis with `WAIT`, in turn |
+| --- | --- |
+| 350: 15. 466: 25. 404: 25. **376**: 15 | |
+| 350: 19.5. 466: 25. **404**: 16. 434: 24 | |
+| 350: 13. 466: 16. 622: 75. **538**: 19.9 | |
+| 350: 13. 466: 40. **404**: 18. 434: 28 | 240: 12. 320: 104. 277: 6.0. **297**: 5.2 |
+| 350: 11. **466**: 19.7. 622: 76. 538: 61 | 240: 8.8. **320**: 19. 426: 151. 369: 93 |
+| 350: 12. 466: 77. **404**: 18. 434: 32 | 240: 4.4. 320: 51. 277: 6.5. **297**: 6.2 |
+
+So the ceiling is 1.4 times Redis's, where the aim was twice. All six runs of 3 s at 350,000 met the limit that the judge's one run of 4 s missed. I did not find out whether that was chance or the extra second.
+
+The four cases on clients at size passed. `bench/quick-return`, with 1,239 MiB in values of 1 KiB, took 67, 61 and 61 ms.

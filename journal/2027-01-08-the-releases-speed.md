@@ -107,13 +107,13 @@ One run each at 570ea18c. A scenario that several tiers name ran once, and its r
 | `fleet-idle` | 1.2; the same | 0.67 cores | `fast` and `harder` hold |
 | `patient` | wait 1.7 | committed p99.9 **15.7** | misses `stragglers` |
 | `dead-paths` | the same | stall 30, 4 views | `stragglers` holds |
-| `small-hiccups` | the same | my script lost its output | |
+| `small-hiccups` | the same | my script lost its output. At 95d51ee1's waves (wait 3.7): stall 261, committed p99 1.8 and p99.9 3.1 | `stragglers` holds in that second run |
 | `flush-crash`, `partitions` | wait 0.3 | stalls of 280 and 338 | `works` and the audit hold |
 | `reboots`, `stale-majority` | wait 0.4 | rejoin 249 | `works` and the audit hold |
 
 ### Keeping a shared root under load
 
-8ceb02cb, which keeps senders on a shared root while load slows its waves, ran in turn with its parent. The scenarios were cut to 15 s, and `fleet-peak` to 20. The waits were 132, 103 and 50 before, and 232, 91 and 5.6 after. Steal is in brackets.
+The first version of eef6cb9a, which keeps senders on a shared root while load slows its waves, ran in turn with its parent. The scenarios were cut to 15 s, and `fleet-peak` to 20. The waits were 132, 103 and 50 before, and 232, 91 and 5.6 after. Steal is in brackets.
 
 | | before | after |
 | --- | --- | --- |
@@ -123,3 +123,43 @@ One run each at 570ea18c. A scenario that several tiers name ran once, and its r
 | the on-sale at the owners, steady p99 | 50.1, 43, 35 | 57, 38, 33 |
 
 The figures follow the steal, and show neither a cost nor a gain on one machine. The 145 is the one doubt.
+
+### The last build
+
+1b4d7f46 has the final form of that change. Each whole scenario ran once, on another host.
+
+| scenario | steal; wait | figures | verdict |
+| --- | --- | --- | --- |
+| `fleet-peak` | 229; 491 | 10.9 / **90** / **168**, stall **284**, **26.1** cores, no eviction. The floor's p99 was 22, on 25.1 cores | `works` holds. Misses `harder`, and `fast` in p99, stall and cores |
+| `fleet-quarter` | 136; the same | 5.2 / **86** / 541, **15.4** cores, a stall of 815 and **one healthy member evicted** | misses `harder` |
+| `hot-400k` | 58; the same | 3.7 / 13.7 / **21**, stall **33**, **15.0** cores, rejoin 651 | misses `harder` |
+| `hot-churn` | 1.0; 2.4 | 2.5 / **4.5** / **10.0**, committed p99.9 7.0, stall **15.3**, **8.3** cores. The floor's p99 and p99.9 were 3.1 and 7.7 | `works` and `fast` hold. Misses `harder` |
+| `hiccups` | 0.5; the same | p99.9 127, and 10.0 to committed | `stragglers` holds |
+| `hot-impatient` | 0.8; the same | stall 50.4 | `harder` holds |
+
+**A low steal does not prove a quiet host.** That `hot-churn` took twice as long as before, but so did the bare floor, and so did the older code in the next table's first row.
+
+A durable `hot-churn`, with 95d51ee1's waves and all 40 logs on one virtual disk, took 17 / 60 / 90, and 65 at p99.9 to committed. It stalled for 101 and used 10.2 cores (steal 3.7).
+
+### Sending outcomes sooner, which lost
+
+[The patch](2027-01-08-the-releases-speed-late-outcomes.patch) applies to 036e1cdb, and has a switch for each row. It has had no stories or seeds.
+These are 10 s of `hot-churn` with no faults, in turn, on the last section's host. Steal was at most 0.3, and the waits were 2.6, 9.8 and 2.7.
+
+| | stable p50 | stable p99 | stable p99.9 | committed p50 | committed p99.9 | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| **as it is** | 2.5 | 3.6, 3.8, 3.7 | 7.4, 10.5, 9.6 | 2.5 | 4.9, 8.5, 7.6 | 8.2, 8.4, 8.1 |
+| waves overlap, and a late answer's outcome is written at once | 2.5 | 4.4, 3.7, 3.9 | 18.9, 6.4, 9.0 | 2.5 | 12.8, 4.4, 4.4 | 8.2 each |
+| waves overlap, and a late answer begins a wave | 2.4 | 4.7, 5.5, 6.1 | 9.3, 10.9, 10.6 | 1.9 to 2.2 | 5.2, 7.6, 7.4 | 9.5, 9.6, 10.2 |
+| every outcome is written as soon as all have answered | 2.9 | 4.9, 4.6, 4.8 | 10.4, 9.1, 10.1 | 2.8 to 2.9 | 6.1, 5.4, 6.7 | 8.4, 7.8, 8.1 |
+
+The second row is inside the noise, which on this host would hide a gain of the 0.5 ms that is needed. It deserves a quiet host. The other two are worse at p99.
+In the last, the root's 39 extra writes probably delay the next wave by more than they save.
+
+### Why `patient` misses
+
+Three more runs with a history, as the judge makes them, took 18.4, 12.7 and 11.8 at p99.9 to committed, against a limit of 10 (wait 0.1). [An earlier entry](2027-01-05-waves.md) guessed the cause, and the histories confirm it.
+Over 99% of the commits that took more than 4 ms were the resumed member's own, in its first 51 ms. It then reads three seconds of traffic, and makes the 6,000 to 15,000 sends that fell due during the pause.
+Those are not counted, but the few hundred that fall due meanwhile queue behind them, and 250 sends are 0.1% of the run.
+
+Much of that time seems to go on writing the history: one run without it took 4.8. The judge asks for the history, so this stays a miss. A catch-up that is a fifth or a quarter faster should meet the limit. The code was frozen by then.
