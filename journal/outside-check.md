@@ -90,6 +90,7 @@ To add one, run the seven parts on eight cores each, and then `check/run full --
 | 0fdf057d | 2434765205, 487725646 | the new bout with a deadline alone, on `cache-small` for 30 s and `cache-large` for 7 minutes | 139 | held |
 | 0fdf057d | 83766258 | `cache-small`, with that bout in its deck, 8 minutes | 183 | held |
 | 0fdf057d | 3215290689, 3253855271, 487725646 | `cache-durable`, `cache-joins` and `cache-small`, which came next in three of those runs | | stopped after 3 minutes, to free the cores. Not judged |
+| a05df944 | 4264184256, 4077274663 | after the last changes to waves, logs and the reply cache: `heavy-safe`, `cache-operated` and `cache-durable`, 15 minutes | 1,127 | held. In one of 7 slow links an end was twice evicted for lagging, and sends took up to 1.4 s. The fleet was starved nearly throughout it, so the judges excuse that |
 
 ## All fourteen fleets, with owners of keys
 
