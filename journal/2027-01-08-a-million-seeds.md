@@ -1,4 +1,4 @@
-# Towards a million fresh seeds
+# A million fresh seeds
 
 ## Two campaigns whose logs were lost
 

@@ -578,3 +578,21 @@ fn a_spent_file_does_not_vote_again_beside_a_log_that_has_no_checkpoint() {
     stage.force_as_asked();
     assert!(stage.has(only, sale) && stage.count("resumed its place") == 1);
 }
+
+#[test]
+#[should_panic(expected = "there is no view in time")]
+fn known_issue_a_group_resumes_in_time_however_long_its_logs_take_to_read() {
+    let mut layout =
+        Layout { disk_delay: 30 * MS, records_between_checkpoints: usize::MAX, ..layout(3) };
+    layout.servers.iter_mut().for_each(|it| it.group_budget_bytes = 8 << 10);
+    let (mut stage, everyone) = Stage::from::<3>(layout);
+    let sales = Vec::from_iter((0..3000).map(|_| stage.send_until_stable(everyone[0])));
+    let views = stage.views();
+    cut_power(&mut stage, &everyone);
+    stage.start_all(&everyone);
+    stage.wait(5 * SECOND);
+    let is_in_time = stage.views() != views;
+    stage.wait(60 * SECOND);
+    assert_returns_whole(&mut stage, &everyone, sales[sales.len() - 1]);
+    assert!(is_in_time, "there is no view in time");
+}
