@@ -71,6 +71,8 @@ I compared the README and the pages on performance with the journal, though not 
 - The README's times were measured before the last change to the waves, and its "over 1.9 million claims" were 1,883,524.
 - The promise that a durable group needs no operator did not name a known exception. 2f57e310 links it.
 
+The page on performance and the count of claims have since been corrected.
+
 ## Changed tests
 
 | change | verdict |
