@@ -145,7 +145,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Models and the simulator
 
-- [Towards a million fresh seeds](2027-01-08-a-million-seeds.md)
+- [A million fresh seeds](2027-01-08-a-million-seeds.md)
 - [Five planted mistakes that were no longer caught](2027-01-08-five-mistakes-uncaught.md)
 - [Fresh seeds, after total order and the new waves](2027-01-08-fresh-seeds-3.md)
 - [Modelling restarts, with moves, `force` and spent files](2027-01-08-modelling-restarts.md)
