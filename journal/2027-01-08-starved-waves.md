@@ -60,3 +60,11 @@ The second mistake had helped a little on these machines. They are still too sma
 Two minutes later `viewsync-lab paths` found the sender's clock 108.1 ms behind the receiver's, to within 0.8. I had again not set the clocks first.
 
 The two clusters cost 86 core-hours. Nine of those were wasted, waiting for a build.
+
+## What it costs on one machine
+
+`judge works fleet-peak` and `judge fast hot-churn` ran three times each on 32 cores, in turn with the build before, and all twelve held.
+The pair took 2,969 to 2,998 s of CPU with the change, and 2,908 to 3,034 without. The vCPUs waited 27, 5 and 2 s for their host with it, and 5, 94 and 4 without.
+
+[The last check](2027-01-08-the-last-check.md) saw writers slowed early in a distant join, in 3 runs of 10 with this change and in none without.
+With the data in memory, four cores each and the builds in turn, they kept their whole rate in 13 runs of 13 with it, and in 11 of 11 without. One more run of the old build failed in its set-up. A cost that shows only on a disk is not ruled out.

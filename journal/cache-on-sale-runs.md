@@ -83,3 +83,7 @@ Buyers never answered, of 400,000, with the corrected harness, one run each:
 Before the harness was corrected, eight of nine such runs failed; the one that passed had no shedding and 4 loops. Both kinds of shedding
 were built on a slightly later library than the cache without. With no loops, a 12-fault sale passed with servers and harness
 all on one core.
+
+## 0.2.0
+
+`sale` at a05df944, on six busy cores: 100 faults in 380 s, 3,037,381 claims and 309,584 sales, with none sold twice, lost or unanswered. Claims took 13 ms at p50 and 2,148 at p99.9. The first release's run had 1,883,524 claims and 192,285 sales.
