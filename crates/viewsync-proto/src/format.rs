@@ -17,10 +17,12 @@ use serde::{Deserialize, Serialize};
 pub struct Format(#[n(0)] pub u16);
 
 impl Format {
-    /// That of a group whose file names none. It is the same in every release.
+    /// That of release 0.2.0, and the least that a file can ask for.
     pub const FIRST: Format = Format(6);
+    /// The one after that.
+    pub const SECOND: Format = Format(7);
     /// The newest that this build has.
-    pub const NEWEST: Format = Format(6);
+    pub const NEWEST: Format = Format(7);
 
     /// Whether only a later build has it.
     pub fn is_beyond_this_build(self) -> bool {

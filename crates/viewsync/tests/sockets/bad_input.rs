@@ -9,7 +9,7 @@ use viewsync::{Error, Fleet, MAX_MESSAGE_BYTES, SendError, Server};
 use crate::harness::*;
 
 /// The version of the protocol that this build speaks.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = viewsync::Format::NEWEST.0 as u8;
 
 pub fn frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
