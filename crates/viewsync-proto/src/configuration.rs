@@ -1,6 +1,7 @@
 //! What a group agrees on besides its members.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -78,8 +79,16 @@ impl Configuration {
     }
 
     /// The same, unless its format is older than this one.
-    pub(crate) fn with_at_least(&self, format: Format) -> Configuration {
+    pub fn with_at_least(&self, format: Format) -> Configuration {
         Configuration { format: self.format.max(format), ..self.clone() }
+    }
+
+    /// What a file that says this asks of a group which has `agreed` on that. No file asks for a format to fall.
+    pub(crate) fn asked_of(self: &Arc<Self>, agreed: &Configuration) -> Arc<Configuration> {
+        match self.format < agreed.format {
+            true => self.with_at_least(agreed.format).into(),
+            false => self.clone(),
+        }
     }
 
     /// Whether the roster lists this server.

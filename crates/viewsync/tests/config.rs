@@ -172,7 +172,7 @@ fn a_packed_fleet_and_an_excerpt_ask_the_same_of_a_group() {
 fn a_file_may_name_only_a_format_that_this_build_has() {
     let with =
         |line: &str| Fleet::from_toml(&format!("{line}\ncluster = 'c'\nservers.a.address = 'a:1'"));
-    assert_eq!(with("format = 6").unwrap(), with("").unwrap());
+    assert_eq!(with("format = 6").unwrap().format(), with("").unwrap().format());
     for (format, advice) in
         [(viewsync::Format::NEWEST.0 + 1, "upgrade every server"), (5, "the first is 6")]
     {

@@ -145,6 +145,11 @@ pub enum Role {
 }
 
 impl GroupOverview {
+    /// The format that the group is known to have reached.
+    pub fn format(&self) -> viewsync::Format {
+        self.agreed.as_ref().map(|it| it.format).unwrap_or_default()
+    }
+
     /// Merges what the servers said of one group.
     pub fn merge(group: &Name, fleet: &Fleet, survey: &Survey) -> GroupOverview {
         let (joined, all): (Vec<_>, Vec<_>) = survey.statuses(group).unzip();

@@ -213,11 +213,12 @@ impl Group {
         }
         let view = self.history.newest().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
         let on_disk = cx.saved_head().filter(|_| self.app.inbox.state().is_none());
+        let agreed = self.history.configuration();
         GroupStatus {
             group: cx.group().clone(),
             identity: self.history.note().legible().map(|note| note.identity),
-            configuration: self.history.configuration().cloned(),
-            wanted: self.wanted.clone(),
+            configuration: agreed.cloned(),
+            wanted: self.wanted.as_ref().map(|it| it.asked_of(agreed.unwrap_or(it))),
             phase,
             me: self.me().cloned(),
             view: view.map(|view| View::clone(view)),

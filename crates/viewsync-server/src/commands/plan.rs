@@ -75,6 +75,7 @@ impl Plan {
             self.changes.insert(name, change);
             return;
         };
+        let wanted = wanted.with_at_least(group.format());
         let concerns = [&group.roster[..], &wanted.roster].concat();
         let is_change = group.agreed.as_deref() != Some(&wanted);
         let note_keepers = survey.remembering(&name).into_iter().cloned().collect();

@@ -179,7 +179,8 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
 fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> Progress {
     let group = GroupOverview::merge(name, client.fleet(), survey);
     let keepers = &target.note_keepers;
-    let (is_change, target) = (target.is_change, &target.configuration);
+    let (is_change, target) =
+        (target.is_change, &target.configuration.with_at_least(group.format()));
     if group.health == Health::TwoPrimaries {
         return Progress::Blocked("it has had two primaries: see `viewsync status`".into());
     }
@@ -215,7 +216,8 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
         return Progress::Blocked(format!("its move cannot be written to disk at {failing}"));
     }
     let wanting = |server: &Name| {
-        survey.status(server, name).filter(|status| status.wanted.as_deref() == Some(target))
+        let status = survey.status(server, name)?;
+        (status.wanted.as_ref()?.with_at_least(group.format()) == *target).then_some(status)
     };
     // The members know whose consent they need. Whether it is on its way shows only from here.
     let awaited: Vec<_> = match view.members.iter().find_map(wanting) {

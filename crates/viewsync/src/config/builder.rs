@@ -16,7 +16,7 @@ use super::spec::{Auth, Plaintext, Settings};
 #[must_use]
 pub struct FleetBuilder {
     cluster: String,
-    format: crate::Format,
+    format: Option<crate::Format>,
     // `FleetFile` and the types of its fields say what each switch gains, and why it is off.
     insecure: bool,
     auto_init: bool,
@@ -142,7 +142,7 @@ impl FleetBuilder {
 
     /// Sets [`Fleet::format`].
     pub fn format(self, format: crate::Format) -> Self {
-        FleetBuilder { format, ..self }
+        FleetBuilder { format: Some(format), ..self }
     }
 
     /// Checks the description.

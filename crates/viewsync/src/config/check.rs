@@ -14,7 +14,7 @@ const EVICT_AFTER_MS: RangeInclusive<u64> = 10..=3_600_000;
 const GROUP_BUDGET_MIB: RangeInclusive<u64> = 1..=1 << 20;
 
 pub(super) fn check(file: &FleetFile) -> Result<(), ConfigError> {
-    check_format(file.format)?;
+    file.format.map_or(Ok(()), check_format)?;
     check_settings(file)?;
     check_paths(file)?;
     check_servers(file)?;

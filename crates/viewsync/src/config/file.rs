@@ -14,7 +14,7 @@ use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 pub(super) struct FleetFile {
     pub cluster: Name,
     #[serde(default, skip_serializing_if = "is_default")]
-    pub format: Format,
+    pub format: Option<Format>,
     // Gains: ports off the loopback address open with no certificates or tokens. Doing without TLS
     // saved about 8% of the CPU in a group of 40; what tokens cost was not measured. Off because
     // whoever reaches such a port can read and change everything. Turn it on only for a trial on a

@@ -179,6 +179,7 @@ impl Server {
     fn brief_node(&self, state: &mut State, fleet: &Fleet) {
         let servers = fleet.servers().iter().map(|spec| spec.name.clone());
         state.node.set_fleet(self.0.hold.now(), servers);
+        state.node.set_format_of_new_groups(fleet.named_format().unwrap_or(crate::Format::NEWEST));
         let notes = notes_in(&self.0.notes_at_start, state);
         let named = fleet.groups().iter().map(|spec| &spec.name).chain(notes.keys());
         state.node.know_of(named.collect::<BTreeSet<_>>().into_iter().map(|group| {

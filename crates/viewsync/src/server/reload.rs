@@ -75,7 +75,7 @@ impl Server {
         }
         for status in self.status().groups {
             let format = status.configuration.as_ref().map(|it| it.format).unwrap_or_default();
-            if new.format() < format {
+            if new.named_format().is_some_and(|it| it < format) {
                 return Err(Error::FormatCannotFall(status.group, format));
             }
             let wanted = new.group(&status.group).into_iter().flat_map(|spec| &spec.roster);

@@ -2,8 +2,8 @@
 
 use tokio::io::AsyncWriteExt;
 use viewsync::{
-    Answers, Cause, Delivery, Error, Need, Obstacle, Order, OrderError, Origin, Plan, Settings,
-    UNVERIFIED_CALLER, Wait, Why, tls,
+    Answers, Cause, Delivery, Error, Format, Need, Obstacle, Order, OrderError, Origin, Plan,
+    Settings, UNVERIFIED_CALLER, Wait, Why, tls,
 };
 
 use crate::bad_input::{VERSION, hello};
@@ -171,10 +171,26 @@ async fn delivery_and_the_eviction_timeout_change_while_the_group_runs() {
         cluster.reload(name).unwrap();
         a.send_stable(turn * 10..(turn + 1) * 10, 8).await;
     }
-    let wanted = cluster.fleet_of("c").configuration(GROUP).unwrap();
+    let wanted = cluster.fleet_of("c").configuration(GROUP).unwrap().with_at_least(Format::NEWEST);
     c.until(move |story| story.view.as_ref().is_some_and(|it| *it.configuration == wanted)).await;
     a.send_stable(30..40, 8).await;
     c.story().assert_has("a", 40);
+}
+
+#[tokio::test]
+async fn a_new_group_starts_in_the_newest_format_unless_its_file_names_one() {
+    let mut cluster = Cluster::of(&ALL);
+    let [a, _b, _c] = cluster.form().await;
+    assert_eq!(a.view_of(&ALL).await.configuration.format, Format::NEWEST);
+    let status = cluster.status("a");
+    assert_eq!(status.wanted, status.configuration);
+    cluster.reload("a").unwrap();
+    cluster.change(|fleet| fleet.format(Format::FIRST));
+    assert!(matches!(cluster.reload("a"), Err(viewsync::Error::FormatCannotFall(..))));
+
+    let mut pinned = Cluster::of(&ALL).with(|fleet| fleet.format(Format::FIRST));
+    let [a, _b, _c] = pinned.form().await;
+    assert_eq!(a.view_of(&ALL).await.configuration.format, Format::FIRST);
 }
 
 #[tokio::test]

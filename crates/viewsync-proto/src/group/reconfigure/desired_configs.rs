@@ -49,8 +49,9 @@ impl DesiredConfigs {
 
     /// What this member's own file asks for.
     pub fn set_own(&mut self, cx: &mut Context, wanted: Option<&Arc<Configuration>>) {
-        let desired = wanted.filter(|wanted| **wanted != self.view.configuration);
-        if self.record(cx, self.me, desired.cloned()) {
+        let agreed = &self.view.configuration;
+        let desired = wanted.map(|it| it.asked_of(agreed)).filter(|it| it != agreed);
+        if self.record(cx, self.me, desired) {
             self.has_spoken = true;
             self.tell(cx, Ranks::all(self.desired_configs.len()));
         }
