@@ -3,6 +3,7 @@ package viewsync
 // Keeps a machine in its group: joins, applies and acknowledges events, gives snapshots, and joins again.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
 const (
@@ -21,12 +24,31 @@ const (
 
 var errLeft = errors.New("it has left the group")
 
+// A membership lasts from one JOIN until its connection ends.
+type membership struct {
+	joined *redis.Conn
+	// Connections that calls cannot use up. They stay open, since the token may change.
+	giving, asking *redis.Client
+	// The outcomes of the snapshots under way, by id.
+	given map[int64]chan error
+	// The snapshot that would be the saved one, if it left now.
+	latest int64
+	// Why the latest snapshot could not be made.
+	refusal string
+	// The replica's lock guards these two.
+	isSettling  bool
+	replaceable *ledger
+}
+
 func (r *Replica[State, Command, Result]) run() {
 	defer close(r.left)
 	logged := ""
 	for r.closing.Err() == nil {
 		err := r.takePart()
 		r.change(func() {
+			if err != errLeft && r.view != "" {
+				r.unsaved = err
+			}
 			if (err.Error() != logged || r.view != "") && r.closing.Err() == nil {
 				slog.Warn("viewsync joins again", "group", r.group, "error", err)
 			}
@@ -41,61 +63,87 @@ func (r *Replica[State, Command, Result]) run() {
 
 func (r *Replica[State, Command, Result]) takePart() error {
 	// A client of its own, since a connection that has joined must not go back into a pool.
-	ctx, client := context.Background(), r.connect()
+	client := r.connect()
+	m := &membership{joined: client.Conn(), giving: r.connect(), asking: r.connect(), given: map[int64]chan error{}}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	defer client.Close()
-	joined := client.Conn()
-	err := joined.Do(ctx, "JOIN", r.group, "QUICKRETURN", "WITHORDER").Err()
+	defer m.giving.Close()
+	defer m.asking.Close()
+	if err := m.giving.Ping(ctx).Err(); err != nil {
+		return err
+	}
+	err := cmp.Or(m.asking.Ping(ctx).Err(), m.joined.Do(ctx, "JOIN", r.group, "QUICKRETURN", "WITHORDER").Err())
 	if err == nil {
 		r.change(func() { r.problem = errors.New("it is in no view yet: see `viewsync status`") })
 	}
-	for isLeaving, hasReportedHalt := false, false; err == nil; {
-		switch {
+	for isLeaving, reported := false, []any{"SERVING"}; err == nil; {
+		switch health := r.health(m); {
 		case r.closing.Err() != nil && !isLeaving:
-			isLeaving, err = true, joined.Do(ctx, "LEAVE", r.group).Err()
-		case r.machine.Ledger.Halted && !hasReportedHalt:
-			hasReportedHalt, err = true, joined.Do(ctx, "REPORT", r.group, "HALTED", ErrHalted.Error()).Err()
-		case !r.machine.Ledger.Halted && hasReportedHalt:
-			hasReportedHalt, err = false, joined.Do(ctx, "REPORT", r.group, "SERVING").Err()
+			isLeaving, err = true, m.joined.Do(ctx, "LEAVE", r.group).Err()
+		case !slices.Equal(health, reported):
+			reported, err = health, m.joined.Do(ctx, append([]any{"REPORT", r.group}, health...)...).Err()
+			if health[0] == "FAILING" {
+				slog.Error("viewsync's replica is failing", "group", r.group, "error", health[1])
+			}
 		default:
 			// This acknowledges the events before.
 			var events []any
-			events, err = joined.Do(ctx, "NEXT", r.group, "TIMEOUT", pollMillis).Slice()
-			r.change(func() {
-				for i := 0; i < len(events) && err == nil; i++ {
-					event := events[i].([]any)
-					err = r.handle(event[0].(string), event[1:])
-				}
-			})
+			if events, err = m.joined.Do(ctx, "NEXT", r.group, "TIMEOUT", pollMillis).Slice(); err == nil {
+				r.change(func() { err = r.handleAll(ctx, m, events) })
+				r.collectSnapshots(ctx, m, err == errLeft)
+			}
 		}
 	}
 	return err
 }
 
-// change makes an edit under the lock, and wakes whoever waits for a view.
+func (r *Replica[State, Command, Result]) health(m *membership) []any {
+	if failure := cmp.Or(r.machine.Ledger.Differs, m.refusal); failure != "" {
+		return []any{"FAILING", fmt.Sprintf("%.400s", strings.ToValidUTF8(failure, "?"))}
+	} else if r.machine.Ledger.Halted {
+		return []any{"HALTED", ErrHalted.Error()}
+	}
+	return []any{"SERVING"}
+}
+
+// change makes an edit under the lock, and wakes whoever waits for a view or for doubts to be settled.
 func (r *Replica[State, Command, Result]) change(edit func()) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	view, couldSend := r.view, r.problem == nil
-	edit()
-	if r.view != view || couldSend != (r.problem == nil) {
+	awaited := func() [4]any {
+		return [4]any{r.view, r.problem == nil, len(r.machine.Ledger.Doubts) == 0, r.machine.Ledger.Differs}
+	}
+	before := awaited()
+	if edit(); awaited() != before {
 		close(r.changed)
 		r.changed = make(chan struct{})
 	}
 }
 
-func (r *Replica[State, Command, Result]) handle(kind string, fields []any) (err error) {
+func (r *Replica[State, Command, Result]) handleAll(ctx context.Context, m *membership, events []any) error {
+	for _, event := range events {
+		fields := event.([]any)
+		if err := r.handle(ctx, m, fields[0].(string), fields[1:]); err != nil {
+			return err
+		}
+	}
+	if m.replaceable == r.machine.Ledger {
+		return errors.New(r.machine.Ledger.Differs)
+	} else if r.view != "" && len(r.machine.Ledger.Doubts) > 0 && !m.isSettling {
+		m.isSettling = true
+		go r.settleDoubts(ctx, m)
+	}
+	return nil
+}
+
+func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *membership, kind string, fields []any) (err error) {
 	switch kind {
 	case "message", "replay":
-		sent, answer := r.machine.deliver([]byte(fields[1].(string)))
-		if _, isOpen := r.open[sent.Number]; isOpen && sent.Client == r.client {
-			r.open[sent.Number] = answer
-			if sent.DespiteHalt && r.machine.Ledger.Halted && r.repaired == "" {
-				r.repaired = r.machine.Ledger.Epoch
-			}
-		}
+		r.hear(r.machine.deliver([]byte(fields[1].(string))))
 	case "view":
-		r.view, r.viewProblem = fields[0].(string), nil
-		r.machine.Ledger.enter(epochOf(r.view), fields[2].(string))
+		r.view, r.viewSize, r.viewProblem, r.unsaved = fields[0].(string), len(fields[3].([]any)), nil, nil
+		r.machine.enter(epochOf(r.view), fields[2].(string))
 		if fields[4] != "total" {
 			r.viewProblem = fmt.Errorf(`the fleet file must say groups.%s.order = "total"`, r.group)
 		}
@@ -105,7 +153,7 @@ func (r *Replica[State, Command, Result]) handle(kind string, fields []any) (err
 	case "minority":
 		r.problem = errors.New("it cannot reach a majority")
 	case "excluded":
-		r.problem = errors.New("it has lost its place in the group")
+		r.problem, r.unsaved, m.latest = errors.New("it has lost its place in the group"), nil, -1
 	case "reset":
 		r.arriving, err = nil, r.machine.reset()
 	case "snapshot-part":
@@ -113,9 +161,12 @@ func (r *Replica[State, Command, Result]) handle(kind string, fields []any) (err
 	case "snapshot-end":
 		r.arriving, err = nil, r.machine.restore(r.arriving)
 	case "snapshot-wanted":
-		var data []byte
-		if data, err = json.Marshal(&r.machine.snapshot); err == nil {
-			go r.give(fields[0].(int64), data)
+		id, checked, given := fields[0].(int64), r.machine.capture(), make(chan error, 1)
+		m.latest, m.given[id] = id, given
+		go func() { given <- r.give(ctx, m.giving, id, checked) }()
+	case "request":
+		if reply := r.machine.Ledger.reply([]byte(fields[2].(string))); reply != nil {
+			m.joined.Do(ctx, "REPLY", r.group, fields[0], reply)
 		}
 	case "left":
 		err = errLeft
@@ -123,19 +174,62 @@ func (r *Replica[State, Command, Result]) handle(kind string, fields []any) (err
 	return err
 }
 
-func (r *Replica[State, Command, Result]) give(id int64, data []byte) {
-	var steps [][2]any
-	for part := range slices.Chunk(data, maxPayloadBytes) {
-		steps = append(steps, [2]any{"PART", part})
+func (r *Replica[State, Command, Result]) give(ctx context.Context, client *redis.Client, id int64, checked func() ([]byte, error)) error {
+	data, err := checked()
+	if err != nil {
+		return err
 	}
-	// Waiting commands may have filled the other pool.
-	client := r.connect()
-	defer client.Close()
-	for _, step := range append(steps, [2]any{"END", len(steps)}) {
-		if err := client.Do(context.Background(), "SNAPSHOT", r.group, id, step[0], step[1]).Err(); err != nil {
-			slog.Info("viewsync gave up a snapshot, which is asked for again if need be", "group", r.group, "error", err)
-			client.Do(context.Background(), "SNAPSHOT", r.group, id, "ABORT")
+	parts := slices.Collect(slices.Chunk(data, maxPayloadBytes))
+	for _, part := range parts {
+		if err := client.Do(ctx, "SNAPSHOT", r.group, id, "PART", part).Err(); err != nil {
+			return err
+		}
+	}
+	return client.Do(ctx, "SNAPSHOT", r.group, id, "END", len(parts)).Err()
+}
+
+func (r *Replica[State, Command, Result]) collectSnapshots(ctx context.Context, m *membership, waits bool) {
+	for id, given := range m.given {
+		if len(given) == 0 && !waits {
+			continue
+		}
+		err := <-given
+		delete(m.given, id)
+		if id == m.latest {
+			r.unsaved = err
+		}
+		if err == nil {
+			m.refusal = ""
+		} else if !redis.HasErrorPrefix(err, "CANCELLED") {
+			m.refusal = "it cannot give a snapshot: " + err.Error()
+		}
+		if err != nil {
+			m.joined.Do(ctx, "SNAPSHOT", r.group, id, "ABORT")
+		}
+	}
+}
+
+func (r *Replica[State, Command, Result]) settleDoubts(ctx context.Context, m *membership) {
+	for ctx.Err() == nil {
+		r.lock.Lock()
+		l, view, asked := r.machine.Ledger, r.view, r.machine.Ledger.question()
+		m.isSettling = len(asked.FailedAt) > 0
+		r.lock.Unlock()
+		if len(asked.FailedAt) == 0 {
 			return
+		}
+		payload, _ := json.Marshal(asked)
+		remains := true
+		if outcomes, err := m.asking.Do(ctx, "CALL", r.group, payload, "VIEW", view).Slice(); err == nil {
+			r.change(func() {
+				if l.settle(asked, outcomes) {
+					m.replaceable = l
+				}
+				_, remains = l.Doubts[asked.FailedAt[0]]
+			})
+		}
+		if remains {
+			time.Sleep(retryAfter)
 		}
 	}
 }

@@ -5,11 +5,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,14 +16,16 @@ import (
 
 // Why a call has no result. Test for them with [errors.Is].
 var (
-	// The time ran out. The command has not been applied, and never will be.
+	// The command has not been applied, and never will be.
 	ErrUnavailable = errors.New("viewsync: unavailable")
-	// The time ran out. The command may have been applied, or may be yet, but at most once.
+	// The command may have been applied, or may be yet, but at most once.
 	ErrInDoubt = errors.New("viewsync: in doubt")
-	// The application's function returned an error, as it did at every member.
+	// The application's function returned an error or panicked, as it did at every member.
 	ErrRejected = errors.New("viewsync: rejected")
 	// The group applies no command until [Replica.Resume] is called.
 	ErrHalted = errors.New("viewsync: commands may have been lost: repair the state with DespiteHalt, and call Resume")
+	// The replica has closed without giving its state to the sidecar.
+	ErrNotSaved = errors.New("viewsync: the state was not saved")
 )
 
 const (
@@ -35,6 +34,8 @@ const (
 	retryAfter     = 50 * time.Millisecond
 	// Each call has a connection while it waits.
 	defaultPoolSize = 256
+	// What naming its repair can add to a message.
+	repairBytes = 50
 )
 
 // A Replica is one copy of a state that every member of a group changes by the same commands, in the same order.
@@ -46,21 +47,30 @@ type Replica[State, Command, Result any] struct {
 	closing       context.Context
 	close         context.CancelFunc
 	left          chan struct{}
+	// Why the sidecar lacks the state that this member last had. Only the member uses it, until it has left.
+	unsaved error
 
 	lock    sync.Mutex
 	machine machine[State, Command, Result]
 	// The snapshot so far.
 	arriving []byte
 	view     string
+	viewSize int
 	// Why it cannot send, if it cannot.
 	problem, viewProblem error
-	// Closed and replaced when the view changes, or whether it can send.
+	// Closed and replaced when the view changes, or whether it can send or answer.
 	changed chan struct{}
 	// The calls that are waiting, by number. None is below `oldest`.
-	open         map[uint64]*answer
+	open         map[uint64]heard
 	oldest, last uint64
-	// The halted epoch in which this client began a repair.
-	repaired string
+	// The history in which this replica's own calls began to inspect or repair a halt.
+	repair string
+}
+
+// An answer, and the copy that gave it.
+type heard struct {
+	answer *answer
+	ledger *ledger
 }
 
 // Join takes part in a group through the sidecar at a URL, which is as for go-redis. It returns at once, and
@@ -72,24 +82,19 @@ func Join[State, Command, Result any](
 	url, group string, initial State, apply func(*State, Command) (Result, error),
 ) (*Replica[State, Command, Result], error) {
 	options, err := redis.ParseURL(url)
-	for _, t := range []reflect.Type{reflect.TypeFor[State](), reflect.TypeFor[Command](), reflect.TypeFor[Result]()} {
-		err = cmp.Or(err, checkType(t, map[reflect.Type]bool{}))
-	}
-	if err != nil {
+	if err = cmp.Or(err, checkType[State](true), checkType[Command](false), checkType[Result](false)); err != nil {
 		return nil, err
 	}
 	// No retries, since a new connection has not joined. A call waits as long as its context allows.
 	options.MaxRetries, options.DialerRetries, options.ReadTimeout, options.ContextTimeoutEnabled = -1, 1, -1, true
-	options.PoolSize = cmp.Or(options.PoolSize, defaultPoolSize)
+	options.PoolSize, options.ConnMaxIdleTime = cmp.Or(options.PoolSize, defaultPoolSize), -1
 	options.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
 	r := &Replica[State, Command, Result]{
 		options: *options, group: group, client: rand.Text(), left: make(chan struct{}),
-		problem: errors.New("it has not joined yet"), changed: make(chan struct{}), open: map[uint64]*answer{},
+		problem: errors.New("it has not joined yet"), changed: make(chan struct{}), open: map[uint64]heard{},
 	}
 	r.machine.apply = apply
-	if r.machine.initial, err = json.Marshal(&initial); err != nil {
-		return nil, err
-	} else if err = r.machine.reset(); err != nil {
+	if err = r.machine.start(initial); err != nil {
 		return nil, err
 	}
 	r.pool = r.connect()
@@ -105,24 +110,27 @@ func (r *Replica[State, Command, Result]) connect() *redis.Client {
 
 // Execute has every member apply the command once, and returns its result when they all have.
 func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command Command) (result Result, err error) {
-	encoded, err := json.Marshal(&command)
+	encoded, err := encode(&command)
+	if err == nil {
+		// Every member applies a copy, so it does not matter what the command shares.
+		err = checkCopy[Command](&outline{sum: outlineOf(&command).sum}, encoded)
+	}
 	if err != nil {
 		return result, err
 	}
-	answer, err := r.submit(ctx, call{command: encoded})
+	answer, err := r.submit(ctx, message{Command: encoded, Readable: true, DespiteHalt: isDespiteHalt(ctx)}, nil)
 	if err != nil {
 		return result, err
 	} else if answer.Error != "" {
 		return result, fmt.Errorf("%w: %s", ErrRejected, answer.Error)
 	}
-	err = json.Unmarshal(answer.Result, &result)
-	return result, err
+	return decode[Result](answer.Result, patches{})
 }
 
 // Read looks at a state that has every command which was answered before this call, at any member.
 // look holds this member up. It must not change the state, and must copy whatever it keeps.
 func (r *Replica[State, Command, Result]) Read(ctx context.Context, look func(State)) error {
-	_, err := r.submit(ctx, call{look: func() { look(r.machine.State) }})
+	_, err := r.submit(ctx, message{DespiteHalt: isDespiteHalt(ctx)}, func() { look(r.machine.State) })
 	return err
 }
 
@@ -133,110 +141,46 @@ func DespiteHalt(ctx context.Context) context.Context {
 	return context.WithValue(ctx, despiteHalt{}, true)
 }
 
+func isDespiteHalt(ctx context.Context) bool { return ctx.Value(despiteHalt{}) != nil }
+
 // Resume ends a halt, at every member. It is your word that the group may go on without what it has lost.
-// It returns [ErrHalted] if there was another loss since this replica began to repair. Repair it again.
+// It returns [ErrHalted] unless the repair began after the latest loss. Repair it again, from the start.
+// If there is nothing to put back, a read with [DespiteHalt] at this replica counts as the repair.
 func (r *Replica[State, Command, Result]) Resume(ctx context.Context) error {
-	_, err := r.submit(ctx, call{resumes: true})
-	if err == nil || errors.Is(err, ErrHalted) {
-		r.change(func() { r.repaired = "" })
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	var epoch string
+	_, err := r.submit(ctx, message{Review: true}, func() { epoch = r.machine.Ledger.Epoch })
+	if err == nil {
+		_, err = r.submit(ctx, message{Resume: epoch}, nil)
+	}
+	if errors.Is(err, ErrHalted) {
+		r.change(func() { r.repair = "" })
+		return fmt.Errorf("%w: no repair has begun since the latest loss, so repair from the start", err)
 	}
 	return err
 }
 
-// Close leaves the group. A sidecar with a data directory saves the state.
+// Close leaves the group. A sidecar with a data directory saves the state. It returns [ErrNotSaved] if it was not given it.
 func (r *Replica[State, Command, Result]) Close(ctx context.Context) error {
 	r.close()
 	defer r.pool.Close()
+	var err error
 	select {
 	case <-r.left:
-		return nil
+		err = r.unsaved
 	case <-ctx.Done():
-		return ctx.Err()
+		err = ctx.Err()
 	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSaved, err)
+	}
+	return nil
 }
 
-// A call has one of these.
-type call struct {
-	command []byte
-	look    func()
-	resumes bool
-}
-
-// submit sends one message, again if need be, until that is stable.
-func (r *Replica[State, Command, Result]) submit(ctx context.Context, what call) (*answer, error) {
-	timeout := defaultTimeout
-	if deadline, has := ctx.Deadline(); has {
-		timeout = time.Until(deadline)
+func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, has := ctx.Deadline(); has {
+		return context.WithCancel(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	defer context.AfterFunc(r.closing, cancel)()
-	sent := r.begin(what.command)
-	sent.DespiteHalt = ctx.Value(despiteHalt{}) != nil
-	defer r.change(func() { delete(r.open, sent.Number) })
-	payload, _ := json.Marshal(sent)
-	if len(payload) > maxPayloadBytes {
-		return nil, fmt.Errorf("viewsync: a command and its header must fit in %d bytes", maxPayloadBytes)
-	}
-
-	for failure := ErrUnavailable; ; {
-		r.lock.Lock()
-		view, problem, changed, repaired := r.view, cmp.Or(r.problem, ctx.Err()), r.changed, r.repaired
-		r.lock.Unlock()
-		if problem == nil {
-			if what.resumes && sent.Resume == "" {
-				sent.Resume = cmp.Or(repaired, epochOf(view))
-				payload, _ = json.Marshal(sent)
-			}
-			// Tied to a view that is known to have total order.
-			problem = r.pool.Do(ctx, "SEND", r.group, payload, "VIEW", view).Err()
-			if answer := r.conclude(problem, sent.Number, view, what.look); answer == nil {
-				problem = cmp.Or(problem, errors.New("it has lost its place in the group"))
-			} else if !answer.Halted {
-				return answer, nil
-			} else if failure == ErrInDoubt {
-				return nil, fmt.Errorf("%w: %v", ErrInDoubt, ErrHalted)
-			} else {
-				return nil, ErrHalted
-			}
-			isCode := func(code string) bool { return redis.HasErrorPrefix(problem, code) }
-			if what.command != nil && !slices.ContainsFunc([]string{"REFUSED", "FULL", "NOGROUP"}, isCode) {
-				failure = ErrInDoubt
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %v", failure, problem)
-		case <-changed:
-		case <-time.After(retryAfter):
-		}
-	}
-}
-
-func (r *Replica[State, Command, Result]) begin(command []byte) message {
-	r.lock.Lock()
-	defer r.lock.Unlock()
-	r.last++
-	r.open[r.last] = nil
-	for _, isOpen := r.open[r.oldest]; !isOpen; _, isOpen = r.open[r.oldest] {
-		r.oldest++
-	}
-	return message{Client: r.client, Number: r.last, Oldest: r.oldest, Command: command}
-}
-
-// conclude gives the answer to a message that is stable, and runs its read. With none, it must be sent again.
-func (r *Replica[State, Command, Result]) conclude(sendError error, number uint64, view string, look func()) *answer {
-	r.lock.Lock()
-	defer r.lock.Unlock()
-	answer := r.open[number]
-	if sendError != nil || answer == nil {
-		return nil
-	} else if look != nil && !answer.Halted {
-		// The state may be half way through a rejoin.
-		if r.view != view || r.problem != nil {
-			return nil
-		}
-		look()
-	}
-	return answer
+	return context.WithTimeout(ctx, defaultTimeout)
 }

@@ -1,38 +1,134 @@
 package viewsync
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"runtime"
+	"strings"
 )
 
-// checkType refuses a type that encoding/json would change without a word. A member that got such a state from a
+// A typeCheck refuses a type that encoding/json would change without a word. A member that got such a state from a
 // snapshot would differ from the rest.
-func checkType(t reflect.Type, seen map[reflect.Type]bool) error {
-	switch reflect.New(t).Interface().(type) {
-	case json.Unmarshaler, encoding.TextUnmarshaler:
+type typeCheck struct {
+	isState bool
+	seen    map[reflect.Type]bool
+}
+
+func checkType[T any](isState bool) error {
+	return typeCheck{isState, map[reflect.Type]bool{}}.check(reflect.TypeFor[T]())
+}
+
+func (c typeCheck) check(t reflect.Type) error {
+	if c.seen[t] {
 		return nil
 	}
-	if seen[t] {
+	c.seen[t] = true
+	if field, is := borrowsJSON(t); is {
+		return fmt.Errorf("viewsync: JSON would keep only the embedded %s of a %v: give that field a name", field, t)
+	} else if hasOwnJSON(t) {
 		return nil
 	}
-	seen[t] = true
 	switch t.Kind() {
-	case reflect.Array, reflect.Map, reflect.Pointer, reflect.Slice:
-		return checkType(t.Elem(), seen)
-	case reflect.Chan, reflect.Func, reflect.Interface:
+	case reflect.Map:
+		if key := reflect.Zero(t.Key()); !key.CanInt() && !key.CanUint() && key.Kind() != reflect.String && !isTextKey(t.Key()) {
+			return fmt.Errorf("viewsync: JSON cannot carry the keys of a %v: use strings or integers", t)
+		}
+		return c.check(t.Elem())
+	case reflect.Array, reflect.Pointer, reflect.Slice:
+		return c.check(t.Elem())
+	case reflect.Chan, reflect.Func, reflect.Interface, reflect.Complex64, reflect.Complex128, reflect.UnsafePointer:
 		return fmt.Errorf("viewsync: JSON cannot carry a %v unchanged: use a concrete type", t)
 	case reflect.Struct:
+		return c.checkFields(t, map[string]bool{})
+	}
+	return nil
+}
+
+// JSON puts the fields of an embedded struct beside those of the outer one, so they share `names`.
+func (c typeCheck) checkFields(t reflect.Type, names map[string]bool) (err error) {
+	for field := range t.Fields() {
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		inner := field.Type
+		if inner.Kind() == reflect.Pointer {
+			inner = inner.Elem()
+		}
+		isFlattened := field.Anonymous && name == "" && inner.Kind() == reflect.Struct
+		if name = cmp.Or(name, field.Name); isFlattened {
+			name = inner.String()
+		}
+		switch {
+		case field.Tag.Get("json") == "-" && !c.isState:
+			continue
+		case !isCarried(field):
+			return fmt.Errorf(`viewsync: JSON would leave out %v.%s: export it, without json:"-"`, t, field.Name)
+		case names[name]:
+			return fmt.Errorf("viewsync: JSON would confuse %v.%s with another field of that name: give it a json tag", t, field.Name)
+		case c.isState && field.Type.Kind() == reflect.Map && strings.Contains(options, "omitempty"):
+			return fmt.Errorf("viewsync: JSON would turn an empty %v.%s into nil: take omitempty off it", t, field.Name)
+		}
+		if names[name] = true; isFlattened {
+			err = cmp.Or(err, c.checkFields(inner, names))
+		} else {
+			err = cmp.Or(err, c.check(field.Type))
+		}
+	}
+	return err
+}
+
+func isCarried(field reflect.StructField) bool {
+	return field.Tag.Get("json") != "-" && (field.IsExported() || field.Anonymous && field.Type.Kind() == reflect.Struct)
+}
+
+func has[Methods any](t reflect.Type) bool {
+	return reflect.PointerTo(t).Implements(reflect.TypeFor[Methods]())
+}
+
+func hasOwnJSON(t reflect.Type) bool {
+	return (has[json.Marshaler](t) || has[encoding.TextMarshaler](t)) && (has[json.Unmarshaler](t) || has[encoding.TextUnmarshaler](t))
+}
+
+func isTextKey(t reflect.Type) bool {
+	return t.Implements(reflect.TypeFor[encoding.TextMarshaler]()) && has[encoding.TextUnmarshaler](t)
+}
+
+// borrowsJSON finds an embedded field whose promoted method would stand for the struct's other fields too.
+func borrowsJSON(t reflect.Type) (string, bool) {
+	if t.Kind() != reflect.Struct || t.NumField() < 2 {
+		return "", false
+	}
+	for _, verb := range []string{"Marshal", "Unmarshal"} {
+		method := verb + "JSON"
+		if len(methodsNamed(t, method)) == 0 {
+			method = verb + "Text"
+		}
 		for field := range t.Fields() {
-			if field.Tag.Get("json") == "-" {
-				continue
-			} else if !field.IsExported() && !(field.Anonymous && field.Type.Kind() == reflect.Struct) {
-				return fmt.Errorf("viewsync: JSON would leave out %v.%s: export it", t, field.Name)
-			} else if err := checkType(field.Type, seen); err != nil {
-				return err
+			if field.Anonymous && len(methodsNamed(field.Type, method)) > 0 && isPromoted(methodsNamed(t, method)) {
+				return field.Name, true
 			}
 		}
 	}
-	return nil
+	return "", false
+}
+
+func methodsNamed(t reflect.Type, name string) (found []reflect.Method) {
+	for _, receiver := range []reflect.Type{t, reflect.PointerTo(t)} {
+		if method, has := receiver.MethodByName(name); has {
+			found = append(found, method)
+		}
+	}
+	return found
+}
+
+// Reflection does not tell a promoted method from a declared one, but only the second has a source file.
+func isPromoted(methods []reflect.Method) bool {
+	for _, method := range methods {
+		code := method.Func.Pointer()
+		if file, _ := runtime.FuncForPC(code).FileLine(code); file != "<autogenerated>" {
+			return false
+		}
+	}
+	return len(methods) > 0
 }

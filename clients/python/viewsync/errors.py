@@ -6,11 +6,11 @@ class Error(Exception):
 
 
 class Unavailable(Error):
-    """The time ran out. The command has not been applied, and never will be."""
+    """The command has not been applied, and never will be."""
 
 
 class InDoubt(Error):
-    """The time ran out. The command may have been applied, or may be yet, but at most once."""
+    """The command may have been applied, or may be yet, but at most once."""
 
 
 class Rejected(Error):
@@ -19,3 +19,7 @@ class Rejected(Error):
 
 class Halted(Error):
     """The group may have lost commands that it had answered, and applies none until `resume` is called."""
+
+
+class NotSaved(Error):
+    """The replica has closed without giving its state to the sidecar."""

@@ -1,69 +1,49 @@
 """Keeps a machine in its group: joins, applies and acknowledges events, gives snapshots, and joins again."""
 
 import threading
+import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any
 
 import redis
-from redis.backoff import NoBackoff
-from redis.retry import Retry
+from msgspec import DecodeError, json
 
-from .machine import Answer, Machine, Message, log
+from . import doubts
+from .ledger import Answer, Ledger, Message
+from .machine import Machine, describe, log
+from .sidecar import MAX_PAYLOAD_BYTES, Sidecar, call
 
-MAX_PAYLOAD_BYTES = 256 << 10
 POLL_MS = 200
 REJOIN_AFTER_S = 0.1
-CONNECT_WITHIN_S = 5.0
+RETRY_AFTER_S = 0.05
 HALTED = "commands may have been lost: repair the state with despite_halt=True, and call resume"
-
-
-class Sidecar:
-    def __init__(self, url: str) -> None:
-        # No retries, since a new connection has not joined. The sidecar itself limits connections.
-        self.pool = redis.ConnectionPool.from_url(
-            url,
-            retry=Retry(NoBackoff(), 0),
-            socket_timeout=CONNECT_WITHIN_S,
-            socket_connect_timeout=CONNECT_WITHIN_S,
-            socket_keepalive=True,
-            max_connections=1 << 16,
-        )
-
-    def call(self, *command: str | int | bytes, timeout: float | None = None) -> Any:
-        connection = self.pool.get_connection()
-        try:
-            return call(connection, *command, timeout=timeout)
-        finally:
-            self.pool.release(connection)
-
-
-def call(connection: Any, *command: str | int | bytes, timeout: float | None = None) -> Any:
-    connection.send_command(*command)
-    try:
-        while not connection.can_read(CONNECT_WITHIN_S if timeout is None else timeout):
-            if timeout is not None:
-                raise redis.TimeoutError("the sidecar has not answered")
-    except BaseException:
-        connection.disconnect()  # or the next command would get this one's reply
-        raise
-    return connection.read_response()
 
 
 class Member:
     def __init__(
         self,
-        sidecar: Sidecar,
+        url: str,
         group: str,
         machine: Machine[Any, Any, Any],
         on_answer: Callable[[Message, Answer], None],
     ) -> None:
-        self._sidecar, self._group, self._machine, self._on_answer = sidecar, group, machine, on_answer
-        self.changed = threading.Condition()  # guards the machine, and the next two
+        # Connections that calls cannot use up. They stay open, since the token may change.
+        self._sidecar, self._asking = Sidecar(url), Sidecar(url)
+        self._group, self._machine, self._on_answer = group, machine, on_answer
+        self.changed = threading.Condition()  # guards the machine, and the next three
         self.view = b""
+        self.size = 0  # of the view
         self.problem = "it has not joined yet"  # why it cannot send, if it cannot
         self._view_problem = ""
         self._parts: list[bytes] = []
+        self._giving: dict[int, Future[None]] = {}  # by the snapshot's id
+        self._latest: int | None = None  # the snapshot that would be the saved one, if it left now
+        self._refusal = ""  # why the latest snapshot could not be made
+        self._replaceable: Ledger | None = None
+        self._settler: threading.Thread | None = None
+        self.unsaved: BaseException | None = None  # why the sidecar lacks the state that this member last had
         self.closing = threading.Event()
         self.thread = threading.Thread(target=self._run, name=f"viewsync {group}", daemon=True)
 
@@ -75,42 +55,62 @@ class Member:
                 self._take_part(connection)
                 problem = "it has left the group"
             except Exception as error:
-                problem = f"{type(error).__name__}: {error}"
+                problem = describe(error)
+                self.unsaved = error if self.view else self.unsaved
             connection.disconnect()
             if (problem != logged or self.view) and not self.closing.is_set():
                 log.warning("joins %s again: %s", self._group, problem)
             with self.changed:
-                self.view, self.problem, logged = b"", problem, problem
+                self.view, self.problem, logged, self._giving, self._refusal = b"", problem, problem, {}, ""
+                self.changed.notify_all()
             self.closing.wait(REJOIN_AFTER_S)
+        for sidecar in self._sidecar, self._asking:
+            sidecar.pool.disconnect(inuse_connections=False)
 
     def _take_part(self, connection: Any) -> None:
+        for sidecar in self._sidecar, self._asking:
+            sidecar.call("PING")
         call(connection, "JOIN", self._group, "QUICKRETURN", "WITHORDER")
         self.problem = "it is in no view yet: see `viewsync status`"
-        is_leaving = has_reported_halt = False
+        is_leaving, reported = False, ["SERVING"]
         while True:
             if self.closing.is_set() and not is_leaving:
                 is_leaving = True
                 call(connection, "LEAVE", self._group)
             # This acknowledges the events before.
             events = call(connection, "NEXT", self._group, "TIMEOUT", POLL_MS)
+            has_left = any(kind == b"left" for kind, *_ in events[-1:])
             with self.changed:
                 for kind, *fields in events:
-                    if kind == b"left":
-                        return
-                    self._handle(kind, fields)
+                    self._handle(connection, kind, fields)
                 self.changed.notify_all()
-            if has_reported_halt != self._machine.ledger.halted:
-                has_reported_halt = not has_reported_halt
-                state = ["HALTED", HALTED] if has_reported_halt else ["SERVING"]
-                call(connection, "REPORT", self._group, *state)
+                if self.view and self._replaceable is self._machine.ledger:
+                    raise ValueError(self._machine.ledger.differs)
+                if self.view and self._machine.ledger.doubts and not self._settler:
+                    self._settler = threading.Thread(target=self._settle_doubts, daemon=True)
+                    self._settler.start()
+            self._collect_snapshots(connection, waits=has_left)
+            if has_left:
+                return
+            if reported != (health := self._health()):
+                reported = health
+                call(connection, "REPORT", self._group, *health)
+                if health[0] == "FAILING":
+                    log.error("the replica of %s is failing: %s", self._group, health[1])
 
-    def _handle(self, kind: bytes, fields: list[Any]) -> None:
+    def _health(self) -> list[str]:
+        if failure := self._machine.ledger.differs or self._refusal:
+            return ["FAILING", failure[:400]]
+        return ["HALTED", HALTED] if self._machine.ledger.halted else ["SERVING"]
+
+    def _handle(self, connection: Any, kind: bytes, fields: list[Any]) -> None:
         match kind:
             case b"message" | b"replay":
                 if answered := self._machine.deliver(fields[1]):
                     self._on_answer(*answered)
             case b"view":
-                self.view, _me, origin, _members, order, *_ = fields
+                self.view, _me, origin, members, order, *_ = fields
+                self.size, self.unsaved = len(members), None
                 self._machine.enter(self.view.decode().partition("#")[0], origin.decode())
                 unordered = f'the fleet file must say groups.{self._group}.order = "total"'
                 self.problem = self._view_problem = "" if order == b"total" else unordered
@@ -120,6 +120,7 @@ class Member:
                 self.problem = "it cannot reach a majority"
             case b"excluded":
                 self.problem = "it has lost its place in the group"
+                self.unsaved = self._latest = None
             case b"reset":
                 self._parts = []
                 self._machine.reset()
@@ -129,18 +130,56 @@ class Member:
                 self._machine.restore(b"".join(self._parts))
                 self._parts = []
             case b"snapshot-wanted":
-                # From another thread, so that this member does not fall behind.
-                giving = fields[0], self._machine.snapshot()
-                threading.Thread(target=self._give, args=giving, daemon=True).start()
+                given: Future[None] = Future()
+                self._latest, self._giving[fields[0]] = fields[0], given
+                try:
+                    # From another thread, so that this member does not fall behind.
+                    giving = fields[0], self._machine.capture(), given
+                    threading.Thread(target=self._give, args=giving, daemon=True).start()
+                except BaseException as error:
+                    given.set_exception(error)
+            case b"request":
+                if reply := doubts.reply(self._machine.ledger, fields[2]):
+                    with suppress(redis.ResponseError):
+                        call(connection, "REPLY", self._group, fields[0], reply)
 
-    def _give(self, snapshot: int, data: bytes) -> None:
-        starts = range(0, len(data), MAX_PAYLOAD_BYTES)
+    def _give(self, snapshot: int, checked: Callable[[], bytes], given: Future[None]) -> None:
         try:
+            data = checked()
+            starts = range(0, len(data), MAX_PAYLOAD_BYTES)
             for start in starts:
                 part = data[start : start + MAX_PAYLOAD_BYTES]
                 self._sidecar.call("SNAPSHOT", self._group, snapshot, "PART", part)
             self._sidecar.call("SNAPSHOT", self._group, snapshot, "END", len(starts))
-        except redis.RedisError as error:
-            log.info("gave up a snapshot of %s, which is asked for again if need be: %s", self._group, error)
-            with suppress(redis.RedisError):
-                self._sidecar.call("SNAPSHOT", self._group, snapshot, "ABORT")
+            given.set_result(None)
+        except BaseException as error:
+            given.set_exception(error)
+
+    def _collect_snapshots(self, connection: Any, waits: bool) -> None:
+        for snapshot in [it for it, given in self._giving.items() if waits or given.done()]:
+            error = self._giving.pop(snapshot).exception()
+            is_unwanted = isinstance(error, redis.ResponseError) and str(error).startswith("CANCELLED")
+            if snapshot == self._latest:
+                self.unsaved = error
+            if not is_unwanted:
+                self._refusal = f"it cannot give a snapshot: {describe(error)}" if error else ""
+            if error:
+                with suppress(redis.ResponseError):
+                    call(connection, "SNAPSHOT", self._group, snapshot, "ABORT")
+
+    def _settle_doubts(self) -> None:
+        while True:
+            with self.changed:
+                ledger, view = self._machine.ledger, self.view
+                if not (ledger.doubts and view):
+                    self._settler = None
+                    return
+                asked = doubts.question(ledger)
+            with suppress(redis.RedisError, DecodeError):
+                outcomes = self._asking.call("CALL", self._group, json.encode(asked), "VIEW", view)
+                with self.changed:
+                    if doubts.settle(ledger, asked, outcomes):
+                        self._replaceable = ledger
+                    self.changed.notify_all()
+            if asked.failed_at[0] in ledger.doubts:
+                time.sleep(RETRY_AFTER_S)

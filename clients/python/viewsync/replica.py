@@ -1,24 +1,31 @@
 """The application's calls. Each sends one message, again if need be, until that is stable."""
 
 import itertools
+import os
 import secrets
 import threading
 import time
 from collections.abc import Callable
-from typing import Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 import redis
-from msgspec import Raw, json
+from msgspec import json
 
-from .errors import Halted, InDoubt, Rejected, Unavailable
-from .machine import NOTHING, Answer, Command, Machine, Message, Result, State
-from .member import HALTED, MAX_PAYLOAD_BYTES, Member, Sidecar
+from .errors import Halted, InDoubt, NotSaved, Rejected, Unavailable
+from .ledger import Answer, Ledger, Message
+from .machine import Command, Machine, Result, State, describe, encode, log
+from .member import HALTED, RETRY_AFTER_S, Member
+from .sidecar import MAX_PAYLOAD_BYTES, Sidecar
 
 Found = TypeVar("Found")
 
 TIMEOUT_S = 10.0
-RETRY_AFTER_S = 0.05
+LONGEST_TIMEOUT_S = 2e6  # what a socket can wait
+REPAIR_BYTES = 50  # what naming its repair can add to a message
 NOT_SENT = ("REFUSED", "FULL", "NOGROUP")
+UNREPAIRED = "no repair has begun since the latest loss: repair from the start with despite_halt=True, and call resume"
+FORGOTTEN = "the group may have lost its record of this call"
+FORKED = "this replica belongs to the process that made it: make one after the fork"
 
 
 class Replica(Generic[State, Command, Result]):
@@ -37,16 +44,17 @@ class Replica(Generic[State, Command, Result]):
     ) -> None:
         self._sidecar, self._group, self._machine = Sidecar(url), group, Machine(initial, apply)
         self._client, self._numbers = secrets.token_hex(12), itertools.count(1)
-        self._open: dict[int, Answer | None] = {}  # oldest first
-        self._repaired = ""  # the halted epoch in which this client began a repair
-        self._member = Member(self._sidecar, group, self._machine, self._hear)
+        self._process = os.getpid()
+        self._open: dict[int, tuple[Answer, Ledger] | None] = {}  # oldest first
+        self._repair = ""  # the history in which this replica's own calls began to inspect or repair a halt
+        self._member = Member(url, group, self._machine, self._hear)
         self._member.thread.start()
 
     def execute(self, command: Command, timeout: float = TIMEOUT_S, *, despite_halt: bool = False) -> Result:
         """Has every member apply the command once, and returns its result when they all have."""
-        encoded = json.encode(command)
-        self._machine.commands.decode(encoded)  # A command of the wrong type fails here, and is not sent.
-        answer = self._submit(timeout, Raw(encoded), despite_halt=despite_halt)
+        deadline, encoded = self._begin(timeout), encode("command", command)
+        self._machine.commands.decode_own(encoded)  # A command of the wrong type fails here, and is not sent.
+        answer = self._submit(deadline, command=encoded, readable=True, despite_halt=despite_halt)
         if answer.error:
             raise Rejected(answer.error)
         result: Result = self._machine.results.decode(answer.result)
@@ -59,90 +67,145 @@ class Replica(Generic[State, Command, Result]):
 
         `look` holds this member up. It must not change the state, and must copy whatever it returns.
         """
-        deadline = time.monotonic() + timeout
+        deadline = self._begin(timeout)
         while True:
             view = self._member.view
-            self._submit(deadline - time.monotonic(), despite_halt=despite_halt)
+            self._submit(deadline, despite_halt=despite_halt)
             with self._member.changed:
-                # Otherwise the state may be half way through a rejoin.
-                if self._member.view == view and not self._member.problem:
+                # Otherwise the state may be half way through a rejoin, or lack a command.
+                is_sound = despite_halt or not self._machine.ledger.doubts
+                if self._member.view == view and not self._member.problem and is_sound:
                     return look(self._machine.state)
 
     def resume(self, timeout: float = TIMEOUT_S) -> None:
         """Ends a halt, at every member. It is your word that the group may go on without what it has lost.
 
-        It raises `Halted` if there was another loss since this replica began to repair. Repair it again.
+        It raises `Halted` unless the repair began after the latest loss. Repair it again, from the start.
+        If there is nothing to put back, a read with `despite_halt` at this replica counts as the repair.
         """
-        self._submit(timeout, resumes=True)
+        deadline = self._begin(timeout)
+        with self._member.changed:
+            self._member.changed.wait_for(lambda: not self._member.problem or self._member.closing.is_set(), left(deadline))
+            epoch = self._machine.ledger.epoch
+        try:
+            self._submit(deadline, review=True)
+            self._submit(deadline, resume=epoch)
+        except Halted:
+            self._repair = ""
+            raise Halted(UNREPAIRED) from None
 
     def close(self, timeout: float = 60.0) -> None:
-        """Leaves the group. A sidecar with a data directory saves the state."""
+        """Leaves the group. A sidecar with a data directory saves the state. Raises `NotSaved` if it was not given it."""
+        if os.getpid() != self._process:
+            return
         self._member.closing.set()
         with self._member.changed:
             self._member.changed.notify_all()
-        self._member.thread.join(timeout)
+        self._member.thread.join(min(timeout, LONGEST_TIMEOUT_S))
         self._sidecar.pool.disconnect(inuse_connections=False)
+        if self._member.thread.is_alive():
+            raise NotSaved("the time ran out before the replica had left")
+        if self._member.unsaved:
+            raise NotSaved(describe(self._member.unsaved)) from self._member.unsaved
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.close()
+        try:
+            self.close()
+        except NotSaved as error:
+            if not isinstance(error.__cause__, redis.ConnectionError) or isinstance(error.__cause__, redis.AuthenticationError):
+                raise
+            log.error("saved nothing of %s, since its sidecar has gone: %s", self._group, error)
 
     def _hear(self, message: Message, answer: Answer) -> None:
-        if message.client == self._client and message.number in self._open:
-            self._open[message.number] = answer
-            if message.despite_halt and self._machine.ledger.halted:
-                self._repaired = self._repaired or self._machine.ledger.epoch
+        ledger = self._machine.ledger
+        if message.client == self._client:
+            if message.number in self._open:
+                self._open[message.number] = answer, ledger
+            if message.despite_halt and ledger.halted:
+                self._repair = self._repair or ledger.history
+        if not ledger.halted and not self._member.problem:
+            self._repair = ""
 
-    def _submit(
-        self, timeout: float, command: Raw = NOTHING, resumes: bool = False, despite_halt: bool = False
-    ) -> Answer:
+    def _begin(self, timeout: float) -> float:
+        """Returns the call's deadline. It takes no lock, since a fork may have copied one that was held."""
+        if os.getpid() != self._process:
+            raise Unavailable(FORKED)
         if threading.current_thread() is self._member.thread:
             raise RuntimeError("apply must not call its replica")
+        return time.monotonic() + min(timeout, LONGEST_TIMEOUT_S)
+
+    def _submit(self, deadline: float, **fields: Any) -> Answer:
         with self._member.changed:
             number = next(self._numbers)
             self._open[number] = None
-            message = Message(self._client, number, next(iter(self._open)), command, despite_halt=despite_halt)
+            message = Message(self._client, number, next(iter(self._open)), **fields)
         try:
-            return self._send(message, resumes, time.monotonic() + timeout)
+            return self._send(message, deadline)
         finally:
             with self._member.changed:
                 del self._open[number]
 
-    def _send(self, message: Message, resumes: bool, deadline: float) -> Answer:
-        if len(json.encode(message)) > MAX_PAYLOAD_BYTES:
+    def _send(self, message: Message, deadline: float) -> Answer:
+        member, problem = self._member, "there was no time to send it"
+        if len(json.encode(message)) + REPAIR_BYTES * message.despite_halt > MAX_PAYLOAD_BYTES:
             raise ValueError(f"a command and its header must fit in {MAX_PAYLOAD_BYTES} bytes")
-        member, is_in_doubt, problem = self._member, False, "there was no time to send it"
-        while view := self._await_view(deadline):
-            if resumes and not message.resume:
-                message.resume = self._repaired or view.decode().partition("#")[0]
+        has_effect, is_in_doubt = bool(message.command or message.resume), False
+        while True:
+            with member.changed:
+                member.changed.wait_for(lambda: member.closing.is_set() or not self._obstacle(message), left(deadline))
+                if (obstacle := self._obstacle(message)) or not left(deadline):
+                    raise (InDoubt if is_in_doubt else Unavailable)(obstacle or problem)
+                view, ledger, payload = member.view, self._machine.ledger, self._encode(message)
+                if not is_in_doubt:
+                    first_sent = ledger.history, ledger.commands
+                elif not ledger.remembers(*first_sent, member.size):
+                    raise InDoubt(FORGOTTEN)
             try:
-                # Tied to a view that is known to have total order.
-                send = "SEND", self._group, json.encode(message), "VIEW", view
-                self._sidecar.call(*send, timeout=max(deadline - time.monotonic(), 0))
+                # Tied to a view that is known to have total order, and to remember any earlier copy.
+                self._sidecar.call("SEND", self._group, payload, "VIEW", view, timeout=left(deadline))
             except redis.RedisError as error:
                 problem = str(error)
-                is_in_doubt |= bool(message.command) and not problem.startswith(NOT_SENT)
+                is_in_doubt |= has_effect and not problem.startswith(NOT_SENT)
             else:
-                answer = self._open[message.number]
-                if answer and resumes:
-                    self._repaired = ""
+                answer = self._sound_answer(message, deadline)
                 if answer and answer.halted:
                     raise InDoubt(HALTED) if is_in_doubt else Halted(HALTED)
                 if answer:
                     return answer
-                is_in_doubt, problem = bool(message.command), "another client has the seat"
+                is_in_doubt, problem = has_effect, "this replica could not confirm its answer"
             with member.changed:
-                member.changed.wait_for(lambda: member.view != view, RETRY_AFTER_S)
-        problem = "the replica is closed" if member.closing.is_set() else member.problem or problem
-        raise InDoubt(problem) if is_in_doubt else Unavailable(problem)
+                member.changed.wait_for(lambda: member.view != view, RETRY_AFTER_S)  # noqa: B023
 
-    def _await_view(self, deadline: float) -> bytes | None:
-        member = self._member
-        with member.changed:
-            while not member.closing.is_set() and (left := deadline - time.monotonic()) > 0:
-                if not member.problem:
-                    return member.view
-                member.changed.wait(left)
-        return None
+    def _obstacle(self, message: Message) -> str:
+        if self._member.closing.is_set():
+            return "the replica is closed"
+        return self._member.problem or ("" if inspects(message) else self._machine.ledger.differs)
+
+    def _encode(self, message: Message) -> bytes:
+        if message.despite_halt or message.review:
+            message.repair = self._machine.ledger.earliest(self._machine.repair_seen, self._repair if message.review else "")
+        return json.encode(message)
+
+    def _sound_answer(self, message: Message, deadline: float) -> Answer | None:
+        """The answer to a stable message, once the copy that gave it is known to be like the others."""
+        with self._member.changed:
+            if not (heard := self._open[message.number]):
+                return None
+            answer, ledger = heard
+            while ledger.doubts and not inspects(message):
+                if ledger is not self._machine.ledger or self._obstacle(message) or not left(deadline):
+                    return None
+                self._member.changed.wait(left(deadline))
+            return answer
+
+
+def inspects(message: Message) -> bool:
+    """A read despite a halt shows whatever this copy holds."""
+    return message.despite_halt and not message.command
+
+
+def left(deadline: float) -> float:
+    return max(0, deadline - time.monotonic())

@@ -1,0 +1,153 @@
+package viewsync
+
+// Each call sends one message, again if need be and if that is safe, until it is stable.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// submit runs look, if there is one, in the view in which the message was answered.
+func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent message, look func()) (*answer, error) {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.closing, cancel)()
+	r.begin(&sent)
+	defer r.change(func() { delete(r.open, sent.Number) })
+	if payload, _ := encode(sent); len(payload) > maxPayloadBytes || sent.DespiteHalt && len(payload)+repairBytes > maxPayloadBytes {
+		return nil, fmt.Errorf("viewsync: a command and its header must fit in %d bytes", maxPayloadBytes)
+	}
+
+	// The ledger's, when the first copy that may have arrived was sent.
+	var history string
+	var position uint64
+	var problem error
+	for failure := ErrUnavailable; ; {
+		r.lock.Lock()
+		l, view, obstacle, changed := r.machine.Ledger, r.view, r.obstacle(sent), r.changed
+		if failure != ErrInDoubt {
+			history, position = l.History, l.Commands
+		}
+		isForgotten := failure == ErrInDoubt && !l.remembers(history, position, r.viewSize)
+		if sent.Review {
+			sent.Repair = l.earliest(r.machine.repairSeen, r.repair)
+		} else if sent.DespiteHalt {
+			sent.Repair = r.machine.repairSeen
+		}
+		r.lock.Unlock()
+		if obstacle != nil || ctx.Err() != nil {
+			problem = cmp.Or(obstacle, problem, ctx.Err())
+		} else if isForgotten {
+			return nil, fmt.Errorf("%w: the group may have lost its record of this call", ErrInDoubt)
+		} else {
+			var told *answer
+			if problem = r.send(ctx, sent, view); problem == nil {
+				told, problem = r.conclude(ctx, sent, view, look), errors.New("this replica could not confirm its answer")
+			}
+			isCode := func(code string) bool { return redis.HasErrorPrefix(problem, code) }
+			switch {
+			case told != nil && !told.Halted:
+				return told, nil
+			case told != nil && failure == ErrInDoubt:
+				return nil, fmt.Errorf("%w: %v", ErrInDoubt, ErrHalted)
+			case told != nil:
+				return nil, ErrHalted
+			case (sent.Command != nil || sent.Resume != "") && !slices.ContainsFunc([]string{"REFUSED", "FULL", "NOGROUP"}, isCode):
+				failure = ErrInDoubt
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %v", failure, problem)
+		case <-changed:
+		case <-time.After(retryAfter):
+		}
+	}
+}
+
+func (r *Replica[State, Command, Result]) begin(sent *message) {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	r.last++
+	r.open[r.last] = heard{}
+	for _, isOpen := r.open[r.oldest]; !isOpen; _, isOpen = r.open[r.oldest] {
+		r.oldest++
+	}
+	sent.Client, sent.Number, sent.Oldest = r.client, r.last, r.oldest
+}
+
+func (r *Replica[State, Command, Result]) obstacle(sent message) error {
+	if r.problem == nil && r.machine.Ledger.Differs != "" && !sent.inspects() {
+		return errors.New(r.machine.Ledger.Differs)
+	}
+	return r.problem
+}
+
+// send ties the message to a view that is known to have total order, and to remember any earlier copy.
+func (r *Replica[State, Command, Result]) send(ctx context.Context, sent message, view string) error {
+	payload, _ := encode(sent)
+	// go-redis heeds a context's deadline, but not its cancellation.
+	done := make(chan error, 1)
+	go func() { done <- r.pool.Do(ctx, "SEND", r.group, payload, "VIEW", view).Err() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		if r.closing.Err() != nil {
+			return <-done // Close lets what has been sent finish.
+		}
+		return ctx.Err()
+	}
+}
+
+func (r *Replica[State, Command, Result]) hear(sent message, told *answer) {
+	l := r.machine.Ledger
+	if sent.Client == r.client {
+		if _, isOpen := r.open[sent.Number]; isOpen {
+			r.open[sent.Number] = heard{told, l}
+		}
+		if sent.DespiteHalt && l.Halted {
+			r.repair = cmp.Or(r.repair, l.History)
+		}
+	}
+	if !l.Halted && r.problem == nil {
+		r.repair = ""
+	}
+}
+
+// conclude gives the answer to a stable message, once the copy that gave it is known to be like the others, and runs
+// its read. With none, it must be sent again.
+func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent message, view string, look func()) *answer {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	got := r.open[sent.Number]
+	if got.answer == nil {
+		return nil
+	}
+	for len(got.ledger.Doubts) > 0 && !sent.inspects() {
+		if got.ledger != r.machine.Ledger || r.obstacle(sent) != nil || ctx.Err() != nil {
+			return nil
+		}
+		changed := r.changed
+		r.lock.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		r.lock.Lock()
+	}
+	if look != nil && !got.answer.Halted {
+		// The state may be half way through a rejoin.
+		if r.view != view || r.problem != nil {
+			return nil
+		}
+		look()
+	}
+	return got.answer
+}
