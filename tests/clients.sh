@@ -15,6 +15,7 @@ export VIEWSYNC GO_INVENTORY=$deps/app/inventory PYTHONDONTWRITEBYTECODE=1
 python() { tests/lib/private-network "$deps/venv/bin/python" "$@"; }
 
 if [ "$language" = python ]; then
+  python tests/clients/test_values.py
   python tests/clients/test_python.py
   python tests/clients/sale.py 50 python python python
 else

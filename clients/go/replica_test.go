@@ -13,33 +13,59 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
+
+const (
+	token = "a-token-for-these-tests"
+	url   = "redis://:" + token + "@127.0.0.1:7000"
+)
+
+func isAdmitted() bool {
+	client := redis.NewClient(&redis.Options{Addr: "127.0.0.1:7000", Password: token})
+	defer client.Close()
+	return client.Ping(context.Background()).Err() == nil
+}
 
 func add(lines *[]string, line string) (int, error) {
 	if line == "" {
 		return 0, errors.New("an empty line")
+	}
+	if line == "panic" {
+		return len((*lines)[len(*lines)]), nil
 	}
 	*lines = append(*lines, line)
 	return len(*lines), nil
 }
 
 // start runs the sidecar that $VIEWSYNC names, alone in its group. The function stops it by a signal, and starts it again.
+// With SIGHUP, the sidecar first reloads with another token, and then stops gracefully.
 func start(t *testing.T, settings string) (context.Context, *Replica[[]string, string, int], func(os.Signal)) {
 	dir := t.TempDir()
-	fleet := "cluster = 'test'\nauto_init = true\nservers.a = { address = '127.0.0.1:7100', client = '127.0.0.1:7000' }\n"
+	fleet := "cluster = 'test'\nauto_init = true\nauth.client_token_file = 'token'\nservers.a = { address = '127.0.0.1:7100', client = '127.0.0.1:7000' }\n"
 	expect(t, os.WriteFile(filepath.Join(dir, "fleet.toml"), []byte(fleet+"[groups.g]\nroster = ['a']\n"+settings), 0o600), nil)
+	setToken := func(token string) { expect(t, os.WriteFile(filepath.Join(dir, "token"), []byte(token), 0o600), nil) }
 	var sidecar *exec.Cmd
 	run := func() {
+		setToken(token)
 		sidecar = exec.Command(os.Getenv("VIEWSYNC"), "serve", "--name", "a", "--data-dir", "a")
 		sidecar.Dir = dir
 		expect(t, sidecar.Start(), nil)
 	}
 	stop := func(signal os.Signal) {
+		if signal == syscall.SIGHUP {
+			setToken("another-" + token)
+			for sidecar.Process.Signal(signal); isAdmitted(); {
+				time.Sleep(10 * time.Millisecond)
+			}
+			signal = syscall.SIGTERM
+		}
 		sidecar.Process.Signal(signal)
 		sidecar.Wait()
 	}
 	run()
-	replica, err := Join("redis://127.0.0.1:7000", "g", []string{}, add)
+	replica, err := Join(url, "g", []string{}, add)
 	expect(t, err, nil)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	t.Cleanup(func() {
@@ -102,6 +128,40 @@ func TestASecondLossRefusesTheResumeOfAnEarlierRepair(t *testing.T) {
 	expect(t, replica.Resume(ctx), ErrHalted)
 	expect(t, errorOf(replica.Execute(DespiteHalt(ctx), "put back again")), nil)
 	expect(t, replica.Resume(ctx), nil)
+}
+
+func TestARepeatedResumeDoesNotStandForARepair(t *testing.T) {
+	ctx, replica, restart := start(t, "order = 'total'")
+	for range 2 {
+		expect(t, errorOf(replica.Execute(DespiteHalt(ctx), "lost")), nil)
+		restart(os.Kill)
+		expect(t, replica.Read(ctx, func([]string) {}), ErrHalted)
+	}
+	for range 3 {
+		expect(t, replica.Resume(ctx), ErrHalted)
+	}
+	expect(t, replica.Read(DespiteHalt(ctx), func([]string) {}), nil)
+	expect(t, replica.Resume(ctx), nil)
+}
+
+func TestAStateIsSavedAfterAChangeOfToken(t *testing.T) {
+	ctx, replica, restart := start(t, "order = 'total'")
+	expect(t, errorOf(replica.Execute(ctx, "kept")), nil)
+	restart(syscall.SIGHUP)
+	if count, err := replica.Execute(ctx, strings.Repeat("<", 50_000)); count != 2 {
+		t.Fatal(count, err)
+	}
+}
+
+func TestAPanicIsARejectionAlsoWhenTheLogIsReplayed(t *testing.T) {
+	ctx, replica, restart := start(t, "order = 'total'\ndurable = true")
+	expect(t, errorOf(replica.Execute(ctx, "kept")), nil)
+	expect(t, errorOf(replica.Execute(ctx, "panic")), ErrRejected)
+	restart(os.Kill)
+	var count int
+	if err := replica.Read(ctx, func(lines []string) { count = len(lines) }); count != 1 {
+		t.Fatal(count, err)
+	}
 }
 
 func TestNoAnswerOutlivesALoss(t *testing.T) {

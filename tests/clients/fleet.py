@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 SERVERS = range(3)
@@ -11,6 +12,13 @@ SERVERS = range(3)
 
 def url(server):
     return f"redis://:a-token-for-these-tests@127.0.0.1:{7000 + server}"
+
+
+def until(test, seconds=60):
+    deadline = time.monotonic() + seconds
+    while not test():
+        assert time.monotonic() < deadline, "it did not happen in time"
+        time.sleep(0.02)
 
 
 class Fleet:

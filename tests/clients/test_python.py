@@ -1,12 +1,17 @@
 """The Python client against real sidecars, and its ledger alone."""
 
 import json
+import math
+import multiprocessing
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGHUP, SIGKILL, SIGSTOP, SIGTERM
 
 import msgspec
-from fleet import SERVERS, Fleet, url
+import redis
+import viewsync
+from fleet import SERVERS, Fleet, until, url
 from viewsync import Halted, InDoubt, Rejected, Replica, Unavailable
 from viewsync.machine import MOST_SESSIONS, Machine
 
@@ -22,18 +27,34 @@ def append(lines: dict[int, str], line: str) -> int:
     return len(lines)
 
 
+def failing(error):
+    def apply(lines: dict[int, str], line: str) -> int:
+        if line == "fail":
+            raise error
+        return append(lines, line)
+
+    return apply
+
+
+def is_admitted(server):
+    try:
+        return redis.Redis.from_url(url(server)).ping()
+    except redis.AuthenticationError:
+        return False
+
+
 class WithSidecars(unittest.TestCase):
-    def start(self, settings):
+    def start(self, settings, functions=(append,) * 3):
         # They close after the sidecars have gone, since the last two members of a group are slow to leave.
         self.replicas = self.enterContext(ExitStack())
         self.fleet = self.enterContext(Fleet(settings))
-        replicas = [self.join(n) for n in SERVERS]
+        replicas = [self.join(n, functions[n]) for n in SERVERS]
         for replica in replicas if settings == ORDERED else ():
             replica.read(len, PATIENCE_S)
         return replicas
 
-    def join(self, server):
-        return self.replicas.enter_context(Replica(url(server), "seats", {}, append))
+    def join(self, server, apply=append):
+        return self.replicas.enter_context(Replica(url(server), "seats", {}, apply))
 
     def test_a_state_of_many_parts_outlives_a_stop_of_everything_with_its_types(self):
         replicas = self.start(ORDERED)
@@ -95,6 +116,130 @@ class WithSidecars(unittest.TestCase):
         replica.execute("put back again", PATIENCE_S, despite_halt=True)
         replica.resume(PATIENCE_S)
         self.assertEqual(replica.read(dict, PATIENCE_S), {0: "put back again"})
+
+    def lose_everything(self, replicas):
+        self.fleet.signal(EVERYONE, SIGSTOP)
+        self.fleet.restart(EVERYONE, SIGKILL)
+        for replica in replicas:
+            self.assertRaises(Halted, replica.read, len, PATIENCE_S)
+
+    def test_no_replica_resumes_a_lost_repair_however_often_it_tries(self):
+        replicas = self.start(ORDERED)
+        for line in "lost", "put back":
+            replicas[0].execute(line, PATIENCE_S, despite_halt=True)
+            self.lose_everything(replicas)
+        replicas[2].close()
+        replicas[2] = self.join(2)
+        for replica in replicas[::-1] * 2:
+            self.assertRaises(Halted, replica.resume, PATIENCE_S)
+        replicas[1].read(len, PATIENCE_S, despite_halt=True)
+        self.assertRaises(Halted, replicas[2].resume, PATIENCE_S)
+        replicas[1].resume(PATIENCE_S)
+        self.assertEqual(replicas[2].read(len, PATIENCE_S), 0)
+
+    def test_a_repair_that_two_replicas_share_is_not_resumed_without_its_first_half(self):
+        replicas = self.start(ORDERED)
+        for line in "lost", "the first half":
+            replicas[0].execute(line, PATIENCE_S, despite_halt=True)
+            self.lose_everything(replicas)
+        replicas[1].execute("the second half", PATIENCE_S, despite_halt=True)
+        self.assertRaises(Halted, replicas[1].resume, PATIENCE_S)
+        replicas[1].execute("both halves", PATIENCE_S, despite_halt=True)
+        replicas[2].resume(PATIENCE_S)
+
+    def test_a_resume_that_says_unavailable_has_not_ended_the_halt(self):
+        replicas = self.start(ORDERED)
+        replicas[0].execute("lost", PATIENCE_S)
+        self.lose_everything(replicas)
+        replicas[0].execute("put back", PATIENCE_S, despite_halt=True)
+        # A read holds its member up, so nothing becomes stable meanwhile.
+        replicas[1].read(lambda _: self.assertRaises(Unavailable, replicas[0].resume, 0.5), PATIENCE_S, despite_halt=True)
+        self.assertRaises(Halted, replicas[0].read, len, PATIENCE_S)
+
+    def test_a_call_in_doubt_is_not_sent_again_after_a_loss(self):
+        replicas = self.start(ORDERED)
+        pool = self.enterContext(ThreadPoolExecutor())
+
+        def lose_a_call(_):
+            call = pool.submit(replicas[0].execute, "once", PATIENCE_S, despite_halt=True)
+            until(lambda: replicas[2]._machine.state)
+            self.lose_everything([])
+            return call
+
+        self.assertRaises(InDoubt, replicas[1].read(lose_a_call, PATIENCE_S).result)
+        self.assertEqual(replicas[0].read(len, PATIENCE_S, despite_halt=True), 0)
+
+    def test_any_error_that_every_member_meets_is_a_rejection(self):
+        replicas = self.start(ORDERED, [failing(PermissionError("\udc80")), failing(MemoryError()), failing(SystemExit())])
+        for count, replica in enumerate(replicas, 1):
+            self.assertEqual(replica.execute("kept", PATIENCE_S), count)
+            self.assertRaises(Rejected, replica.execute, "fail", PATIENCE_S)
+        replicas[2].close()
+        self.assertEqual(self.join(2).read(len, PATIENCE_S), 3)
+
+    def test_a_member_that_alone_fails_takes_the_state_of_the_others(self):
+        replica, *_ = self.start(ORDERED, [failing(RecursionError()), append, append])
+        self.assertEqual(replica.execute("fail", PATIENCE_S), 1)
+        self.assertEqual(replica.read(dict, PATIENCE_S), {0: "fail"})
+
+    def test_members_that_cannot_read_a_command_stop_answering_and_say_why(self):
+        def append_number(lines: dict[int, str], number: int) -> int:
+            return append(lines, str(number))
+
+        newer, older, last = self.start(ORDERED, [append_number, append, append])
+        self.assertEqual(newer.execute(7, PATIENCE_S), 1)
+        self.assertRaisesRegex(Unavailable, "cannot read a command", older.execute, "refused", 0.2)
+        self.assertRaisesRegex(Unavailable, "cannot read a command", older.read, len, 0.2)
+        self.assertRaisesRegex(viewsync.NotSaved, "cannot read a command", older.close)
+        self.assertEqual(self.join(1).read(dict, PATIENCE_S), {0: "7"})
+        self.assertEqual(last.read(dict, PATIENCE_S), {0: "7"})
+
+    def test_a_state_that_no_snapshot_can_carry_is_kept_until_it_is_mended(self):
+        def spoil(lines: dict[int, str], line: str) -> int:
+            lines[0] = object() if line == "spoil" else line
+            return append(lines, line)
+
+        replicas = self.start(ORDERED, [spoil] * 3)
+        replicas[0].execute("spoil", PATIENCE_S)
+        self.assertRaises(viewsync.Error, replicas[2].close)
+        joiner = self.join(2, spoil)
+        self.assertRaises(Unavailable, joiner.read, len, 1)
+        replicas[0].execute("mend", PATIENCE_S)
+        self.assertEqual(joiner.read(dict, PATIENCE_S), {0: "mend", 1: "spoil", 2: "mend"})
+
+    def test_a_state_is_saved_after_a_change_of_token(self):
+        replicas = self.start(ORDERED)
+        replicas[0].execute("kept", PATIENCE_S)
+        token = self.fleet.path / "token"
+        first = token.read_text()
+        token.write_text("another-token-for-these-tests")
+        self.fleet.signal(EVERYONE, SIGHUP)
+        until(lambda: not any(map(is_admitted, SERVERS)))
+        for replica in replicas:
+            replica._sidecar.pool.disconnect()  # as a call that runs out of time does
+        token.write_text(first)
+        self.fleet.restart(EVERYONE, SIGTERM)
+        self.assertEqual(replicas[0].read(dict, PATIENCE_S), {0: "kept"})
+
+    def test_close_says_whether_a_sidecar_that_has_gone_was_given_the_state(self):
+        replicas = self.start(ORDERED)
+        for name, signal in ("s0", SIGTERM), ("s1", SIGKILL):
+            self.fleet.signal([name], signal)
+            self.fleet.processes[name].wait()
+        replicas[0].close()
+        self.assertRaises(viewsync.Error, replicas[1].close)
+
+    def test_a_forked_worker_cannot_use_its_parents_replica(self):
+        replica = self.start(ORDERED)[0]
+
+        def work():
+            self.assertRaisesRegex(Unavailable, "fork", replica.execute, "the worker's", 1)
+
+        worker = multiprocessing.get_context("fork").Process(target=work)
+        worker.start()
+        worker.join()
+        replica.execute("the parent's", math.inf)
+        self.assertEqual((worker.exitcode, replica.read(dict, PATIENCE_S)), (0, {0: "the parent's"}))
 
 
 class Ledger(unittest.TestCase):

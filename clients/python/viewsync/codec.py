@@ -60,7 +60,8 @@ def _check_part_of_state(kind: kinds.Type) -> None:
     if isinstance(kind, kinds.CustomType) and kind.cls is not object:
         raise TypeError(f"a snapshot cannot carry a {kind.cls.__name__}: use a dict, a list or a dataclass")
     if isinstance(kind, kinds.DictType) and isinstance(kind.key_type, NOT_KEYS):
-        raise TypeError(f"a snapshot cannot carry a dict with keys of {kind.key_type}: use str or int")
+        keys = type(kind.key_type).__name__.removesuffix("Type").lower()
+        raise TypeError(f"a snapshot cannot carry a dict with {keys} keys: use str or int")
     if isinstance(kind, RECORDS):
         for base in kind.cls.__mro__:
             for name in "__post_init__", "__attrs_post_init__":

@@ -1,0 +1,173 @@
+package viewsync
+
+// A state is refused, or comes out of a snapshot as it went in.
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/big"
+	"net"
+	"strings"
+	"testing"
+	"time"
+)
+
+func machineOf[State any](t *testing.T) *machine[State, int, int] {
+	m := &machine[State, int, int]{apply: func(*State, int) (int, error) { return 0, nil }}
+	expect(t, checkType[State](true), nil)
+	expect(t, m.start(*new(State)), nil)
+	return m
+}
+
+func copyOf[State any](t *testing.T, state State) (State, error) {
+	donor, joiner := machineOf[State](t), machineOf[State](t)
+	donor.State = state
+	data, err := donor.capture()()
+	if err == nil {
+		expect(t, joiner.restore(data), nil)
+	}
+	return joiner.State, err
+}
+
+type Seat struct {
+	Buyer string
+	Price float64
+}
+
+type stamped struct {
+	time.Time
+	Buyer string
+}
+
+func (s stamped) MarshalJSON() ([]byte, error) { return json.Marshal([]any{s.Time, s.Buyer}) }
+func (s *stamped) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, &[]any{&s.Time, &s.Buyer})
+}
+
+func TestTypesThatASnapshotWouldChangeAreRefused(t *testing.T) {
+	type Order struct{ Buyer int }
+	type timed struct {
+		time.Time
+		Buyer string
+	}
+	type twice struct {
+		Order
+		*Seat
+	}
+	type hidden struct {
+		Buyer string `json:"-"`
+	}
+	type omitted struct {
+		Sold map[string]string `json:",omitempty"`
+	}
+	for advice, err := range map[string]error{
+		"give that field a name": checkType[[]timed](true),
+		"give it a json tag":     checkType[twice](true),
+		"leave out":              checkType[hidden](true),
+		"take omitempty off":     checkType[omitted](true),
+		"the keys":               checkType[map[Order]string](true),
+	} {
+		if !strings.Contains(fmt.Sprint(err), advice) {
+			t.Error(advice, err)
+		}
+	}
+}
+
+func TestTypesWithTheirOwnJSONComeBack(t *testing.T) {
+	type state struct {
+		Sale    stamped
+		Takings *big.Int
+		From    net.IP
+		Note    json.RawMessage
+	}
+	got, err := copyOf(t, state{stamped{time.Now(), "ann"}, big.NewInt(7), net.IP{127, 0, 0, 1}, nil})
+	if err != nil || got.Sale.Buyer != "ann" || got.Takings.Int64() != 7 {
+		t.Fatal(got, err)
+	}
+}
+
+type hall struct {
+	BestFirst []*Seat
+	ByName    map[string]*Seat
+	Extras    map[string][]string
+}
+
+func TestWhatIsSharedStaysShared(t *testing.T) {
+	seat, extras := &Seat{}, []string{"parking"}
+	got, err := copyOf(t, hall{[]*Seat{{}, seat}, map[string]*Seat{"A1": seat}, map[string][]string{"A1": extras, "A2": extras}})
+	if err != nil || got.ByName["A1"] != got.BestFirst[1] || got.BestFirst[0] == got.BestFirst[1] || &got.Extras["A1"][0] != &got.Extras["A2"][0] {
+		t.Fatal(got, err)
+	}
+}
+
+// Users have such snapshots, so never make this one anew.
+func TestAStoredSnapshotKeepsItsPatches(t *testing.T) {
+	m := machineOf[hall](t)
+	expect(t, m.restore([]byte(`{"ledger":{"format":2,"sessions":{},"commands":0,"epoch":"","halted":false,"history":"","repair":"","rejected":[],"rejected_since":0,"doubts":{},"differs":""},"state":{"BestFirst":[{"Buyer":"","Price":0}],"ByName":{"A1":{"Buyer":"","Price":0}},"Extras":null},"go":{"links":[[12097333304844495364,6582628370011540551]],"numbers":{"320306609398973458":"+Inf","462681305276828547":"+Inf"}}}`)), nil)
+	if seat := m.State.ByName["A1"]; seat != m.State.BestFirst[0] || !math.IsInf(seat.Price, 1) {
+		t.Fatal(m.State)
+	}
+}
+
+func TestNaNAndInfinityComeBackAndStayAtTheDonor(t *testing.T) {
+	seats := map[string]Seat{"A1": {Price: math.NaN()}, "A2": {Price: math.Inf(-1)}, "A3": {Price: 1.5}}
+	got, err := copyOf(t, seats)
+	if wanted := "map[A1:{ NaN} A2:{ -Inf} A3:{ 1.5}]"; fmt.Sprint(got) != wanted || fmt.Sprint(seats) != wanted {
+		t.Fatal(got, seats, err)
+	}
+}
+
+func TestAValueThatWouldComeBackChangedGivesNoSnapshot(t *testing.T) {
+	type indexed struct {
+		Seats []Seat
+		Best  *Seat
+	}
+	type ring struct{ Next *ring }
+	seats, cycle := make([]Seat, 2), &ring{}
+	cycle.Next = cycle
+	for advice, err := range map[string]error{
+		"points into another value": errorOf(copyOf(t, indexed{seats, &seats[1]})),
+		"not UTF-8":                 errorOf(copyOf(t, map[string]bool{"\xff": true})),
+		"contains itself":           errorOf(copyOf(t, cycle)),
+	} {
+		if !strings.Contains(fmt.Sprint(err), advice) {
+			t.Error(advice, err)
+		}
+	}
+}
+
+func TestACopyThatLacksACommandKnowsItAndGivesNoSnapshot(t *testing.T) {
+	right, wrong := machineOf[int](t), machineOf[int](t)
+	wrong.apply = func(*int, int) (int, error) { panic("only here") }
+	var outcomes []any
+	for _, m := range []*machine[int, int, int]{wrong, right, right} {
+		m.deliver([]byte(`{"client": "a", "number": 1, "command": 1}`))
+		request, _ := json.Marshal(wrong.Ledger.question())
+		outcomes = append(outcomes, []any{"member", "reply", string(m.Ledger.reply(request))})
+	}
+	if !wrong.Ledger.settle(wrong.Ledger.question(), outcomes) || errorOf(wrong.capture()()) == nil {
+		t.Fatal(wrong.Ledger)
+	}
+	right.deliver([]byte(`{"client": "a", "number": 2, "readable": true, "command": 18446744073709551616}`))
+	if err := errorOf(right.capture()()); !strings.Contains(fmt.Sprint(err), "cannot read a command") {
+		t.Fatal(err)
+	}
+}
+
+func TestACallIsNotSentAgainOnceItsRecordCouldBeDisplacedOrLost(t *testing.T) {
+	l := machineOf[int](t).Ledger
+	l.sessionOf(message{Client: "first"})
+	for client := range mostSessions {
+		maySend := l.remembers("", 0, 1)
+		if l.sessionOf(message{Client: fmt.Sprint(client)}); maySend != (l.Sessions["first"] != nil) {
+			t.Fatal(client, maySend)
+		}
+	}
+	for _, origin := range []string{"nothing-lost", "may-have-lost", "first-start"} {
+		history := l.History
+		if l.enter(origin, origin); l.remembers(history, l.Commands, 1) != (origin == "nothing-lost") {
+			t.Fatal(origin)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+"""A Python state is refused, or comes out of a snapshot as it went in."""
+
+import math
+import unittest
+from collections import defaultdict
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta, tzinfo
+from typing import Any
+
+import msgspec
+from viewsync.machine import MOST_SESSIONS, Machine
+
+
+@dataclass
+class Seat:
+    buyer: str = ""
+    price: float = 0
+
+
+@dataclass
+class Box(Seat):
+    size: int = 4
+
+
+class Hall(msgspec.Struct, frozen=True):
+    best_first: list[Seat]
+    by_name: dict[str, Seat | None]
+    best: Seat | None = None
+
+
+class SummerTime(tzinfo):
+    def utcoffset(self, moment):
+        return moment and timedelta(hours=3 < moment.month < 11)
+
+
+def machine(state_type, initial, command_type=int):
+    def apply(state, command):
+        return None
+
+    apply.__annotations__ = {"state": state_type, "command": command_type, "return": None}
+    return Machine(initial, apply)
+
+
+def copy(annotation, value):
+    donor, joiner = machine(list[annotation], []), machine(list[annotation], [])
+    donor.state.append(value)
+    joiner.restore(donor.snapshot())
+    return joiner.state[0]
+
+
+def deliver(to, command, client=b"a"):
+    return to.deliver(b'{"client": "%s", "number": 1, "oldest": 1, "readable": true, "command": %s}' % (client, command))[1]
+
+
+class Values(unittest.TestCase):
+    def test_types_that_a_snapshot_would_change_are_refused_at_the_start(self):
+        @dataclass
+        class Row:
+            free: list[int] = field(init=False)
+
+            def __post_init__(self):
+                self.free = [1, 2]
+
+        self.assertRaisesRegex(TypeError, "tuple keys", machine, dict[tuple[str, int], str], {})
+        self.assertRaisesRegex(TypeError, "Row.__post_init__", machine, dict[str, list[Row | None]], {})
+
+    def test_a_post_init_that_only_checks_is_allowed(self):
+        @dataclass
+        class Price:
+            cents: int
+
+            def __post_init__(self):
+                assert self.cents >= 0
+
+        self.assertEqual(copy(Price, Price(5)), Price(5))
+
+    def test_a_shared_object_stays_one_object(self):
+        seat = Seat()
+        hall = copy(Hall, Hall([Seat(), seat], {"gone": None, "A1": seat}, seat))
+        self.assertTrue(hall.best is hall.best_first[1] is hall.by_name["A1"] is not hall.best_first[0])
+        first, second = copy(list[tuple[str, list[int]]], [("ann", [1])] * 2)
+        self.assertIs(first[1], second[1])
+
+    def test_nan_and_infinity_come_back(self):
+        seats = {"A1": Seat(price=math.inf), "A2": Seat(price=math.nan), "A3": Seat(price=1.5)}
+        self.assertEqual(repr(copy(dict[str, Seat], seats)), repr(seats))
+        self.assertEqual(copy(list[float | None], [None, -math.inf, 1]), [None, -math.inf, 1])
+
+    def test_a_value_that_would_come_back_changed_gives_no_snapshot(self):
+        marked, shared = Seat(), []
+        marked.is_held = True
+        for annotation, value in [
+            (Seat, Box()),
+            (Seat, marked),
+            (Any, {1: "ann"}),
+            (Any, (1, 2)),
+            (dict[str, int], defaultdict(int)),
+            (datetime, datetime(2027, 1, 1, tzinfo=SummerTime())),
+            (tuple[float | None], (math.inf,)),
+            (list[tuple[int, list[int]]], [(1, shared), (2, shared)]),
+        ]:
+            with self.subTest(value):
+                self.assertRaisesRegex(ValueError, "JSON would", copy, annotation, value)
+
+    def test_what_go_left_unset_is_empty(self):
+        everything = tuple[list[str], dict[str, set[int]], bytes, list[str] | None, float, int]
+        written = b'[null, {"a": null}, null, null, 0.1, 18446744073709551615]'
+        joiner = machine(list[everything], [], everything)
+        self.assertEqual(deliver(joiner, written).error, "")
+        joiner.restore(b'{"ledger": {"format": 1, "sessions": {}}, "state": [%s]}' % written)
+        self.assertEqual(joiner.state, [([], {"a": set()}, b"", None, 0.1, 2**64 - 1)])
+
+    def test_a_time_is_never_rounded(self):
+        self.assertIn("microseconds", deliver(machine(list[int], [], datetime), b'"2027-01-01T00:00:00.1234567Z"').error)
+        self.assertEqual(deliver(machine(list[int], [], str), b'"2027-01-01T00:00:00.1234567Z"').error, "")
+        moment = datetime(2027, 1, 1, microsecond=123456, tzinfo=UTC)
+        self.assertEqual(copy(datetime, moment), moment)
+
+    def test_a_call_is_not_sent_again_once_its_record_could_be_displaced(self):
+        group = machine(list[int], [])
+        deliver(group, b"1", b"first")
+        for client in range(MOST_SESSIONS):
+            may_send = group.ledger.remembers("", 0, members=1)
+            deliver(group, b"1", b"%d" % client)
+            self.assertEqual(may_send, "first" in group.ledger.sessions)
+
+
+unittest.main()
