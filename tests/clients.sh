@@ -2,7 +2,7 @@
 # The Python and Go clients, installed as a user would: their own tests, and the inventory through 50 faults.
 # needs: iproute2 nftables python3-venv util-linux
 # parts: 2
-# minutes: 1.5
+# minutes: 2.5
 set -euo pipefail
 
 languages=(python go)
@@ -29,6 +29,7 @@ else
   go -C "$deps/app" build -buildvcs=false
   go -C clients/go test -c -o "$deps/test"
   tests/lib/private-network "$deps/test"
+  python tests/clients/test_shops.py
   python tests/clients/sale.py 50 go go go
   python tests/clients/sale.py 8 go python go
 fi

@@ -3,6 +3,7 @@
 import json
 import math
 import multiprocessing
+import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -155,6 +156,23 @@ class WithSidecars(unittest.TestCase):
         # A read holds its member up, so nothing becomes stable meanwhile.
         replicas[1].read(lambda _: self.assertRaises(Unavailable, replicas[0].resume, 0.5), PATIENCE_S, despite_halt=True)
         self.assertRaises(Halted, replicas[0].read, len, PATIENCE_S)
+
+    def test_a_resume_whose_answer_is_lost_is_in_doubt(self):
+        replicas = self.start(ORDERED)
+        replicas[0].execute("lost", PATIENCE_S)
+        self.lose_everything(replicas)
+        replicas[0].execute("put back", PATIENCE_S, despite_halt=True)
+        machine, is_over = replicas[1]._machine, threading.Event()
+        deliver = machine.deliver
+
+        def stall_at_resume(payload):
+            if b'"resume"' in payload:
+                is_over.wait(PATIENCE_S)
+            return deliver(payload)
+
+        machine.deliver = stall_at_resume
+        self.addCleanup(is_over.set)
+        self.assertRaises(InDoubt, replicas[0].resume, 5)
 
     def test_a_call_in_doubt_is_not_sent_again_after_a_loss(self):
         replicas = self.start(ORDERED)

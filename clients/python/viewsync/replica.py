@@ -105,8 +105,9 @@ class Replica(Generic[State, Command, Result]):
         self._sidecar.pool.disconnect(inuse_connections=False)
         if self._member.thread.is_alive():
             raise NotSaved("the time ran out before the replica had left")
-        if self._member.unsaved:
-            raise NotSaved(describe(self._member.unsaved)) from self._member.unsaved
+        unsaved, self._member.unsaved = self._member.unsaved, None
+        if unsaved:
+            raise NotSaved(describe(unsaved)) from unsaved
 
     def __enter__(self) -> Self:
         return self
@@ -115,7 +116,7 @@ class Replica(Generic[State, Command, Result]):
         try:
             self.close()
         except NotSaved as error:
-            if not isinstance(error.__cause__, redis.ConnectionError) or isinstance(error.__cause__, redis.AuthenticationError):
+            if type(error.__cause__) is not redis.ConnectionError:
                 raise
             log.error("saved nothing of %s, since its sidecar has gone: %s", self._group, error)
 

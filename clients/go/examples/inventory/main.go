@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"unicode/utf8"
 
 	"viewsync"
 )
@@ -33,7 +34,12 @@ func main() {
 		log.Fatal(err)
 	}
 	http.HandleFunc("POST /{seat}/{buyer}", func(w http.ResponseWriter, r *http.Request) {
-		won, err := seats.Execute(r.Context(), Claim{r.PathValue("seat"), r.PathValue("buyer")})
+		claim := Claim{r.PathValue("seat"), r.PathValue("buyer")}
+		if !utf8.ValidString(claim.Seat) || !utf8.ValidString(claim.Buyer) {
+			http.Error(w, "names must be UTF-8", http.StatusBadRequest)
+			return
+		}
+		won, err := seats.Execute(r.Context(), claim)
 		answer(w, won, err)
 	})
 	http.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
