@@ -14,4 +14,5 @@ end
 
 for _, seat in ipairs(seats) do redis.call('SET', seat, 'sold:' .. ARGV[1]) end
 redis.call('HSET', order, 'state', 'bought', 'seats', cjson.encode(seats))
+redis.call('PERSIST', order)
 return 'bought'

@@ -44,8 +44,11 @@ class Checkout:
         self.hold_ms = hold_ms
 
     def hold(self, basket: Basket) -> str:
-        """Returns "held", or "taken" if any of the seats is."""
-        return self.scripts["hold"](basket.seat_keys(), [basket.name, self.hold_ms])
+        """Returns "held", or "taken" if any of the seats is, or if the basket is over."""
+        answer: int | str = 0
+        while isinstance(answer, int):  # the number of the attempt to make
+            answer = self.scripts["hold"](basket.seat_keys(), [basket.name, self.hold_ms, answer])
+        return answer
 
     def extend(self, basket: Basket) -> str:
         """Starts the hold's time again. Returns "held" or "lapsed"."""

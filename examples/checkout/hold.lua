@@ -1,9 +1,20 @@
--- Holds every seat for a basket, or none. KEYS: the seats. ARGV: the basket, and milliseconds.
-local mine = 'held:' .. ARGV[1]
+-- Holds every seat for a basket, or none. KEYS: the seats. ARGV: the basket, milliseconds, and optionally an attempt.
+-- Each attempt runs once, so a late copy of this request changes nothing. The first is 0. If the one given has been
+-- used, the answer is the number of the next, which only a caller that is still waiting can learn.
+local mine, order = 'held:' .. ARGV[1], (KEYS[1]:match('^.-}') or KEYS[1]) .. ':order:' .. ARGV[1]
+local own, free = 0, 0
 for _, seat in ipairs(KEYS) do
   local holder = redis.call('GET', seat)
-  if holder and holder ~= mine then return 'taken' end
+  if holder == mine then own = own + 1 elseif not holder then free = free + 1 end
 end
+if own == #KEYS then return 'held' end
+if redis.call('HEXISTS', order, 'state') == 1 then return 'taken' end
+
+local attempt = tonumber(redis.call('HGET', order, 'attempts') or 0)
+if tonumber(ARGV[3] or 0) ~= attempt then return ARGV[3] and attempt or 'taken' end
+redis.call('HSET', order, 'attempts', attempt + 1)
+redis.call('EXPIRE', order, 24 * 60 * 60)
+if own + free < #KEYS then return 'taken' end
 
 -- With one deadline, the seats lapse together.
 local now = redis.call('TIME')

@@ -4,8 +4,13 @@ import itertools
 import subprocess
 import sys
 import unittest
+from unittest.mock import patch
 
+import redis
 from servers import PORTS, until
+
+sys.path.insert(0, "examples/checkout")
+import checkout as example  # noqa: E402
 
 ports = itertools.cycle(PORTS)
 
@@ -37,3 +42,25 @@ class Checkout(unittest.TestCase):
         self.assertEqual(checkout("--hold-ms 200 hold play ann A1 A2"), "held")
         until(lambda: checkout("hold play bob A2") == "held")
         self.assertEqual([checkout("buy play ann A1 A2"), checkout("buy play bob A2")], ["lapsed", "bought"])
+
+    def test_a_late_copy_of_a_hold_changes_nothing(self):
+        cache = redis.Redis(port=PORTS[0], decode_responses=True)
+        shop, longer = example.Checkout(cache), example.Checkout(cache, 6_000_000)
+        seats = {"released": "A1", "extended": "A2", "lapsed": "A3", "refused": "A3", "bought": "A4"}
+        baskets = {name: example.Basket("opera", name, (seat,)) for name, seat in seats.items()}
+        with patch.object(cache, "evalsha", wraps=cache.evalsha) as sent:
+            self.assertEqual(list(map(shop.hold, baskets.values())), ["held", "held", "held", "taken", "held"])
+        shop.release(baskets["released"])
+        longer.extend(baskets["extended"])
+        cache.delete("{opera}:seat:A3")
+        shop.buy(baskets["bought"])
+
+        def look():
+            return [(cache.get(key), cache.pexpiretime(key)) for it in baskets.values() for key in it.seat_keys()]
+
+        before = look()
+        for call in sent.call_args_list:
+            cache.evalsha(*call.args)
+            self.assertEqual(look(), before, call)
+        self.assertEqual(cache.ttl("{opera}:order:bought"), -1)
+        self.assertEqual([shop.hold(baskets[name]) for name in ("released", "refused")], ["taken", "held"])
