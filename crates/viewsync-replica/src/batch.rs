@@ -17,7 +17,7 @@ use crate::era::{EraAge, Operator};
 /// answered. It keeps to three rules:
 ///
 /// 1. A session has one batch under way at a time. A router may have several sessions with a group, and reuses them.
-/// 2. A batch is sent again only after [`Batch::retry_in`], and with the same runs.
+/// 2. A batch is sent again only after [`Batch::retry_in`], and with the same runs or [none](Batch::withdraw).
 /// 3. Only the answer to the latest attempt counts.
 ///
 /// A router may give up on a batch. Once a later one of its session has been answered, it can no longer happen.
@@ -81,6 +81,12 @@ impl Batch {
     /// Says that the latest attempt may have been carried out: it got [`Answer::InDoubt`], or no answer.
     pub fn doubt(&mut self) {
         self.in_doubt_since.get_or_insert(self.term.view);
+    }
+
+    /// Later attempts carry nothing out. They get the replies to an earlier one that has happened. If they get no
+    /// replies, none has changed anything, and none can any longer.
+    pub fn withdraw(&mut self) {
+        self.runs.clear();
     }
 
     /// Makes this the next attempt.

@@ -4,8 +4,11 @@
 //! request costs it. What does not fit goes in another at once, so slow rounds do not limit a group's rate.
 //! A connection has requests in one batch at a time, which keeps their order.
 //!
-//! A batch that surely did nothing is taken apart again. One that may have happened is sent, unchanged, to whoever
-//! owns the group, until one of them answers.
+//! A batch that surely did nothing is taken apart again. One that may have happened is sent to whoever owns the
+//! group, until one of them answers.
+//!
+//! A request that has been given up on is never sent again. Its batch goes on without any requests, only to learn what
+//! became of the others. If it had writes, no other batch begins until its session has been answered.
 
 use std::collections::VecDeque;
 
@@ -14,9 +17,9 @@ use viewsync_replica::{Answer, Batch, LocalReplies, Replies};
 
 use crate::client::Clients;
 use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, TURN_BYTES};
-use crate::net::{GroupId, Net, Purpose};
+use crate::net::{GroupId, Net};
 use crate::timing::{LAST_CHANCE, NEWS_LASTS, TICK};
-use crate::wire::{Question, Reply};
+use crate::wire::Reply;
 use crate::{AskFailure, ClientId};
 
 pub struct Lane {
@@ -34,7 +37,7 @@ struct Session {
     id: u64,
     number: u64,
     trip: Option<Trip>,
-    /// Its last batch was given up on, and could still overtake a later one. Any answer to its next ends that.
+    /// A write that was given up on could still overtake a later request. Any replies to this session end that.
     needs_fence: bool,
 }
 
@@ -99,13 +102,17 @@ impl Lane {
     fn give_up(&mut self, net: &mut Net, clients: &mut Clients) {
         for session in &mut self.sessions {
             // One that has only just been sent may yet be turned back, and so not be in doubt. A fence has no requests.
-            let is_due =
-                |it: &&Trip| !it.clients.is_empty() && net.clock.running - it.began >= LAST_CHANCE;
-            let Some(trip) = session.trip.as_ref().filter(is_due) else { continue };
+            let is_due = |it: &&mut Trip| {
+                !it.clients.is_empty() && net.clock.running - it.began >= LAST_CHANCE
+            };
+            let Some(trip) = session.trip.as_mut().filter(is_due) else { continue };
             let awaited =
                 trip.clients.iter().filter(|it| clients.expire(net, **it, self.id)).count();
-            if let Some(trip) = session.trip.take_if(|_| awaited == 0) {
+            if !trip.clients.iter().all(|it| clients.awaits_whole_run(*it, self.id)) {
+                trip.batch.withdraw();
                 session.needs_fence |= trip.has_writes;
+            }
+            if let Some(trip) = session.trip.take_if(|_| awaited == 0) {
                 self.waiting
                     .extend(trip.clients.into_iter().filter(|it| clients.unsend(*it, self.id)));
             }
@@ -190,6 +197,7 @@ impl Lane {
         let is_for = |trip: &mut Trip| trip.ticket == Some(ticket);
         let found = self.sessions.iter_mut().find_map(|it| Some((it.trip.take_if(is_for)?, it)));
         let Some((mut trip, session)) = found else { return };
+        let lacked_only_a_pass = matches!(reply, Reply::ShowPass(_));
         let may_have_happened = match trip.with_local_replies(reply) {
             Reply::Answer(Answer::Replies(replies, era)) => {
                 (session.needs_fence, self.stall) = (false, None);
@@ -203,11 +211,14 @@ impl Lane {
             }
             Reply::Answer(Answer::NotOwner)
             | Reply::Declined
+            | Reply::ShowPass(_)
             | Reply::Failed(AskFailure::NotDelivered) => false,
             _ => true,
         };
         tracing::debug!(group = %net.groups[self.id].name, may_have_happened, "a batch was not answered");
-        net.note_turned_back(self.id);
+        if !lacked_only_a_pass {
+            net.note_turned_back(self.id);
+        }
         if may_have_happened && trip.has_writes {
             trip.batch.doubt();
         }
@@ -249,7 +260,6 @@ impl Trip {
     }
 
     fn send(&mut self, id: GroupId, net: &mut Net) {
-        let question = Question::Execute(net.groups[id].name.clone(), self.batch.clone());
-        self.ticket = Some(net.ask_owner(id, question, Purpose::Batch(id)));
+        self.ticket = Some(net.send_batch(id, self.batch.clone()));
     }
 }

@@ -40,6 +40,8 @@ pub(crate) const BATCHES_WORTH_A_CONNECTION: u32 = 16;
 pub(crate) const NEIGHBOURS: usize = 8;
 /// The groups and servers that only other servers have spoken of. They may have been made up.
 pub(crate) const UNFILED_NAMES: usize = 512;
+/// The servers whose passes are remembered.
+pub(crate) const PASSES: usize = 1 << 14;
 
 /// The longest channel, pattern or prefix that a client can subscribe to.
 pub(crate) const TOPIC_BYTES: usize = 1 << 10;

@@ -229,8 +229,13 @@ impl Router {
         let named = |group: &Name| self.net.groups.named(group.as_bytes());
         let joined = |group| named(group).filter(|id| self.net.groups[*id].membership.is_some());
         let reply = match question {
-            Question::Execute(group, batch) => match joined(&group) {
-                Some(id) => return self.submit(asker, id, batch),
+            Question::Execute(group, batch, sender) => match joined(&group) {
+                Some(id) => {
+                    match sender.map(|it| self.net.passes.check(it, &mut self.net.random)) {
+                        Some(Err(pass)) => Reply::ShowPass(pass),
+                        Some(Ok(())) | None => return self.submit(asker, id, batch),
+                    }
+                }
                 None => Reply::Declined,
             },
             Question::Follow(group, server, follow) => match joined(&group) {

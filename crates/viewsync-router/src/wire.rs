@@ -17,7 +17,7 @@ use crate::AskFailure;
 #[derive(Encode, Decode)]
 pub enum Question {
     #[n(0)]
-    Execute(#[n(0)] Name, #[n(1)] Batch),
+    Execute(#[n(0)] Name, #[n(1)] Batch, #[n(2)] Option<Sender>),
     /// Say who owns the group, unless it is still this term's owner.
     #[n(1)]
     Locate {
@@ -58,6 +58,19 @@ pub enum Reply {
     /// To a batch's first attempt, whose requests have seen every change up to there.
     #[n(6)]
     AnswerAfter(#[n(0)] Answer, #[n(1)] Position),
+    /// Nothing was done, since the batch's [`Sender`] did not show this pass.
+    #[n(7)]
+    ShowPass(#[n(0)] u64),
+}
+
+/// The server that a batch is from, since it may come through a relay.
+#[derive(Encode, Decode)]
+pub struct Sender {
+    #[n(0)]
+    pub server: Name,
+    /// The last that the receiver has given to this process.
+    #[n(1)]
+    pub pass: Option<u64>,
 }
 
 /// What one server knows of where a group is.

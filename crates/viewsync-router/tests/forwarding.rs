@@ -8,7 +8,7 @@ use viewsync::owners::{Owners, Update};
 use viewsync::{Fleet, Server, View};
 use viewsync_replica::{Answer, Batch, EraAge, Placement, Route};
 use viewsync_resp::{Flow, Handshake};
-use viewsync_router::wire::{Lead, Question, Reply, encode};
+use viewsync_router::wire::{Lead, Question, Reply, Sender, encode};
 use viewsync_router::{Action, AskFailure, Config, FiledGroup, Layout, Router, Time};
 
 static PLACEMENT: LazyLock<Placement> = LazyLock::new(|| {
@@ -62,7 +62,7 @@ impl Outsider {
         while let Some(action) = self.router.poll_action() {
             let Action::Ask(ticket, _, question) = action else { continue };
             match (minicbor::decode(&question).unwrap(), self.placement.clone()) {
-                (Question::Execute(_, batch), _) => self.batches.push_back((ticket, batch)),
+                (Question::Execute(_, batch, _), _) => self.batches.push_back((ticket, batch)),
                 (Question::Locate { known, .. }, Some(it)) if known == Some(it.term()) => {
                     self.reply(ticket, Reply::SameTerm)
                 }
@@ -155,6 +155,63 @@ fn nothing_follows_a_write_that_was_given_up_on_until_its_session_has_been_answe
         it.serve();
         assert_eq!(it.heard(), "+OK\r\n");
     }
+}
+
+#[test]
+fn a_write_that_was_given_up_on_is_not_sent_again_with_the_rest_of_its_batch() {
+    let mut it = Outsider::new();
+    // Two reads hold up the writes, which then share a batch.
+    let story = [(2, "GET a\n", 0), (3, "GET b\n", 1000), (1, "SET seat ann\n", 5000)];
+    for (client, line, wait) in story.into_iter().chain([(4, "SET other eve\n", 5200)]) {
+        it.router.open(it.now, Handshake::unguarded(client, Router::commands()));
+        it.router.handle_input(it.now, client, line.as_bytes(), false);
+        it.poll();
+        it.wait(wait);
+    }
+    assert!(it.heard().starts_with("-INDOUBT"));
+    let (_, shared) = std::mem::take(&mut it.batches).pop_back().unwrap();
+    assert_eq!(shared.runs.len(), 2);
+
+    it.router.handle_input(it.now, 2, b"SET seat bob\n", false);
+    it.placement = Some(placement_after(|view| view.id.number += 1));
+    it.wait(500);
+    assert_eq!(it.batches.len(), 1, "a later write can be overtaken");
+    let fence = it.end(Reply::Answer(Answer::Replies(Default::default(), EraAge::default())));
+    assert_eq!((fence.session, fence.number, fence.runs.len()), (shared.session, shared.number, 0));
+    let runs = it.batches.iter().flat_map(|(_, batch)| &batch.runs);
+    let buyers = runs.map(|run| &run.requests[run.requests.len() - 3..]);
+    assert_eq!(Vec::from_iter(buyers), [b"eve", b"bob"]);
+}
+
+/// Gives a member a batch from the server `y`. The error is the pass that it asks for.
+fn offer(member: &mut Router, pass: Option<u64>) -> Result<(), u64> {
+    let batch = Batch::new(1, 1, PLACEMENT.term(), Vec::new());
+    let sender = Sender { server: "y".parse().unwrap(), pass };
+    let question = Question::Execute("g".parse().unwrap(), batch, Some(sender));
+    member.handle_question(Time::default(), 1, &encode(&question));
+    match member.poll_action() {
+        Some(Action::Submit(..)) => Ok(()),
+        Some(Action::Reply(_, reply)) => match minicbor::decode(&reply) {
+            Ok(Reply::ShowPass(pass)) => Err(pass),
+            _ => panic!("{reply:?}"),
+        },
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn no_batch_of_a_servers_earlier_process_is_taken_after_one_of_its_next() {
+    let member = &mut Outsider::new().router;
+    member.handle_summary(&"g".parse().unwrap(), Default::default());
+    let earlier = offer(member, None).unwrap_err();
+    assert_eq!(offer(member, Some(earlier)), Ok(()));
+    let next = offer(member, None).unwrap_err();
+    assert_eq!(offer(member, Some(next)), Ok(()));
+    for late in [Some(earlier), None, None, Some(earlier)] {
+        assert!(offer(member, late).is_err());
+    }
+    let renewed = offer(member, Some(next)).unwrap_err();
+    assert_eq!(offer(member, Some(renewed)), Ok(()));
 }
 
 #[test]

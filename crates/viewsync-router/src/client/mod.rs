@@ -176,6 +176,11 @@ impl Clients {
         self.change(id, |connection, stats| connection.expire(net, stats, group))
     }
 
+    pub fn awaits_whole_run(&self, id: ClientId, group: GroupId) -> bool {
+        let backlog = self.connections.get(&id).and_then(|it| it.backlogs.get(&group));
+        backlog.is_some_and(|it| it.awaits_whole_run())
+    }
+
     pub fn abandon(&mut self, net: &Net, id: ClientId, group: GroupId) {
         self.change(id, |connection, stats| connection.abandon(net, stats, group));
     }

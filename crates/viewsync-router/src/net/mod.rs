@@ -3,6 +3,7 @@
 mod allowance;
 mod directory;
 mod group;
+mod passes;
 mod paths;
 mod search;
 
@@ -13,14 +14,15 @@ use std::time::Duration;
 use allowance::{Allowance, Expense};
 pub use directory::{Directory, GroupId};
 pub use group::{Membership, Reach};
+use passes::Passes;
 use paths::{Paths, Way};
 pub use search::Goal;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
-use viewsync_replica::{Answer, Placement, Route, Term};
+use viewsync_replica::{Answer, Batch, Placement, Route, Term};
 
 use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
-use crate::wire::{Question, Reply, encode};
+use crate::wire::{Question, Reply, Sender, encode};
 use crate::{Action, AskFailure, Config, FiledServers, Layout};
 
 /// What a question was asked for.
@@ -60,6 +62,7 @@ pub struct Net {
     /// The addresses of servers that the file lacks.
     introduced: BTreeMap<Name, String>,
     paths: Paths,
+    pub passes: Passes,
     allowance: Allowance,
     searches: BTreeMap<Goal, Search>,
     /// When each lookup last ended, and whether for lack of time.
@@ -87,6 +90,7 @@ impl Net {
             servers,
             introduced,
             paths,
+            passes: Passes::default(),
             allowance: Allowance::default(),
             searches,
             looked_up,
@@ -208,6 +212,14 @@ impl Net {
         self.ask(owner, self.way_to(id), question, purpose)
     }
 
+    /// Likewise.
+    pub fn send_batch(&mut self, id: GroupId, batch: Batch) -> u64 {
+        let (group, me) = (&self.groups[id], &self.config.server);
+        let remote = group.placement().map(Placement::owner).filter(|owner| *owner != me);
+        let sender = remote.map(|it| Sender { server: me.clone(), pass: self.passes.held_for(it) });
+        self.ask_owner(id, Question::Execute(group.name.clone(), batch, sender), Purpose::Batch(id))
+    }
+
     fn ask(&mut self, to: Name, way: Way, question: Question, purpose: Purpose) -> u64 {
         let (ticket, mut first_hop) = (self.new_ticket(), to.clone());
         if to == self.config.server {
@@ -253,6 +265,9 @@ impl Net {
         let reply = reply.unwrap_or_else(Reply::Failed);
         if let Reply::Answer(Answer::Replies(..) | Answer::Happened(..)) | Reply::News(_) = reply {
             self.paths.note_batch(&asked.to, self.clock.now);
+        }
+        if let Reply::ShowPass(pass) = reply {
+            self.passes.receive(asked.to.clone(), pass);
         }
         let id = match asked.purpose {
             Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,

@@ -56,6 +56,11 @@ impl Request {
 }
 
 impl Backlog {
+    /// Whether it has a run in a batch, none of whose requests has been given up on.
+    pub fn awaits_whole_run(&self) -> bool {
+        matches!(self.sent, Some((0, _)))
+    }
+
     pub(super) fn pop(&mut self) -> Option<Request> {
         let request = self.requests.pop_front()?;
         self.encoded.advance(request.encoded_bytes as usize);
