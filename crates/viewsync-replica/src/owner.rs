@@ -75,6 +75,8 @@ struct Round {
     end: Version,
     /// When it was sealed, unless it was full or is the first of its term.
     paced_at: Option<Time>,
+    /// What settles it may then be older than a loss.
+    spans_a_pause: bool,
     /// `None` until there has been room to send it.
     decision: Option<viewsync_owners::Decision>,
 }
@@ -89,7 +91,7 @@ pub struct Owner {
     rounds: VecDeque<Round>,
     /// It runs nothing until it has applied all that it has sent, since the engine or the halt does not reflect that.
     must_catch_up: bool,
-    /// Since it began or last stood down. So every record that is in none of its rounds is settled too.
+    /// Since it began, last stood down or was paused. So every record that is in none of its rounds is settled too.
     has_settled_a_round: bool,
     /// Until then it changes nothing, and refuses writes.
     disk_full_until: Time,
@@ -108,6 +110,7 @@ impl Owner {
             apply: Apply::OnDelivery,
             end: Version(0),
             paced_at,
+            spans_a_pause: false,
             decision,
         }]
         .into();
@@ -134,6 +137,12 @@ impl Owner {
 
     pub fn submit(&mut self, token: u64, batch: Batch) {
         self.waiting.push_back((token, batch));
+    }
+
+    /// This server has been paused, so it repeats no reply until a new round has shown that the group is still there.
+    pub fn note_pause(&mut self) {
+        self.has_settled_a_round = false;
+        self.rounds.iter_mut().for_each(|round| round.spans_a_pause = true);
     }
 
     /// Where this decision's edits end, if it is the next that this owner has yet to apply.
@@ -168,7 +177,7 @@ impl Owner {
         while self.rounds.front().and_then(outcome) == Some(Ok(()))
             && let Some(round) = self.rounds.pop_front()
         {
-            self.has_settled_a_round = true;
+            self.has_settled_a_round = !round.spans_a_pause;
             if let Some(began) = round.paced_at {
                 self.batching.end_round(began, now, round.held.len() + self.open.held.len());
             }
@@ -358,7 +367,15 @@ impl Owner {
             Apply::OnDelivery
         };
         let end = state.engine.version();
-        self.rounds.push_back(Round { held, encoded, apply, end, paced_at, decision: None });
+        self.rounds.push_back(Round {
+            held,
+            encoded,
+            apply,
+            end,
+            paced_at,
+            spans_a_pause: false,
+            decision: None,
+        });
     }
 
     /// Returns whether every round that is sealed has been sent.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_owners::{Apply, Decision, Input, Network, Ownership, Policy, Receipt, Term, Update};
@@ -20,6 +21,8 @@ use crate::state::{State, Unreadable};
 
 /// The longest between polls, so that a wall clock that has jumped is noticed.
 const TICK_US: u64 = 250_000;
+/// A longer gap between two is this server's own pause.
+const PAUSE: Duration = Duration::from_micros(2 * TICK_US);
 /// A group with less room than this is reported to be full.
 const LEAST_ROOM_BYTES: usize = 128 << 10;
 
@@ -39,6 +42,7 @@ pub struct Replica {
     owner: Option<Owner>,
     is_in_minority: bool,
     has_caught_up: bool,
+    polled_at: Time,
     suspected: Option<Term>,
     /// Why the snapshot that the state came from was given up on, if it was.
     unreadable_snapshot: Option<String>,
@@ -68,6 +72,7 @@ impl Replica {
             owner: None,
             is_in_minority: false,
             has_caught_up: false,
+            polled_at: now.steady(),
             suspected: None,
             unreadable_snapshot: None,
             announced: None,
@@ -119,6 +124,9 @@ impl Replica {
     /// clock. That is now if there is more to do.
     pub fn poll(&mut self, network: &mut dyn Network, now: Moment) -> Time {
         let steady = now.steady();
+        if steady - std::mem::replace(&mut self.polled_at, steady) > PAUSE {
+            self.owner.iter_mut().for_each(Owner::note_pause);
+        }
         if let Some(term) = self.suspected.take() {
             self.ownership.suspect(network, steady, term);
         }

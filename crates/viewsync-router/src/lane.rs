@@ -197,6 +197,12 @@ impl Lane {
         let is_for = |trip: &mut Trip| trip.ticket == Some(ticket);
         let found = self.sessions.iter_mut().find_map(|it| Some((it.trip.take_if(is_for)?, it)));
         let Some((mut trip, session)) = found else { return };
+        // The group may since have lost these writes, been resumed, and sold the same seats. So it is asked again.
+        if trip.has_writes && reply.confirms() && net.clock.has_paused_since(asked_at) {
+            trip.batch.doubt();
+            (session.trip, self.stall) = (Some(Trip { ticket: None, ..trip }), None);
+            return;
+        }
         let lacked_only_a_pass = matches!(reply, Reply::ShowPass(_));
         let may_have_happened = match trip.with_local_replies(reply) {
             Reply::Answer(Answer::Replies(replies, era)) => {

@@ -14,6 +14,7 @@ use crate::feed::{Audience, Feeds, Origin, SWITCH_MASTER, Source};
 use crate::lane::Lane;
 use crate::limits::IN_HAND_BYTES;
 use crate::net::{Asker, GroupId, Membership, Net, Purpose, Reach};
+use crate::timing::TICK;
 use crate::wire::{Question, Reply};
 use crate::{Action, AskFailure, ClientId, Config, Layout, Stats};
 
@@ -33,11 +34,18 @@ pub struct Router {
     sources: BTreeMap<GroupId, Source>,
     /// The owner that each group's Sentinel clients were last told of.
     announced: BTreeMap<GroupId, Name>,
-    /// Questions that wait for a replica of this group or, with none, for the server that they were relayed to.
-    in_hand: BTreeMap<u64, (Asker, Option<GroupId>, usize)>,
+    in_hand: BTreeMap<u64, InHand>,
     /// Where its group was when each first attempt among those was submitted.
     submitted_at: BTreeMap<u64, Position>,
     in_hand_bytes: BTreeMap<Option<GroupId>, usize>,
+}
+
+/// A question that waits for a replica of this group or, with none, for the server that it was relayed to.
+struct InHand {
+    asker: Asker,
+    group: Option<GroupId>,
+    bytes: usize,
+    since: Time,
 }
 
 impl Router {
@@ -165,7 +173,7 @@ impl Router {
             self.net.set_reach(id, Reach::Loading);
         }
         self.sources.entry(id).and_modify(Source::forget);
-        let tokens = self.in_hand.iter().filter(|(_, it)| it.1 == Some(id)).map(|it| *it.0);
+        let tokens = self.in_hand.iter().filter(|(_, it)| it.group == Some(id)).map(|it| *it.0);
         for token in Vec::from_iter(tokens) {
             self.conclude(token, Answer::InDoubt);
         }
@@ -212,10 +220,15 @@ impl Router {
     pub fn handle_reply(&mut self, now: Time, ticket: u64, reply: Result<Bytes, AskFailure>) {
         self.net.clock.set(now);
         match (self.take_from_hand(ticket), reply) {
-            (Some(Asker::Remote(asker)), Ok(reply)) => {
+            (Some((asker, true)), Ok(reply))
+                if minicbor::decode(&reply).is_ok_and(|it: Reply| it.confirms()) =>
+            {
+                self.net.reply(asker, Reply::Answer(Answer::InDoubt))
+            }
+            (Some((Asker::Remote(asker), _)), Ok(reply)) => {
                 self.net.actions.push_back(Action::Reply(asker, reply))
             }
-            (Some(asker), reply) => {
+            (Some((asker, _)), reply) => {
                 self.net.reply(asker, Reply::Failed(reply.err().unwrap_or(AskFailure::NoReply)))
             }
             (None, reply) => {
@@ -290,14 +303,16 @@ impl Router {
         }
         let (token, bytes) = (self.net.new_ticket(), bytes + QUESTION_OVERHEAD_BYTES);
         *held += bytes;
-        self.in_hand.insert(token, (asker, group, bytes));
+        self.in_hand.insert(token, InHand { asker, group, bytes, since: self.net.clock.now });
         Some(token)
     }
 
-    fn take_from_hand(&mut self, token: u64) -> Option<Asker> {
-        let (asker, group, bytes) = self.in_hand.remove(&token)?;
+    /// Also says whether this server has been paused meanwhile. A confirmation may then be older than a loss, which its
+    /// asker could not tell. So that is made to ask again.
+    fn take_from_hand(&mut self, token: u64) -> Option<(Asker, bool)> {
+        let InHand { asker, group, bytes, since } = self.in_hand.remove(&token)?;
         *self.in_hand_bytes.entry(group).or_default() -= bytes;
-        Some(asker)
+        Some((asker, self.net.clock.has_paused_since(since)))
     }
 
     fn conclude(&mut self, token: u64, answer: Answer) {
@@ -305,8 +320,12 @@ impl Router {
             Some(position) => Reply::AnswerAfter(answer, position),
             None => Reply::Answer(answer),
         };
-        if let Some(asker) = self.take_from_hand(token) {
-            self.net.reply(asker, reply);
+        match self.take_from_hand(token) {
+            Some((asker @ Asker::Remote(_), true)) if reply.confirms() => {
+                self.net.reply(asker, Reply::Answer(Answer::InDoubt))
+            }
+            Some((asker, _)) => self.net.reply(asker, reply),
+            None => {}
         }
     }
 
@@ -336,6 +355,9 @@ impl Router {
     pub fn poll(&mut self, now: Time) {
         self.net.clock.set(now);
         self.net.clock.wake_at = None;
+        if !self.in_hand.is_empty() {
+            self.net.clock.wake_in(TICK);
+        }
         loop {
             self.poll_parts();
             let Net { own_questions, own_replies, has_news, .. } = &self.net;

@@ -10,6 +10,8 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// How often whatever waits is looked at.
 pub const TICK: Duration = ms(100);
+/// A longer gap between two looks is this server's own pause.
+const PAUSE: Duration = ms(300);
 
 /// How long a request is held while its group's owner answers nothing: twice what a view change may take.
 pub const TIMEOUT: Duration = ms(10_000);
@@ -57,6 +59,8 @@ pub struct Clock {
     /// The same, but it stands still while this server is paused, since replies may be waiting for it.
     /// Nothing is given up on by any other clock.
     pub running: Time,
+    /// When its latest pause ended.
+    pub woke_at: Time,
     /// The library's measure of how late other servers are.
     pub slowness: Duration,
     pub wake_at: Option<Time>,
@@ -64,8 +68,16 @@ pub struct Clock {
 
 impl Clock {
     pub fn set(&mut self, now: Time) {
-        self.running = self.running + (now - self.now).min(3 * TICK);
+        if now - self.now > PAUSE {
+            self.woke_at = now;
+        }
+        self.running = self.running + (now - self.now).min(PAUSE);
         self.now = self.now.max(now);
+    }
+
+    /// The router must have been polled at every tick since then, or idleness counts too.
+    pub fn has_paused_since(&self, time: Time) -> bool {
+        self.woke_at > time
     }
 
     /// This pause, or a longer one while other servers are slow.

@@ -63,6 +63,14 @@ pub enum Reply {
     ShowPass(#[n(0)] u64),
 }
 
+impl Reply {
+    /// Whether it says that a batch was carried out.
+    pub fn confirms(&self) -> bool {
+        let (Reply::Answer(answer) | Reply::AnswerAfter(answer, _)) = self else { return false };
+        matches!(answer, Answer::Replies(..) | Answer::Happened(..))
+    }
+}
+
 /// The server that a batch is from, since it may come through a relay.
 #[derive(Encode, Decode)]
 pub struct Sender {

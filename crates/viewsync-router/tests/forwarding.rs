@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use viewsync::owners::{Owners, Update};
 use viewsync::{Fleet, Server, View};
-use viewsync_replica::{Answer, Batch, EraAge, Placement, Route};
+use viewsync_replica::{Answer, Batch, EraAge, Output, Placement, Route};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::wire::{Lead, Question, Reply, Sender, encode};
 use viewsync_router::{Action, AskFailure, Config, FiledGroup, Layout, Router, Time};
@@ -282,8 +282,53 @@ fn a_pause_of_this_server_fails_no_request() {
     it.say("SET seat ann\n");
     it.now = it.now + Duration::from_secs(60);
     it.poll();
-    it.serve();
+    let (first, again) = (it.serve(), it.serve());
+    assert_eq!((again.session, again.number), (first.session, first.number));
     assert_eq!(it.heard(), "+OK\r\n");
+}
+
+#[test]
+fn a_confirmation_that_has_waited_out_a_pause_is_not_passed_on_after_a_loss() {
+    let mut it = Outsider::new();
+    it.say("SET seat ann\n");
+    it.now = it.now + Duration::from_secs(1);
+    let first = it.serve();
+    assert_eq!(it.heard(), "");
+    assert_eq!(it.end(Reply::Answer(Answer::Forgotten)).in_doubt_since, Some(first.term.view));
+    assert!(it.heard().starts_with("-INDOUBT"));
+}
+
+#[test]
+fn nor_does_a_relay_or_an_owner_pass_one_on() {
+    let (group, name) = ("g".parse().unwrap(), |name: &str| name.parse().unwrap());
+    let batch = Batch::new(1, 1, PLACEMENT.term(), Vec::new());
+    let execute = encode(&Question::Execute(name("g"), batch, None));
+    let relay = encode(&Question::Relay(name("a"), execute.clone()));
+    for (question, is_paused) in
+        [(&execute, true), (&relay, true), (&execute, false), (&relay, false)]
+    {
+        let Outsider { mut router, mut now, .. } = Outsider::new();
+        router.handle_summary(&group, Default::default());
+        router.handle_question(now, 1, question);
+        let (action, end) = (router.poll_action().unwrap(), now + Duration::from_secs(1));
+        while now < end {
+            router.poll(now);
+            now = router.deadline().filter(|_| !is_paused).unwrap_or(end);
+        }
+        router.poll(now);
+        let sold = Answer::Replies(Default::default(), EraAge::default());
+        match action {
+            Action::Submit(_, token, _) => {
+                router.handle_replica(&group, Output::Answer(token, sold))
+            }
+            Action::Ask(ticket, ..) => {
+                router.handle_reply(now, ticket, Ok(encode(&Reply::Answer(sold))))
+            }
+            other => panic!("{other:?}"),
+        }
+        let Some(Action::Reply(1, reply)) = router.poll_action() else { panic!("no reply") };
+        assert_eq!(minicbor::decode::<Reply>(&reply).unwrap().confirms(), !is_paused);
+    }
 }
 
 #[test]
