@@ -71,7 +71,7 @@ impl Call {
         self.reply.bytes.clear();
         self.reply.bytes.shrink_to(KEPT_BUFFER_BYTES);
         self.reply.protocol = context.protocol;
-        self.budget.begin(context.time_limit);
+        self.budget.begin(context);
         self.random = fastrand::Rng::with_seed(context.seed ^ self.random.u64(..));
         self.unsealed_before = self.unsealed_bytes();
         let (edits, causes) = (self.edits.len(), self.causes.len());

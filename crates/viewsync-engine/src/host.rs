@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::Protocol;
 
+/// The work of one request. A step is one instruction of Lua, or up to about 10 ns of anything else.
+pub const MAX_STEPS: usize = 10_000_000;
+
 /// What comes with each request.
 #[derive(Debug, Clone, Copy)]
 pub struct Context {
@@ -21,6 +24,8 @@ pub struct Context {
     /// How long the request may run, by [`Host::stopwatch`]. Undoing it can take as long again, so keep this
     /// below half of the time after which a silent member is evicted.
     pub time_limit: Duration,
+    /// How much work it may do, in steps of up to about 10 ns. Some commands pay beforehand, and cannot be timed.
+    pub step_limit: usize,
     /// Any number, which comes back in the [effects](crate::effects) of this request. It is for `NOLOOP`.
     pub author: Option<u64>,
 }
@@ -36,6 +41,7 @@ impl Context {
             max_memory_bytes: 1 << 30,
             author: None,
             time_limit: Duration::from_millis(80),
+            step_limit: MAX_STEPS,
         }
     }
 }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Host;
 use crate::error::{Error, Result};
+use crate::host::{Context, Host, MAX_STEPS};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 8 << 10;
@@ -18,8 +18,6 @@ pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// The most that a running script may add to Lua's heap, garbage included.
 pub const MAX_SCRIPT_MEMORY_BYTES: usize = 32 << 20;
 
-/// The work of one request. A step is one instruction of Lua, or up to about 10 ns of anything else.
-const MAX_STEPS: usize = 10_000_000;
 /// A request of fewer steps never reads the stopwatch.
 const STEPS_PER_CHECK: usize = 20_000;
 const SHORT_STEPS: usize = MAX_STEPS / 50;
@@ -49,6 +47,7 @@ pub const OUT_OF_MEMORY: Error =
 pub struct Budget {
     host: Arc<dyn Host>,
     time_limit: Duration,
+    step_limit: usize,
     time_used: Duration,
     last_reading: Option<Duration>,
     steps: usize,
@@ -64,6 +63,7 @@ impl Budget {
         Budget {
             host,
             time_limit,
+            step_limit: MAX_STEPS,
             time_used,
             last_reading,
             steps,
@@ -73,9 +73,10 @@ impl Budget {
         }
     }
 
-    pub fn begin(&mut self, time_limit: Duration) {
+    pub fn begin(&mut self, context: &Context) {
         (self.time_used, self.last_reading, self.steps, self.refusal) = Default::default();
-        (self.time_limit, self.next_check) = (time_limit, STEPS_PER_CHECK);
+        (self.time_limit, self.step_limit) = (context.time_limit, context.step_limit);
+        self.next_check = STEPS_PER_CHECK;
     }
 
     pub fn spend(&mut self, steps: usize) -> Result {
@@ -90,7 +91,7 @@ impl Budget {
         // One long lap may be the server's own pause, for which a short request should not be refused.
         self.time_used +=
             if self.steps < SHORT_STEPS { lap.min(self.time_limit / 4 * 3) } else { lap };
-        if self.steps > MAX_STEPS || self.time_used > self.time_limit {
+        if self.steps > self.step_limit || self.time_used > self.time_limit {
             self.has_timed_out |= self.refusal.is_none();
             return Err(self.refuse(TOO_MUCH_WORK));
         }

@@ -20,6 +20,7 @@ const TIME_PER_REQUEST: Duration = Duration::from_micros(4);
 const QUICK_REQUESTS_UNTIMED: usize = 16;
 /// With this for its time limit, a request that needs more is not refused, but put off.
 pub const BRIEF: Duration = Duration::from_micros(300);
+pub const BRIEF_STEPS: usize = 200_000;
 
 /// What has come of a batch, beside the edits in the engine.
 pub struct Executed {

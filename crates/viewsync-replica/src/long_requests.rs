@@ -2,6 +2,7 @@
 //!
 //! While one request runs, nothing else moves on its server, and an answer takes many moves. So a long one is followed
 //! by a *rest* of half as long, in which any other that is not brief is put off. Its router sends it again at once.
+//! Sessions then have their turns in order. One that comes too late for its turn has it when it comes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use viewsync_proto::Time;
 const LONG_BATCH: Duration = Duration::from_millis(20);
 const LONGEST_REST: Duration = Duration::from_millis(40);
 const MOST_IN_LINE: usize = 256;
+const MISSED_TURN_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct LongRequests {
@@ -20,24 +22,57 @@ pub struct LongRequests {
     kept_until: Time,
     /// Sessions that have had a request put off.
     line: VecDeque<u64>,
+    /// Those whose turn another has taken, and when.
+    missed: Vec<(u64, Time)>,
 }
 
 impl LongRequests {
     pub fn may_run(&self, now: Time, session: u64) -> bool {
         let is_next = self.line.front().is_none_or(|it| *it == session);
-        now >= if is_next { self.rests_until } else { self.kept_until }
+        self.missed.iter().any(|it| it.0 == session)
+            || now >= if is_next { self.rests_until } else { self.kept_until }
     }
 
+    /// Only a batch that had its turn begins a rest, or a request that is slow to put off would put itself off for ever.
     pub fn note_batch(&mut self, began: Time, session: u64, took: Duration, has_put_off: bool) {
-        if took >= LONG_BATCH {
+        if took >= LONG_BATCH && self.may_run(began, session) {
             let rest = (took / 2).min(LONGEST_REST);
             (self.rests_until, self.kept_until) = (began + took + rest, began + took + 2 * rest);
-            self.line.pop_front();
+            if self.missed.iter().all(|it| it.0 != session) {
+                self.missed.extend(self.line.pop_front().map(|next| (next, began)));
+            }
+            self.missed.retain(|it| it.0 != session && began - it.1 < MISSED_TURN_LASTS);
         }
         if has_put_off && self.line.len() < MOST_IN_LINE && !self.line.contains(&session) {
             self.line.push_back(session);
         }
     }
+}
+
+#[test]
+fn a_request_that_is_slow_to_put_off_gets_its_turn() {
+    let (mut long, mut now, mut turns) = <(LongRequests, Time, u32)>::default();
+    for _ in 0..3 {
+        let may_run = long.may_run(now, 0);
+        long.note_batch(now, 0, 2 * LONG_BATCH, !may_run);
+        (now, turns) = (now + 2 * LONG_BATCH, turns + u32::from(may_run));
+    }
+    assert_eq!(turns, 2);
+}
+
+/// A distant router's batch comes during each long run, and so is looked at when each rest begins.
+#[test]
+fn a_session_that_only_ever_asks_in_a_rest_gets_its_turn() {
+    let (mut long, mut now) = <(LongRequests, Time)>::default();
+    let has_its_turn = |_| {
+        long.note_batch(now, 0, 2 * LONGEST_REST, false);
+        now = now + 2 * LONGEST_REST;
+        let may_run = long.may_run(now, 1);
+        long.note_batch(now, 1, Duration::ZERO, !may_run);
+        now = now + 2 * LONGEST_REST;
+        may_run
+    };
+    assert_eq!([0, 1].map(has_its_turn), [false, true]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
 use crate::batch::{Answer, Batch, Outcome, Replies};
 use crate::batching::Batching;
-use crate::execution::{BRIEF, Executed, Execution};
+use crate::execution::{BRIEF, BRIEF_STEPS, Executed, Execution};
 use crate::format::{self, Decision, Order, Record};
 use crate::group_time::{GroupTime, Moment};
 use crate::interface::Output;
@@ -308,7 +308,7 @@ impl Owner {
     fn execute(&mut self, turn: &mut Turn, mut context: Context, batch: &Batch) -> Executed {
         let now = turn.now.steady();
         if !self.long_requests.may_run(now, batch.session) {
-            context.time_limit = BRIEF;
+            (context.time_limit, context.step_limit) = (BRIEF, BRIEF_STEPS);
         }
         let is_disk_full = now < self.disk_full_until;
         let executed =
