@@ -66,7 +66,6 @@ pub struct Handshake {
     server: &'static str,
     id: u64,
     name: Option<Bytes>,
-    library: Bytes,
     wrong_tokens: u32,
     standing: Standing,
     is_operator: bool,
@@ -96,7 +95,6 @@ impl Handshake {
             server: "redis",
             id,
             name: None,
-            library: Bytes::new(),
             wrong_tokens: 0,
             standing: Standing::Stranger,
             is_operator: false,
@@ -128,11 +126,6 @@ impl Handshake {
     /// What `CLIENT ID` answers.
     pub fn id(&self) -> u64 {
         self.id
-    }
-
-    /// What the client has said that it is, with `CLIENT SETINFO LIB-NAME`.
-    pub fn library(&self) -> &[u8] {
-        &self.library
     }
 
     /// Whether it has given a token, or needs none.
@@ -283,10 +276,6 @@ impl Handshake {
             (b"id", []) => Value::Integer(self.id as i64),
             (b"getname", []) => self.name.clone().map_or(Value::Null, Value::Bulk),
             (b"setname", [name]) => self.set_name(name).err().unwrap_or(Value::OK),
-            (b"setinfo", [what, name]) if what.eq_ignore_ascii_case(b"lib-name") => {
-                self.library = Bytes::copy_from_slice(&name[..name.len().min(MAX_NAME_BYTES)]);
-                Value::OK
-            }
             (b"setinfo", [_, _]) => Value::OK,
             _ => unknown("subcommand", verb),
         }

@@ -7,6 +7,7 @@ use viewsync_engine::{COMMANDS, Command};
 /// Each is twice the last, from an eighth of a millisecond to 16 s, and then there is one for the rest.
 const BUCKETS: usize = 19;
 const FIRST_BUCKET_US: u64 = 125;
+const REASON_BYTES: usize = 256;
 /// A script can make up any code, so one that is not listed counts as the last.
 const ERRORS: [&str; 18] = [
     "BUSY",
@@ -34,6 +35,8 @@ const ERRORS: [&str; 18] = [
 pub struct Stats {
     commands: Vec<CommandStats>,
     errors: [u64; ERRORS.len()],
+    /// Why the latest `CLUSTERDOWN` was answered.
+    pub(crate) last_clusterdown: String,
 }
 
 /// One command's counts.
@@ -51,6 +54,7 @@ impl Default for Stats {
         Stats {
             commands: vec![CommandStats::default(); COMMANDS.len()],
             errors: Default::default(),
+            last_clusterdown: String::new(),
         }
     }
 }
@@ -69,6 +73,18 @@ impl Stats {
     pub(crate) fn of(&mut self, command: &'static Command) -> &mut CommandStats {
         let offset = std::ptr::from_ref(command).addr() - COMMANDS.as_ptr().addr();
         &mut self.commands[offset / size_of::<Command>()]
+    }
+
+    /// Takes the reason off a `CLUSTERDOWN`, and keeps it for `INFO`.
+    ///
+    /// In Redis that error and `LOADING` mean that the server is carrying nothing out, so libraries take them as leave
+    /// to resend a whole pipeline. Here the rest of it may have run, or may only be about to arrive. No library
+    /// resends for the bare word.
+    pub(crate) fn keep_reason<'a>(&mut self, reply: &'a [u8]) -> &'a [u8] {
+        let Some(reason) = reply.strip_prefix(b"-CLUSTERDOWN ") else { return reply };
+        let reason = &reason[..reason.len().min(REASON_BYTES)];
+        self.last_clusterdown = String::from_utf8_lossy(reason.trim_ascii_end()).into();
+        b"-CLUSTERDOWN\r\n"
     }
 
     pub(crate) fn note_reply(&mut self, reply: &[u8]) {

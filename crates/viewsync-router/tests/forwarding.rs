@@ -234,7 +234,9 @@ fn an_outsider_refuses_nothing_that_arrives_once_the_majority_is_back() {
     for wait in [1200, 200] {
         it.say("SET seat ann\n");
         it.wait(wait);
-        assert!(it.heard().starts_with("-CLUSTERDOWN no majority"));
+        assert_eq!(it.heard(), "-CLUSTERDOWN\r\n");
+        it.say("INFO\n");
+        assert!(it.heard().contains("last_clusterdown:no majority"));
     }
     it.is_minority = false;
     it.say("SET seat bob\n");

@@ -135,7 +135,7 @@ fn a_group_with_no_room_refuses_writes_and_goes_on_once_there_is_room() {
     // A new owner must take over with no room.
     sale.crash();
     (0..3).for_each(|server| sale.fleet.restart(server));
-    // One server may have been left out, and then answers LOADING.
+    // One server may have been left out, and then answers CLUSTERDOWN.
     let reads = |server: &usize| sale.fleet.client(*server).say("EXISTS seat:0") == ":1";
     eventually("a read at two members", || (0..3).filter(reads).count() >= 2);
 

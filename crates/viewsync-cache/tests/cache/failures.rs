@@ -106,7 +106,7 @@ fn a_server_outside_a_group_notices_by_itself_that_the_majority_is_back() {
     outsider.transcript("SET seat ann => OK");
     [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
     fleet.until([0], "state=minority");
-    outsider.transcript("GET seat => CLUSTERDOWN no majority...");
+    assert!(outsider.why_down("GET seat").starts_with("no majority"));
     // News of the fleet, such as a reload or a restart, interrupts its search for a view.
     for spare in 0..5 {
         fleet.reload([3], &format!("{THREE}\ngroups.g.app.max_memory_mib = {}", 100 + spare));
@@ -223,7 +223,7 @@ fn two_primaries_stop_selling_when_they_meet_and_the_one_that_is_kept_halts() {
     fleet.until(0..3, "state=loading");
     std::thread::scope(|scope| {
         for mut client in (0..3).map(|server| fleet.client(server)) {
-            scope.spawn(move || client.transcript("SET seat bob NX => LOADING..."));
+            scope.spawn(move || client.transcript("SET seat bob NX => CLUSTERDOWN..."));
         }
     });
 

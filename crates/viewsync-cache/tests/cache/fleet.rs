@@ -436,6 +436,14 @@ impl Client {
         show(self.0.recv_response())
     }
 
+    /// The command must get `CLUSTERDOWN`, and nobody else one for another reason.
+    #[track_caller]
+    pub fn why_down(&mut self, line: &str) -> String {
+        assert_eq!(self.say(line), "CLUSTERDOWN ");
+        let info = self.say("INFO");
+        info.lines().find_map(|it| it.strip_prefix("last_clusterdown:")).unwrap().into()
+    }
+
     /// Checks lines of the form `COMMAND => REPLY`. A reply that ends in `...` need only start so.
     #[track_caller]
     pub fn transcript(&mut self, lines: &str) {

@@ -54,7 +54,7 @@ fn a_server_stops_asking_after_a_group_with_no_majority_when_its_clients_do() {
     // Both stop first. If one outlived the other, they could leave s3 as half of a view of two, and
     // the group would come back with nothing lost.
     fleet.destroy_states(4..6);
-    fleet.client(0).transcript("GET 1:seat => CLUSTERDOWN no majority...");
+    assert!(fleet.client(0).why_down("GET 1:seat").starts_with("no majority"));
     assert_stays_unconnected(&fleet, 0..4);
 
     // What it last heard must not be held against the next request.

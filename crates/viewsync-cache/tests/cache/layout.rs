@@ -203,8 +203,10 @@ fn a_group_keeps_its_part_of_a_prefix_and_can_move_when_the_other_part_has_been_
     start_the_rest(&mut fleet, moved);
     fleet.reload(0..3, &format!("auto_init = false\n{moved}"));
     fleet.until(3..6, "group_g:state=serving");
-    let homeless = "CLUSTERDOWN this key's group is not in the fleet file, and cannot be found";
-    assert_eq!(fleet.sell(3, "bob"), [homeless, "ann"]);
+    let homeless =
+        "last_clusterdown:this key's group is not in the fleet file, and cannot be found";
+    assert_eq!(fleet.sell(3, "bob"), ["CLUSTERDOWN ", "ann"]);
+    assert!(fleet.client(3).say("INFO").contains(homeless));
 }
 
 #[test]

@@ -11,7 +11,7 @@ fn start_with_two_files(first: &str, second: &str) -> Fleet {
     fleet.restart(1);
     std::thread::scope(|scope| {
         for mut client in [0, 1].map(|server| fleet.client(server)) {
-            scope.spawn(move || client.transcript("SET seat ann NX => LOADING..."));
+            scope.spawn(move || client.transcript("SET seat ann NX => CLUSTERDOWN..."));
         }
     });
     assert!(fleet.get(0, "/status").contains("file_differs"));

@@ -103,10 +103,8 @@ fn a_server_follows_a_group_to_servers_that_its_file_has_never_heard_of() {
     // Now there is nobody left to tell it.
     std::fs::write(fleet.dir.path().join("fleet.toml"), old_file).unwrap();
     fleet.restart(3);
-    let lost = "LOADING this server cannot find group g running";
-    // Only a pipeline's last command can have that code, and its first has no message.
-    let beside = lost.replace("LOADING", "CLUSTERDOWN");
-    assert_eq!(fleet.sell(3, "bob"), ["CLUSTERDOWN ", &beside, lost]);
+    assert_eq!(fleet.sell(3, "bob"), ["CLUSTERDOWN "]);
+    assert_eq!(fleet.client(3).why_down("GET seat"), "this server cannot find group g running");
 }
 
 #[test]

@@ -102,9 +102,7 @@ fn groups_that_have_not_been_seen_and_do_not_answer_do_not_add_up_their_waits() 
         let (mut client, began) = (fleet.client(0), Instant::now());
         let replies = client.pipeline(commands);
         assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
-        let (last, others) = replies.split_last().unwrap();
-        assert!(last.starts_with("LOADING"), "{replies:?}");
-        assert!(others.iter().all(|reply| reply.starts_with("CLUSTERDOWN")), "{replies:?}");
+        assert!(replies.iter().all(|reply| reply == "CLUSTERDOWN "), "{replies:?}");
     }
 }
 

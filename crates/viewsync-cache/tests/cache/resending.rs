@@ -37,8 +37,9 @@ fn an_error_for_one_group_does_not_invite_a_client_to_repeat_its_writes_to_anoth
         assert!(!is_resent(&replies), "{replies:?}");
     }
     // A long pipeline's first commands are answered before its last arrive.
-    fleet.client(0).transcript("DECR left => :-5 \n GET s:ann => CLUSTERDOWN this server...");
-    fleet.client(0).transcript("GET left => -5 \n SET s:ann 1 => LOADING this server...");
+    fleet.client(0).transcript("DECR left => :-5 \n GET s:ann => CLUSTERDOWN...");
+    let why = fleet.client(0).why_down("SET s:ann 1");
+    assert_eq!(why, "this server cannot find group sessions running");
 }
 
 #[test]
@@ -48,8 +49,8 @@ fn nor_does_the_error_for_a_group_that_is_out_of_reach() {
     let reads = ["GET left", "GET s:ann"];
     eventually("both groups to serve", || fleet.client(0).pipeline(reads) == ["nil"; 2]);
     fleet.kill(1);
-    let refusal = "CLUSTERDOWN no majority of group sessions can be reached";
-    eventually("a refusal", || fleet.client(0).say("GET s:ann") == refusal);
+    let refusal = "no majority of group sessions can be reached";
+    eventually("a refusal", || fleet.client(0).why_down("GET s:ann") == refusal);
     assert_eq!(fleet.client(0).pipeline(["GET s:ann", "DECR left"]), ["CLUSTERDOWN ", ":-1"]);
 }
 
@@ -59,7 +60,7 @@ fn a_pipeline_whose_end_arrives_after_its_first_error_is_not_resent() {
     fleet.client(0).transcript(
         "CLIENT SETINFO LIB-NAME redis-py => OK
          CLIENT SETINFO LIB-VER 8.2.1 => OK
-         GET s:ann => CLUSTERDOWN this server...
+         GET s:ann => CLUSTERDOWN...
          DECR left => :-1",
     );
     let mut go_redis = fleet.client(0);
@@ -71,8 +72,7 @@ fn a_pipeline_whose_end_arrives_after_its_first_error_is_not_resent() {
 
 /// To the server this is no different from a client that has read the error, and has gone on.
 #[test]
-#[should_panic(expected = "a pipeline in which a write has happened is resent")]
-fn known_issue_a_late_pipeline_of_a_library_that_hides_its_name_is_not_resent() {
+fn a_late_pipeline_of_a_library_that_hides_its_name_is_not_resent() {
     let fleet = with_one_group_missing();
     let mut client = fleet.client(0);
     let replies = ["GET s:ann", "DECR left"].map(|part| client.say(part));

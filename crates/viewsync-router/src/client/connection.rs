@@ -94,8 +94,6 @@ pub struct Connection {
     pub queued_bytes: usize,
     pub unanswered_bytes: usize,
     pub unanswered_writes: usize,
-    /// All of its writes but those that are known to have been refused.
-    pub possible_writes: u64,
     pub last_slot: u64,
     pub last_group: Option<GroupId>,
 
@@ -114,7 +112,7 @@ impl Connection {
         let (stage, input, parser, held, held_since, lag, read_at, written_at) = Default::default();
         let (slow_lookup_at, deadline_ms, backlogs, outbox, queued_bytes, unanswered_bytes) =
             Default::default();
-        let (unanswered_writes, possible_writes, last_slot, last_group) = Default::default();
+        let (unanswered_writes, last_slot, last_group) = Default::default();
         let (transaction, listening, counted, is_woken, has_unread) = Default::default();
         Connection {
             handshake,
@@ -133,7 +131,6 @@ impl Connection {
             queued_bytes,
             unanswered_bytes,
             unanswered_writes,
-            possible_writes,
             last_slot,
             last_group,
             transaction,
@@ -158,10 +155,6 @@ impl Connection {
             writable: self.outbox.writable_bytes,
             held: self.outbox.held_bytes,
         }
-    }
-
-    pub fn has_unstarted_input(&self) -> bool {
-        self.held.is_some() || self.lag.is_behind || self.parser.is_inside_a_command(&self.input)
     }
 
     pub fn receive(&mut self, input: &[u8], is_behind: bool, now: Time) {
@@ -251,7 +244,7 @@ impl Connection {
         let mut encoded = BytesMut::new();
         reply.encode(self.handshake.protocol, &mut encoded);
         cx.stats.note_reply(&encoded);
-        self.outbox.push(&encoded);
+        self.outbox.push(cx.stats.keep_reason(&encoded));
     }
 
     /// For a command that must follow all earlier ones.
@@ -285,7 +278,6 @@ impl Connection {
             arrived: self.lag.arrived,
             started: cx.net.clock.now,
             writes,
-            is_first: self.outbox.is_next(self.last_slot),
         }
     }
 
@@ -310,7 +302,6 @@ impl Connection {
         self.queued_bytes += request.memory_bytes();
         self.unanswered_bytes += request.sent_bytes as usize;
         self.unanswered_writes += usize::from(request.writes);
-        self.possible_writes += u64::from(request.writes);
         self.last_group = Some(id);
     }
 }

@@ -133,12 +133,14 @@ impl Group {
         let group = &self.name;
         match self.reach {
             Reach::Loading | Reach::CutOff if self.agreed.is_none() => {
-                format!("LOADING this server cannot find group {group} running")
+                format!("CLUSTERDOWN this server cannot find group {group} running")
             }
             Reach::Minority | Reach::CutOff => {
                 format!("CLUSTERDOWN no majority of group {group} can be reached")
             }
-            Reach::Loading => format!("LOADING this server has not caught up with group {group}"),
+            Reach::Loading => {
+                format!("CLUSTERDOWN this server has not caught up with group {group}")
+            }
             Reach::Owner(_) => format!("CLUSTERDOWN the key's owner in {group} does not answer"),
         }
     }

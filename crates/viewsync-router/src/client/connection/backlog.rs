@@ -37,8 +37,6 @@ pub struct Request {
     pub arrived: Time,
     pub started: Time,
     pub writes: bool,
-    /// Every earlier command had been answered, so it may begin a pipeline.
-    pub is_first: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -146,32 +144,9 @@ impl Connection {
         let reply = match request.kind {
             Kind::Order if was_sent => ORDER_IN_DOUBT.into(),
             _ if was_sent && request.writes => IN_DOUBT.into(),
-            _ => {
-                self.possible_writes -= u64::from(request.writes);
-                self.word_refusal(&request, &net.groups[id].unavailable()).into_bytes()
-            }
+            _ => format!("-{}\r\n", net.groups[id].unavailable()).into_bytes(),
         };
         self.finish(net, stats, id, request, &reply);
-    }
-
-    /// In Redis, `LOADING` and `CLUSTERDOWN` mean that the server is carrying nothing out, so some clients take
-    /// them as leave to resend a whole pipeline. Here they concern one key's group, and the others go on.
-    ///
-    /// The rest of a pipeline may arrive only after an error has left. So a library that is known to resend never
-    /// gets the words that it resends on. Other clients get them when nothing that has arrived could be repeated.
-    fn word_refusal(&self, request: &Request, error: &str) -> String {
-        let is_followed = self.last_slot > request.slot || self.has_unstarted_input();
-        let may_be_followed_in =
-            |library: &[u8]| is_followed || self.handshake.library().starts_with(library);
-        match error.strip_prefix("LOADING") {
-            // go-redis resends a pipeline whose first reply is either word and then a space.
-            _ if request.is_first && may_be_followed_in(b"go-redis") => "-CLUSTERDOWN\r\n".into(),
-            // redis-py resends one with `LOADING` anywhere.
-            Some(why) if may_be_followed_in(b"redis-py") || self.possible_writes > 0 => {
-                format!("-CLUSTERDOWN{why}\r\n")
-            }
-            _ => format!("-{error}\r\n"),
-        }
     }
 
     pub(super) fn finish(
@@ -195,6 +170,6 @@ impl Connection {
         }
         self.listening.end_reads(id, request.slot, net.groups[id].answer_is_after);
         stats.note_reply(reply);
-        self.outbox.fill(request.slot, request.part, reply);
+        self.outbox.fill(request.slot, request.part, stats.keep_reason(reply));
     }
 }

@@ -101,7 +101,7 @@ impl Connection {
             "refill" => self.refill(cx, args)?,
             "pubsub" => describe_topics(cx, args[0], &args[1..])?,
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
-            "info" => Value::bulk(info(cx.net, cx.others.len() + 1)),
+            "info" => Value::bulk(info(cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown)),
             "config" => config(cx.feeds, args[0], &args[1..])?,
             "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
             "cluster" => return fail("ERR This instance has cluster support disabled"),
@@ -176,7 +176,7 @@ fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {
     }
 }
 
-fn info(net: &Net, clients: usize) -> String {
+fn info(net: &Net, clients: usize, last_clusterdown: &str) -> String {
     let (mut groups, mut loading, mut used) = (String::new(), 0, 0);
     for group in net.groups.all() {
         let Some(membership) = &group.membership else { continue };
@@ -205,7 +205,8 @@ fn info(net: &Net, clients: usize) -> String {
          server_name:{}\r\nprocess_id:{}\r\n\r\n# Clients\r\nconnected_clients:{clients}\r\n\r\n\
          # Persistence\r\nloading:{}\r\n\r\n# Memory\r\nused_memory:{used}\r\nmaxmemory_policy:noeviction\r\n\r\n\
          # Replication\r\nrole:master\r\nconnected_slaves:0\r\n\r\n\
-         # Cluster\r\ncluster_enabled:0\r\n\r\n# Groups\r\n{groups}",
+         # Cluster\r\ncluster_enabled:0\r\nlast_clusterdown:{last_clusterdown}\r\n\r\n\
+         # Groups\r\n{groups}",
         env!("CARGO_PKG_VERSION"),
         net.config.server,
         net.config.process_id,
