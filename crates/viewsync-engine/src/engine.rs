@@ -131,17 +131,21 @@ impl Engine {
     /// the next decision. The owner calls this, between other work, until it gives 0.
     pub fn expire(&mut self, context: &Context) -> usize {
         let before = self.key_count();
-        let batch =
-            self.call.atomically(&Context { time_limit: Duration::MAX, ..*context }, |call| {
-                let now_ms = context.expired_before_ms;
-                while call.written_bytes() < EXPIRY_BATCH_BYTES && call.keys.has_due(now_ms) {
-                    let due = call.keys.longest_due(now_ms);
-                    due.iter()
-                        .try_for_each(|entry| call.edit(Edit::Expire { key: entry.key() }))?;
-                }
-                Ok(())
-            });
-        batch.expect("a batch is far within every limit");
+        let (now_ms, context) =
+            (context.expired_before_ms, Context { time_limit: Duration::MAX, ..*context });
+        let most_bytes = self.unsealed_bytes() + EXPIRY_BATCH_BYTES;
+        // Each key is a request of its own, so no number or size of them can pass a request's limits.
+        while self.unsealed_bytes() < most_bytes {
+            let count = self.key_count();
+            for entry in self.call.keys.longest_due(now_ms) {
+                let _ = self
+                    .call
+                    .atomically(&context, |call| call.edit(Edit::Expire { key: entry.key() }));
+            }
+            if self.key_count() == count {
+                break;
+            }
+        }
         before - self.key_count()
     }
 

@@ -57,7 +57,7 @@ impl Contents {
         self.deadlines.first_order()
     }
 
-    /// Some of the entries whose time is up, longest overdue first.
+    /// A few of the entries whose time is up, longest overdue first. A client can give any number the same order.
     pub fn longest_due(&self, now_ms: u64) -> Vec<Entry> {
         let earliest = self.deadlines.range(0..self.deadlines.len().min(PREFETCH_BATCH));
         let mut due = Vec::from_iter(earliest.take_while(|(at, _)| *at < now_ms));
@@ -69,7 +69,7 @@ impl Contents {
                 self.entries.range(alike).take_while(move |it| it.0 == order).map(|it| &it.1);
             alike.filter(move |entry| entry.deadline_ms() == Some(at)).cloned()
         };
-        due.into_iter().flat_map(entries_of).collect()
+        due.into_iter().flat_map(entries_of).take(PREFETCH_BATCH).collect()
     }
 
     pub fn insert(&mut self, place: Place, new: Entry) {

@@ -70,3 +70,29 @@ fn many_keys_that_expire_together_free_their_room_in_small_decisions() {
         );
     }
 }
+
+/// Half a word that equals xxh3's public secret is multiplied by zero, and the other half is only added.
+fn colliding_key(number: u32) -> Vec<u8> {
+    let mut key = vec![b'k'; 8 << 10];
+    key[..8].copy_from_slice(&[[0xb8, 0xfe, 0x6c, 0x39], number.to_le_bytes()].concat());
+    key[64..72]
+        .copy_from_slice(&[[0x7c, 0x01, 0x81, 0x2c], (100_000 - number).to_le_bytes()].concat());
+    key
+}
+
+#[test]
+fn more_keys_with_one_hash_than_a_request_may_write_expire_in_small_decisions() {
+    let (mut first, mut next) = (Member::new(), Member::new());
+    for number in 0..1600 {
+        first
+            .engine
+            .execute(&first.context, &[&b"SET"[..], &colliding_key(number), b"v", b"PX", b"1"]);
+        next.engine.apply(&first.decide()).unwrap();
+    }
+    let page = first.engine.execute(&first.context, &[&b"SCAN"[..], b"0", b"TYPE", b"set"]);
+    assert_eq!(page, b"*2\r\n$1\r\n0\r\n*0\r\n", "one page covers them only if they have one hash");
+    while next.engine.expire(&Context::at(NOW_MS + 1000)) > 0 {
+        assert!(next.decide().len() < 1 << 20);
+    }
+    assert_eq!(next.engine.key_count(), 0);
+}
