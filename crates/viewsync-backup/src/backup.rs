@@ -1,27 +1,23 @@
 //! `viewsync-cache backup`.
 
+use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use viewsync::Name;
 use viewsync_ops::{Client, GroupOverview, Health, Overview, few, print_line, size};
 
-use crate::file::{Reader, Record, Writer};
-use crate::progress::Progress;
-use crate::source::{Page, Request};
+use crate::fetch::Fetch;
+use crate::file::{Header, Reader, Record, Writer};
 use crate::target::Target;
-
-/// Time for a group to replace an owner that has just failed.
-const BEGIN_WITHIN: Duration = Duration::from_secs(10);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// The arguments of `backup`.
 #[derive(Debug, clap::Args)]
 pub struct Backup {
-    /// The file to write. An earlier backup there is replaced once the new one is whole, unless a group is halted
+    /// The file to write. An earlier backup there is replaced once the new one is whole, unless it has something that the new one lacks
     file: PathBuf,
     /// The groups to copy [default: all]
     groups: Vec<Name>,
@@ -33,11 +29,9 @@ impl Backup {
     /// After an error, any earlier file is as it was.
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, shown) = (self.target.client()?, self.file.display());
-        let replaces = self.file.metadata().is_ok_and(|it| !it.is_file() || it.len() > 0);
-        if replaces {
-            Reader::open(&self.file).with_context(|| format!("will not replace {shown}"))?;
-        }
-        let groups = self.choose(&client).await?;
+        let (groups, lacks) = self.choose(&client).await?;
+        let will_not_replace = || format!("will not replace {shown}");
+        let earlier = self.check_earlier(&client, &groups).with_context(will_not_replace)?;
         let path = self.file.canonicalize().or_else(|_| std::path::absolute(&self.file))?;
         let dir = path.parent().context("that is not a file's name")?;
         let cannot_write = || format!("cannot write {shown}");
@@ -45,48 +39,95 @@ impl Backup {
         let draft = draft.with_context(cannot_write)?;
 
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let mut writer =
-            Writer::new(BufWriter::new(&draft), client.fleet().cluster().clone(), now_ms)?;
-        let mut halted = Vec::new();
+        let header = Header::new(client.fleet().cluster().clone(), now_ms, lacks.clone());
+        let mut writer = Writer::new(BufWriter::new(&draft), &header)?;
         for group in &groups {
             let (name, copied) = (&group.group, copy(&client, group, &mut writer).await);
             let is_halted =
                 copied.with_context(|| format!("cannot copy {name}, so nothing was written"))?;
             ensure!(
-                !(is_halted && replaces),
+                !(is_halted && earlier.is_some()),
                 "will not replace {shown}, since {name} is halted and may have lost keys that only \
                  that file has: restore from it, or give another name"
             );
-            halted.push(is_halted);
         }
         writer.finish().and_then(|()| draft.as_file().sync_all()).with_context(cannot_write)?;
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
+        ensure!(
+            self.earlier().with_context(will_not_replace)?.map(|it| it.header) == earlier,
+            "will not replace {shown}, since it has changed while this backup was taken"
+        );
         let bytes = draft.persist(&path).with_context(cannot_write)?.metadata()?.len();
         File::open(dir)?.sync_all().with_context(cannot_write)?;
 
-        for (GroupOverview { group, .. }, is_halted) in groups.iter().zip(halted) {
-            let doubt = if is_halted { ", but it is halted and may lack some" } else { "" };
-            print_line(format!("{group}: {} keys{doubt}", held[group].keys));
+        for (group, it) in held {
+            let doubt = if it.was_halted { ", but it is halted and may lack some" } else { "" };
+            print_line(format!("{group}: {} keys{doubt}", it.keys));
+        }
+        if !lacks.is_empty() {
+            print_line(format!("not copied: {}", few(lacks, 8)));
         }
         print_line(format!("wrote and checked {shown} ({})", size(bytes)));
         Ok(())
     }
 
-    async fn choose(&self, client: &Client) -> anyhow::Result<Vec<GroupOverview>> {
-        let mut groups = Overview::of(client.fleet(), &client.survey().await).groups;
-        for name in &self.groups {
-            ensure!(groups.iter().any(|it| it.group == *name), "the fleet has no group {name}");
+    fn earlier(&self) -> anyhow::Result<Option<Reader<std::io::BufReader<File>>>> {
+        match self.file.metadata() {
+            Ok(it) if it.is_file() && it.len() == 0 => Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            _ => Reader::open(&self.file).map(Some),
         }
-        groups.retain(|it| self.groups.is_empty() || self.groups.contains(&it.group));
+    }
+
+    /// Returns the header of the backup that a copy of these groups would replace, if there is one.
+    fn check_earlier(
+        &self,
+        client: &Client,
+        groups: &[GroupOverview],
+    ) -> anyhow::Result<Option<Header>> {
+        let Some(earlier) = self.earlier()? else { return Ok(None) };
+        let (header, held) =
+            earlier.check().context("cannot tell what it has, so give another name")?;
+        let cluster = &header.cluster;
+        ensure!(
+            cluster == client.fleet().cluster(),
+            "it is of cluster {cluster}: give another name"
+        );
+        let dropped = few(held.keys().filter(|name| groups.iter().all(|it| it.group != **name)), 8);
+        ensure!(
+            dropped.is_empty(),
+            "it has {dropped}, which the new backup would lack: give another name"
+        );
+        Ok(Some(header))
+    }
+
+    /// The groups to copy, and the names of the fleet's others.
+    async fn choose(&self, client: &Client) -> anyhow::Result<(Vec<GroupOverview>, Vec<Name>)> {
+        let mut survey = client.survey().await;
+        client.ask_for_other_layouts(&mut survey).await;
+        if let Some((server, lister)) = survey.unlisted.first_key_value() {
+            ensure!(
+                !self.groups.is_empty(),
+                "nothing was written, since groups may run on {server}, which {lister}'s fleet file \
+                 has and this one lacks: use the newest fleet file"
+            );
+        }
+        let mut groups = Overview::of(client.fleet(), &survey).groups;
+        let mut others = BTreeSet::from_iter(groups.iter().map(|it| it.group.clone()));
+        for name in &self.groups {
+            ensure!(others.contains(name), "the fleet has no group {name}");
+        }
+        others.retain(|it| !self.groups.is_empty() && !self.groups.contains(it));
+        groups.retain(|it| !others.contains(&it.group));
         groups.sort_by(|one, other| one.group.cmp(&other.group));
         let down = groups.iter().filter(|it| !it.has_primary || it.health == Health::TwoPrimaries);
         let down = few(down.map(|it| &it.group), 8);
         ensure!(
             down.is_empty(),
-            "nothing was written, since there is no one primary in {down}: see `viewsync status`, \
-             or name the groups to copy"
+            "nothing was written, since there is no one primary in {down}: see `viewsync status`. \
+             Meanwhile you can name the groups to copy, and write them to another file"
         );
-        Ok(groups)
+        Ok((groups, others.into_iter().collect()))
     }
 }
 
@@ -97,36 +138,9 @@ async fn copy(
     to: &mut Writer<impl Write>,
 ) -> anyhow::Result<bool> {
     let app = group.agreed.as_ref().context("it has no settings")?.app.to_vec().into();
-    to.write(Record::Group { name: group.group.clone(), app })?;
-    let (server, mut answer) = begin(client, group).await?;
-    let (mut progress, mut bytes, mut was_halted) = (Progress::new(None), 0, false);
-    loop {
-        let Page { parts, next, is_halted } = minicbor::decode(&answer)?;
-        was_halted |= is_halted;
-        parts.into_iter().try_for_each(|part| to.write(Record::Part(part)))?;
-        let Some(ticket) = next else { return Ok(was_halted) };
-        bytes += answer.len() as u64;
-        progress.show(format_args!("copying {}", group.group), bytes);
-        let asked = client.ask_application(server, &Request::Next(ticket)).await;
-        answer = asked.with_context(|| format!("{server} failed half way: run this again"))?;
-    }
-}
-
-/// The member that has taken a snapshot, and its first page.
-async fn begin<'a>(
-    client: &Client,
-    group: &'a GroupOverview,
-) -> anyhow::Result<(&'a Name, viewsync::Bytes)> {
-    let (began, request) = (Instant::now(), Request::Begin(group.group.clone()));
-    loop {
-        let mut refusals = Vec::new();
-        for it in group.servers.iter().filter(|it| it.role != viewsync_ops::Role::Unreachable) {
-            match client.ask_application(&it.server, &request).await {
-                Ok(page) => return Ok((&it.server, page)),
-                Err(why) => refusals.push(format!("{}: {why}", it.server)),
-            }
-        }
-        ensure!(began.elapsed() < BEGIN_WITHIN, "no member gave a snapshot ({})", few(refusals, 3));
-        tokio::time::sleep(ASK_AGAIN_AFTER).await;
-    }
+    let fetch = Fetch::begin(client, group).await?;
+    let (name, is_halted) = (&group.group, fetch.first.is_halted);
+    to.write(Record::Group { name: name.clone(), app, was_halted: Some(is_halted) })?;
+    fetch.read(&format!("copying {name}"), |part| Ok(to.write(Record::Part(part))?)).await?;
+    Ok(is_halted)
 }

@@ -31,6 +31,14 @@ impl Pipeline {
     }
 }
 
+/// Fails with the first of these that is an error.
+pub fn check_replies(lines: &[String]) -> anyhow::Result<()> {
+    match lines.iter().find_map(|it| it.strip_prefix('-')) {
+        Some(error) => bail!("{error}"),
+        None => Ok(()),
+    }
+}
+
 pub struct Connection(BufReader<Box<dyn Stream>>);
 
 impl Connection {
@@ -50,11 +58,7 @@ impl Connection {
 
     pub async fn call(&mut self, words: &[&str]) -> anyhow::Result<()> {
         let words = Vec::from_iter(words.iter().map(|it| it.as_bytes()));
-        let lines = self.exchange(Pipeline::default().add(&words)).await?;
-        match lines.iter().find_map(|it| it.strip_prefix('-')) {
-            Some(error) => bail!("{error}"),
-            None => Ok(()),
-        }
+        check_replies(&self.exchange(Pipeline::default().add(&words)).await?)
     }
 
     /// The lines of the replies, but for those that begin arrays.
@@ -73,20 +77,6 @@ impl Connection {
             Ok(lines)
         };
         tokio::time::timeout(ANSWER_WITHIN, exchange).await.context("the server does not answer")?
-    }
-
-    /// How many keys this server's copy of a group has.
-    pub async fn key_count(&mut self, group: &Name) -> anyhow::Result<u64> {
-        let head = self.exchange(Pipeline::default().add(&[b"INFO"])).await?.concat();
-        let length = head.strip_prefix('$').with_context(|| format!("INFO gave {head}"))?;
-        let (mut body, mut info) = ((&mut self.0).take(length.parse::<u64>()? + 2), String::new());
-        tokio::time::timeout(ANSWER_WITHIN, body.read_to_string(&mut info)).await??;
-        let figures = info.lines().find_map(|it| it.strip_prefix(&format!("group_{group}:")));
-        // A server that is rejoining shows only the keys that it has loaded so far.
-        let has_all = |it: &&str| it.starts_with("state=halted") || it.starts_with("state=serving");
-        let figures = figures.filter(has_all);
-        let count = figures.and_then(|it| it.split(',').find_map(|it| it.strip_prefix("keys=")));
-        Ok(count.with_context(|| format!("the server has left {group}"))?.parse()?)
     }
 
     async fn read_line(&mut self) -> anyhow::Result<String> {

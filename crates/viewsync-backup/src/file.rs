@@ -19,7 +19,7 @@ use viewsync_store::Run;
 use crate::progress::Progress;
 
 const LABEL: &[u8] = b"viewsync-cache backup\n";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const SALT: u32 = u32::from_le_bytes(*b"back");
 
 #[derive(Debug, Clone, PartialEq, Encode, Decode)]
@@ -32,6 +32,15 @@ pub struct Header {
     /// When the backup began, since the Unix epoch.
     #[n(2)]
     pub taken_at_ms: u64,
+    /// The fleet's groups that were not asked for. Format 1 does not say.
+    #[n(3)]
+    pub lacks: Option<Vec<Name>>,
+}
+
+impl Header {
+    pub fn new(cluster: Name, taken_at_ms: u64, lacks: Vec<Name>) -> Header {
+        Header { version: VERSION, cluster, taken_at_ms, lacks: Some(lacks) }
+    }
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -44,6 +53,9 @@ pub enum Record {
         /// Its agreed `app` table, which says which keys are its own.
         #[n(1)]
         app: ByteVec,
+        /// Whether it was halted, and so may have lacked keys. Format 1 does not say.
+        #[n(2)]
+        was_halted: Option<bool>,
     },
     #[n(1)]
     Part(#[n(0)] ByteVec),
@@ -55,10 +67,10 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn new(mut to: W, cluster: Name, taken_at_ms: u64) -> io::Result<Writer<W>> {
+    pub fn new(mut to: W, header: &Header) -> io::Result<Writer<W>> {
         to.write_all(LABEL)?;
         let mut writer = Writer { to, run: Run::new(SALT) };
-        writer.write(Header { version: VERSION, cluster, taken_at_ms }).map(|()| writer)
+        writer.write(header).map(|()| writer)
     }
 
     pub fn write(&mut self, record: impl Encode<()>) -> io::Result<()> {
@@ -93,6 +105,7 @@ impl Reader<BufReader<File>> {
 pub struct Held {
     pub app: Vec<u8>,
     pub keys: u64,
+    pub was_halted: bool,
 }
 
 impl<R: Read> Reader<R> {
@@ -102,7 +115,10 @@ impl<R: Read> Reader<R> {
         ensure!(label == LABEL, "it was not written by `viewsync-cache backup`");
         let header: Header = minicbor::decode(&run.read(&mut from)?.context("it has no header")?)?;
         let version = header.version;
-        ensure!(version == VERSION, "it has format {version}, and this build reads only {VERSION}");
+        ensure!(
+            (1..=VERSION).contains(&version),
+            "it has format {version}, and this build reads only 1 to {VERSION}"
+        );
         Ok(Reader { from, run, header, read_bytes: 0, total_bytes })
     }
 
@@ -120,7 +136,9 @@ impl<R: Read> Reader<R> {
         let (mut groups, mut progress) = (BTreeMap::new(), Progress::new(Some(self.total_bytes)));
         let mut next = self.next()?;
         while let Some(record) = next {
-            let Record::Group { name, app } = record else { bail!("it has data of no group") };
+            let Record::Group { name, app, was_halted } = record else {
+                bail!("it has data of no group")
+            };
             let (mut loader, mut last_key, mut keys) = (Loader::default(), None, 0);
             next = self.next()?;
             while let Some(Record::Part(part)) = &next {
@@ -133,7 +151,8 @@ impl<R: Read> Reader<R> {
                 next = self.next()?;
             }
             ensure!(loader.is_whole(), "its copy of {name} is not whole");
-            let earlier = groups.insert(name, Held { app: app.into(), keys });
+            let was_halted = was_halted == Some(true);
+            let earlier = groups.insert(name, Held { app: app.into(), keys, was_halted });
             ensure!(earlier.is_none(), "it has one group twice");
         }
         Ok((self.header, groups))
@@ -146,23 +165,36 @@ mod tests {
 
     /// One key of each type. Every later build must read it.
     const SAMPLE: &[u8] = include_bytes!("../samples/format-1.backup");
+    /// The same keys, from a halted group.
+    const SAMPLE_2: &[u8] = include_bytes!("../samples/format-2.backup");
 
     fn check(bytes: &[u8]) -> anyhow::Result<(Header, BTreeMap<Name, Held>)> {
         Reader::new(bytes, 0)?.check()
     }
 
     #[test]
-    fn the_sample_of_format_1_is_read_and_is_what_this_build_writes() {
-        let (Header { cluster, taken_at_ms, .. }, groups) = check(SAMPLE).unwrap();
-        assert!(groups.values().map(|it| it.keys).eq([6]));
+    fn the_sample_of_format_1_is_read() {
+        assert!(check(SAMPLE).unwrap().1.values().map(|it| it.keys).eq([6]));
+    }
 
-        let (mut reader, mut copy) = (Reader::new(SAMPLE, 0).unwrap(), Vec::new());
-        let mut writer = Writer::new(&mut copy, cluster, taken_at_ms).unwrap();
-        while let Some(record) = reader.next().unwrap() {
-            writer.write(record).unwrap();
+    #[test]
+    fn the_sample_of_format_2_says_what_it_lacks_and_what_was_halted() {
+        let (header, groups) = check(SAMPLE_2).unwrap();
+        assert_eq!(header.lacks.unwrap().concat(), "h");
+        assert!(groups.values().map(|it| (it.keys, it.was_halted)).eq([(6, true)]));
+    }
+
+    #[test]
+    fn each_sample_is_what_this_build_writes_of_its_records() {
+        for sample in [SAMPLE, SAMPLE_2] {
+            let (mut reader, mut copy) = (Reader::new(sample, 0).unwrap(), Vec::new());
+            let mut writer = Writer::new(&mut copy, &reader.header).unwrap();
+            while let Some(record) = reader.next().unwrap() {
+                writer.write(record).unwrap();
+            }
+            writer.finish().unwrap();
+            assert_eq!(copy, sample);
         }
-        writer.finish().unwrap();
-        assert_eq!(copy, SAMPLE);
     }
 
     #[test]
@@ -178,7 +210,7 @@ mod tests {
     #[test]
     fn a_later_format_is_named() {
         let mut writer = Writer { to: LABEL.to_vec(), run: Run::new(SALT) };
-        writer.write(Header { version: 2, ..check(SAMPLE).unwrap().0 }).unwrap();
-        assert!(check(&writer.to).unwrap_err().to_string().contains("format 2"));
+        writer.write(Header { version: 3, ..check(SAMPLE).unwrap().0 }).unwrap();
+        assert!(check(&writer.to).unwrap_err().to_string().contains("format 3"));
     }
 }

@@ -1,22 +1,30 @@
 //! Turning a snapshot into the commands that add its keys to a group.
 //!
-//! A key that the group has is left alone, and any other appears whole or not at all. So a restore that was cut
-//! short can be run again. For that, a collection is built under a scratch key in its own slot, and then renamed.
+//! Each key appears whole or not at all, so a restore that was cut short can be run again.
+//! For that, a collection is built under a scratch key in its own slot, and then renamed.
 
 use std::collections::HashMap;
 
 use anyhow::bail;
-use viewsync_engine::{Edit, slot};
+use viewsync_engine::{Edit, SLOTS, slot};
+use viewsync_replica::Share;
 
-use crate::connection::{Connection, Pipeline};
+use crate::connection::{Connection, Pipeline, check_replies};
 
 /// A command that adds to a collection is ended at either of these.
 const MOST_WORDS: usize = 2000;
 const MOST_BYTES: usize = 256 << 10;
 
+/// What follows the group's prefix in every scratch key.
+const SCRATCH: &str = "\0restoring:";
+
 #[derive(Default)]
 pub struct Filler {
-    prefix: String,
+    share: Share,
+    /// How the scratch keys of every restore of this group begin.
+    scratch_prefix: String,
+    /// Goes in their names too. So no key of the backup has such a name, even if it is of a half restored group.
+    taken_at_ms: u64,
     /// By slot. The count is how many names have been tried.
     scratch_keys: (HashMap<u16, Vec<u8>>, u32),
     collection: Option<Collection>,
@@ -25,8 +33,6 @@ pub struct Filler {
     present: Pipeline,
     /// A key cannot belong to the group.
     has_stray: bool,
-    /// How many keys the group had already.
-    pub kept: u64,
 }
 
 struct Collection {
@@ -41,9 +47,21 @@ struct Collection {
 }
 
 impl Filler {
-    /// Every key of the group begins with `prefix`.
-    pub fn new(prefix: &str) -> Filler {
-        Filler { prefix: prefix.into(), ..Filler::default() }
+    pub fn new(share: Share, taken_at_ms: u64) -> Filler {
+        Filler {
+            scratch_prefix: format!("{}{SCRATCH}", share.prefix),
+            share,
+            taken_at_ms,
+            ..Filler::default()
+        }
+    }
+
+    pub fn is_scratch(&self, key: &[u8]) -> bool {
+        key.starts_with(self.scratch_prefix.as_bytes())
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.present.add(&[b"DEL", key]);
     }
 
     pub fn add(&mut self, edit: Edit) {
@@ -92,7 +110,7 @@ impl Filler {
         let (keys, tried) = &mut self.scratch_keys;
         // Every slot turns up long before this, unless the prefix has a tag.
         while !keys.contains_key(&wanted) && *tried < 1 << 20 {
-            let key = format!("{}\0restoring:{tried}", self.prefix).into_bytes();
+            let key = format!("{}{}:{tried}", self.scratch_prefix, self.taken_at_ms).into_bytes();
             keys.entry(slot(&key)).or_insert(key);
             *tried += 1;
         }
@@ -104,19 +122,35 @@ impl Filler {
     pub fn end_collection(&mut self) {
         let Some(mut it) = self.collection.take() else { return };
         if it.is_begun {
-            it.write_words(&mut self.present);
             self.stages.push(std::mem::take(&mut self.present));
         }
         let out = self.present.add(&[b"MULTI"]);
-        if !it.is_begun {
-            it.write_words(out);
-        }
+        // Memory is counted at the end of a transaction, when the key no longer has its long scratch name.
+        it.write_words(out);
         if let Some(deadline) = it.deadline_ms {
             out.add(&[b"PEXPIREAT", &it.scratch, deadline.to_string().as_bytes()]);
         }
         out.add(&[b"RENAMENX", &it.scratch, &it.key]);
-        // Its reply tells a key that was kept from one that was added.
-        out.add(&[b"TYPE", &it.scratch]).add(&[b"DEL", &it.scratch]).add(&[b"EXEC"]);
+        out.add(&[b"DEL", &it.scratch]).add(&[b"EXEC"]);
+    }
+
+    /// Whether the group's own clock has passed this deadline. It is tried on a scratch key, which does not stay.
+    pub async fn has_passed(
+        &mut self,
+        deadline_ms: u64,
+        connection: &mut Connection,
+    ) -> anyhow::Result<bool> {
+        let share = self.share.clone();
+        let Some(key) = (0..SLOTS).map(|it| self.scratch_key(it)).find(|it| share.contains(it))
+        else {
+            // The prefix has a tag, whose slot is another group's. So this one has no keys.
+            return Ok(true);
+        };
+        let mut trial = Pipeline::default();
+        trial.add(&[b"MULTI"]).add(&[b"SET", &key, b""]);
+        trial.add(&[b"PEXPIREAT", &key, deadline_ms.to_string().as_bytes()]);
+        let lines = connection.exchange(trial.add(&[b"DEL", &key]).add(&[b"EXEC"])).await?;
+        check_replies(&lines).map(|()| lines.last().is_some_and(|deleted| deleted == ":0"))
     }
 
     pub async fn send(&mut self, connection: &mut Connection) -> anyhow::Result<()> {
@@ -125,7 +159,6 @@ impl Filler {
         for stage in std::mem::take(&mut self.stages) {
             for line in connection.exchange(&stage).await? {
                 match &*line {
-                    "$-1" | "+hash" | "+set" | "+zset" | "+list" => self.kept += 1,
                     // The collection's time was up.
                     "-ERR no such key" => {}
                     error if error.starts_with('-') => bail!("{}", &error[1..]),

@@ -2,12 +2,15 @@
 //!
 //! [`Backup`] fetches a snapshot of each group from the operator port of a member, where [`serve`] hands it
 //! out, and writes them all to one file. [`Restore`] checks such a file, and then refills each group as any
-//! operator could, through a client port.
+//! operator could, through a client port. It then fetches a snapshot of its own, and compares that with the file.
 
 mod backup;
 mod connection;
+mod destination;
+mod fetch;
 mod file;
 mod filler;
+mod inventory;
 mod progress;
 mod restore;
 mod source;

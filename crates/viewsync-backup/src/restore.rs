@@ -1,25 +1,23 @@
 //! `viewsync-cache restore`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
-use viewsync::{Cause, Name, Order, app_table};
-use viewsync_engine::Loader;
-use viewsync_ops::{
-    Client, GroupOverview, Health, Overview, Role, SECOND_LOOK_AFTER, Survey, duration, few,
-    print_line, start_vetoes,
-};
+use viewsync::Name;
+use viewsync_engine::{Edit, Loader};
+use viewsync_ops::{Client, GroupOverview, duration, few, print_line};
 
-use crate::connection::Connection;
-use crate::file::{Held, Reader, Record};
+use crate::destination::{self, Destination, Destinations, share_in};
+use crate::fetch::Fetch;
+use crate::file::{Header, Held, Reader, Record};
 use crate::filler::Filler;
+use crate::inventory::{Comparison, Inventory};
 use crate::progress::Progress;
 use crate::target::Target;
 
-const FORM_WITHIN: Duration = Duration::from_secs(10);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// About half a mebibyte of commands.
 const PARTS_AT_ONCE: u64 = 8;
 
@@ -33,7 +31,7 @@ pub struct Restore {
     // Gains: buyers are served with no second command. Off because a seat that was sold after the backup,
     // and that no member has kept, would be sold again. Turn it on when there is no such sale to put
     // back. See journal/2027-01-08-backups.md.
-    /// Afterwards open the groups that were new or empty: your word that no later sale is missing
+    /// Afterwards open the groups that equal the backup: your word that no later sale is missing
     #[arg(long)]
     resume: bool,
     /// Take a backup of this other cluster
@@ -43,57 +41,64 @@ pub struct Restore {
     target: Target,
 }
 
-/// A group that is to be filled.
-struct Destination {
-    server: Name,
-    epoch: String,
-    was_halted: bool,
-}
-
 impl Restore {
     /// Nothing changes unless the whole file is sound and belongs to these groups.
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, shown) = (self.target.client()?, self.file.display());
         let unusable = || format!("cannot restore from {shown}, so nothing was changed");
-        let (age_ms, held) = self.check_file(&client).with_context(unusable)?;
-        let survey = client.survey().await;
-        let new = check_groups(&client, &survey, &held).await.with_context(unusable)?;
-        let mut groups = start(&client, survey, &new, &held).await?;
-        halt(&client, &groups).await?;
-        let filled = self.fill(&client, &groups, &held).await;
-        let mixed = filled
-            .context("the restore was cut short, and its groups stay halted: run it again")?;
-
-        // Nothing tells a key that is newer than the backup from one that a lagging survivor has kept.
-        groups.retain(|name, _| !mixed.contains(name));
-        for (group, it) in groups.iter().filter(|_| self.resume) {
-            it.order(&client, "RESUME", group)
-                .await
-                .with_context(|| format!("cannot open {group}"))?;
+        let (header, held) = self.check_file(&client).with_context(unusable)?;
+        let (running, new) = destination::check(&client, &held).await.with_context(unusable)?;
+        let mut groups = destination::halt(&client, running, new).await?;
+        let mixed = self.fill(&client, &header, &mut groups, &held).await.context(
+            "the restore was cut short, and has opened no group: run it again, unless another \
+             restore or a refill has taken over",
+        )?;
+        if let Some(lacks) = header.lacks.filter(|it| !it.is_empty()) {
+            print_line(format!("not in this backup: {}", few(lacks, 8)));
         }
+
+        let doubtful = Vec::from_iter(held.keys().filter(|it| held[*it].was_halted));
+        // Nothing tells a key that is newer than the backup from one that a lagging survivor has kept.
+        groups.retain(|name, _| !mixed.contains(name) && !doubtful.contains(&name));
+        for (group, it) in groups.iter_mut().filter(|_| self.resume) {
+            it.order("RESUME").await.with_context(|| format!("cannot open {group}"))?;
+        }
+        let age_ms = (UNIX_EPOCH.elapsed()?.as_millis() as u64).saturating_sub(header.taken_at_ms);
         let (names, age) = (few(groups.keys(), 8), duration(age_ms));
         match self.resume {
             _ if groups.is_empty() => {}
             true => print_line(format!("open to clients: {names}. The backup was {age} old.")),
             false => print_line(format!(
                 "still halted: {names}. The backup is {age} old, so refill any later sales and send \
-                 RESUME, as `viewsync status` says."
+                 RESUME, as `viewsync status` says. If a group is forced before then, restore it again."
             )),
         }
+        self.warn(&mixed, &doubtful)
+    }
+
+    /// Of the groups that may lack sales from before the backup.
+    fn warn(&self, mixed: &[Name], doubtful: &[&Name]) -> anyhow::Result<()> {
+        const REFILL: &str = "Refill all sales, from before the backup too, and send RESUME, as \
+                              `viewsync status` says. Or send its REFILL and then FLUSHDB, and restore";
+        let mut warnings = Vec::new();
         if !mixed.is_empty() {
-            let warning = format!(
-                "still halted, with keys of their own that may be older than the backup: {}. Refill \
-                 all sales, from before the backup too, and send RESUME, as `viewsync status` says. \
-                 Or, to have the backup alone, send its REFILL and then FLUSHDB, and run this again.",
-                few(&mixed, 8)
-            );
-            ensure!(!self.resume, warning);
-            print_line(warning);
+            warnings.push(format!(
+                "still halted, with keys of their own that may be older than the backup: {}. {REFILL} again.",
+                few(mixed, 8)
+            ));
         }
+        if !doubtful.is_empty() {
+            warnings.push(format!(
+                "still halted, as they were when the backup was taken: {}. {REFILL} an earlier backup.",
+                few(doubtful, 8)
+            ));
+        }
+        ensure!(!self.resume || warnings.is_empty(), warnings.join("\n"));
+        warnings.into_iter().for_each(print_line);
         Ok(())
     }
 
-    fn check_file(&self, client: &Client) -> anyhow::Result<(u64, BTreeMap<Name, Held>)> {
+    fn check_file(&self, client: &Client) -> anyhow::Result<(Header, BTreeMap<Name, Held>)> {
         let (header, mut held) = Reader::open(&self.file)?.check()?;
         let cluster = &header.cluster;
         ensure!(
@@ -104,151 +109,85 @@ impl Restore {
             bail!("it has no group {name}, but only {}", few(held.keys(), 8));
         }
         held.retain(|name, _| self.groups.is_empty() || self.groups.contains(name));
-        Ok(((UNIX_EPOCH.elapsed()?.as_millis() as u64).saturating_sub(header.taken_at_ms), held))
+        Ok((header, held))
     }
 
-    /// Returns the groups that had keys already.
+    /// Returns the groups that had keys which are not the backup's.
     async fn fill(
         &self,
         client: &Client,
-        groups: &BTreeMap<Name, Destination>,
+        header: &Header,
+        groups: &mut Destinations,
         held: &BTreeMap<Name, Held>,
     ) -> anyhow::Result<Vec<Name>> {
         let (mut file, mut mixed) = (Reader::open(&self.file)?, Vec::new());
-        let mut progress = Progress::new(Some(file.total_bytes));
+        ensure!(file.header == *header, "the file has changed");
         while let Some(record) = file.next()? {
-            let Record::Group { name, app } = record else { continue };
-            let Some(Destination { server, epoch, .. }) = groups.get(&name) else { continue };
-            let mut connection = Connection::open(client, server).await?;
-            connection.call(&["REFILL", &name, epoch]).await?;
-            let (own_keys, share) = (connection.key_count(&name).await?, share_in(&app)?);
-            let mut filler =
-                Filler::new(share.get("prefix").and_then(|it| it.as_str()).unwrap_or(""));
-            let (mut loader, mut parts) = (Loader::default(), 0);
-            while !loader.is_whole() {
-                let Some(Record::Part(part)) = file.next()? else { bail!("the file has changed") };
-                loader.scan(&part, |edit| filler.add(edit))?;
-                parts += 1;
-                if loader.is_whole() {
-                    filler.end_collection();
-                } else if parts % PARTS_AT_ONCE != 0 {
-                    continue;
-                }
-                filler
-                    .send(&mut connection)
-                    .await
-                    .with_context(|| format!("cannot fill {name}"))?;
-                progress.show(format_args!("restoring {name}"), file.read_bytes);
-            }
-            let (keys, kept) = (held[&name].keys, filler.kept);
-            print_line(format!("{name}: restored {} keys, and kept its own {kept}", keys - kept));
-            mixed.extend((own_keys + kept > 0).then_some(name));
+            let Record::Group { name, app, .. } = record else { continue };
+            let Some(to) = groups.get_mut(&name) else { continue };
+            let filler = Filler::new(share_in(&app)?, header.taken_at_ms);
+            let filled = fill_group(client, &mut file, filler, to).await;
+            let Comparison { kept, is_mixed, .. } =
+                filled.with_context(|| format!("cannot fill {name}"))?;
+            let restored = held[&name].keys - kept;
+            print_line(format!("{name}: restored {restored} keys, and kept its own {kept}"));
+            mixed.extend(is_mixed.then_some(name));
         }
         Ok(mixed)
     }
 }
 
-fn share_in(app: &[u8]) -> anyhow::Result<viewsync::toml::Value> {
-    app_table(app)?.remove("share").context("that is not a group of the cache")
-}
-
-/// Returns the groups that no server remembers.
-async fn check_groups(
+/// Adds the keys that the group lacks from the file's next snapshot, and checks what it then holds.
+async fn fill_group(
     client: &Client,
-    survey: &Survey,
-    held: &BTreeMap<Name, Held>,
-) -> anyhow::Result<Vec<Name>> {
-    let (fleet, mut new) = (client.fleet(), Vec::new());
-    for (name, Held { app, .. }) in held {
-        ensure!(fleet.group(name).is_some(), "the fleet file has no group {name}");
-        let configuration = match survey.primaries(name)[..] {
-            [view] => view.configuration.clone(),
-            _ => {
-                let is_new =
-                    survey.judge(name, fleet, None).is_err_and(|it| it.cause == Cause::NotStarted);
-                let plan = survey.judge(name, fleet, Some(&force())).ok().filter(|_| is_new);
-                new.push(name.clone());
-                let stuck = || format!("{name} has no one primary: see `viewsync status {name}`");
-                plan.with_context(stuck)?.configuration
+    file: &mut Reader<impl Read>,
+    mut filler: Filler,
+    Destination { group, connection, .. }: &mut Destination,
+) -> anyhow::Result<Comparison> {
+    let [mut saved, mut before, mut after] = <[Inventory; 3]>::default();
+    let mut leftovers = BTreeSet::new();
+    read_group(client, group, |edit| match edit.key().filter(|it| filler.is_scratch(it)) {
+        Some(key) => drop(leftovers.insert(key.to_vec())),
+        None => before.add(edit),
+    })
+    .await?;
+    leftovers.iter().for_each(|key| filler.delete(key));
+    filler.send(connection).await?;
+
+    let (mut loader, mut parts) = (Loader::default(), 0);
+    let mut progress = Progress::new(Some(file.total_bytes));
+    while !loader.is_whole() {
+        let Some(Record::Part(part)) = file.next()? else { bail!("the file has changed") };
+        loader.scan(&part, |edit| {
+            saved.add(edit);
+            if edit.key().is_some_and(|key| !before.has(key)) {
+                filler.add(edit);
             }
-        };
-        let (then, now) = (share_in(app)?, share_in(&configuration.app)?);
-        ensure!(then == now, "{name} held other keys then ({then}) than it does now ({now})");
+        })?;
+        parts += 1;
+        if loader.is_whole() {
+            filler.end_collection();
+        } else if parts % PARTS_AT_ONCE != 0 {
+            continue;
+        }
+        filler.send(connection).await?;
+        progress.show(format_args!("restoring {}", group.group), file.read_bytes);
     }
-    Ok(new)
+
+    read_group(client, group, |edit| after.add(edit)).await?;
+    let found = saved.compare(&before, &after);
+    // As a write, this also shows that no other has come between.
+    let have_expired = filler.has_passed(found.must_have_passed_ms, connection).await?;
+    ensure!(have_expired, "it lacks keys whose time is not up");
+    ensure!(found.wrong == 0, "{} of its keys are not as the backup has them", found.wrong);
+    Ok(found)
 }
 
-/// Unlike `init`, it claims nothing of a group's past, and so the group begins halted.
-fn force() -> Order {
-    Order::Force { gone: [].into() }
-}
-
-/// Starts the `new` groups, and says where to reach them all.
-async fn start(
+async fn read_group(
     client: &Client,
-    mut survey: Survey,
-    new: &[Name],
-    held: &BTreeMap<Name, Held>,
-) -> anyhow::Result<BTreeMap<Name, Destination>> {
-    if !new.is_empty() {
-        tokio::time::sleep(SECOND_LOOK_AFTER).await;
-        survey = client.survey().await;
-        let (new, order) = (check_groups(client, &survey, held).await?, force());
-        if let Some((name, why)) =
-            start_vetoes(client, &survey, &order, &[], &new).await.pop_first()
-        {
-            bail!("nothing was changed: first start {name} with `viewsync force`, since {why}");
-        }
-        let plan =
-            |it: &Name| Some((it.clone(), survey.judge(it, client.fleet(), Some(&order)).ok()?));
-        for (name, reply) in client.found(new.iter().filter_map(plan)).await {
-            reply.with_context(|| format!("cannot start {name}"))?;
-        }
-    }
-    let began = Instant::now();
-    loop {
-        let groups = Overview::of_groups(client.fleet(), &survey, held.keys()).groups;
-        match groups.iter().map(Destination::of).collect() {
-            Err(_) if began.elapsed() < FORM_WITHIN => tokio::time::sleep(LOOK_EVERY).await,
-            found => return found,
-        }
-        survey = client.survey().await;
-    }
-}
-
-/// Or buyers could claim seats that are yet to be restored. If any group refuses, the others are opened again.
-async fn halt(client: &Client, groups: &BTreeMap<Name, Destination>) -> anyhow::Result<()> {
-    for (name, it) in groups {
-        if let Err(error) = it.order(client, "HALT", name).await {
-            for (name, it) in groups.range::<Name, _>(..name).filter(|(_, it)| !it.was_halted) {
-                it.order(client, "RESUME", name).await?;
-            }
-            return Err(error.context(format!(
-                "nothing was restored, since {name} is not halted, and only a group with no keys can be"
-            )));
-        }
-    }
-    Ok(())
-}
-
-impl Destination {
-    fn of(group: &GroupOverview) -> anyhow::Result<(Name, Destination)> {
-        let serves = Role::Joined(viewsync::Phase::Primary);
-        let member = group.servers.iter().find(|it| it.in_view && it.role == serves);
-        let Some((view, member)) = group.view.as_ref().zip(member) else {
-            bail!("{0} has no primary: see `viewsync status {0}`", group.group);
-        };
-        // A group that has only just recovered may not have reported its halt yet.
-        let was_halted =
-            group.health == Health::Halted || view.origin == viewsync::Origin::MayHaveLost;
-        let (server, epoch) = (member.server.clone(), view.epoch.clone());
-        Ok((group.group.clone(), Destination { server, epoch, was_halted }))
-    }
-
-    async fn order(&self, client: &Client, verb: &str, group: &str) -> anyhow::Result<()> {
-        Connection::open(client, &self.server)
-            .await?
-            .call(&[verb, group, "EPOCH", &self.epoch])
-            .await
-    }
+    group: &GroupOverview,
+    mut visit: impl FnMut(Edit),
+) -> anyhow::Result<()> {
+    let (mut loader, step) = (Loader::default(), format!("checking {}", group.group));
+    Fetch::begin(client, group).await?.read(&step, |part| Ok(loader.scan(&part, &mut visit)?)).await
 }

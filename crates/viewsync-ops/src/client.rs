@@ -151,8 +151,9 @@ impl Client {
         survey
     }
 
-    /// This fleet's file, and those of a group's participants, may all be from before a move.
-    async fn ask_for_other_layouts(&self, survey: &mut Survey) {
+    /// Fills in [`Survey::unlisted`] and [`Survey::lacking`]. This fleet's file, and those of a group's
+    /// participants, may all be from before a move.
+    pub async fn ask_for_other_layouts(&self, survey: &mut Survey) {
         let ours = self.fleet.layout_digest();
         let mut unknown = BTreeMap::<u32, Vec<Name>>::new();
         for status in survey.answers.values().filter(|it| it.layout_digest != ours) {

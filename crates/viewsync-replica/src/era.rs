@@ -1,11 +1,14 @@
 //! Keeps what is left of an abandoned refill out of a later halt. An open group takes no refill at all.
 //!
 //! A broken connection can deliver its commands minutes later. Its `REFILL` names an epoch, but a
-//! group can halt twice in one. So a group's life is divided into eras, each of which begins with a loss or
-//! with a `RESUME`, and the operator may write only on a connection that was opened in the present one.
+//! group can halt twice in one. So a group's life is divided into eras, each of which begins with a loss, a `HALT` or
+//! a `RESUME`, and the operator may write only on a connection that was opened in the present one.
 //!
 //! The client's server judges the connection's age, and its batch names the era that it judged by. An owner
 //! that is in another leaves the write undone, so it does not matter how long a batch is on its way.
+//!
+//! A restore needs more, since it opens the group on the strength of what it has written and checked. So each `HALT`
+//! is given a number, and a connection that refills its own halt is refused once any other has written or halted.
 
 use std::time::Duration;
 
@@ -23,7 +26,30 @@ pub struct Operator {
     /// The connection was opened before that era began.
     #[n(2)]
     pub(crate) is_outdated: bool,
+    /// The number of the `HALT` that the connection sent itself, if that is the halt that it refills.
+    #[n(3)]
+    pub(crate) own_halt: Option<u64>,
 }
+
+impl Operator {
+    /// For a connection that may have halted the group itself. See [`halt_number`].
+    pub fn after_halt(self, number: Option<u64>) -> Operator {
+        Operator { own_halt: number.filter(|_| self.refill.is_some()), ..self }
+    }
+}
+
+pub(crate) fn halt_reply(number: u64) -> Vec<u8> {
+    format!("+OK {number}\r\n").into_bytes()
+}
+
+/// The number in an owner's reply to an order, if that was a `HALT`.
+pub fn halt_number(reply: &[u8]) -> Option<u64> {
+    str::from_utf8(reply.strip_prefix(b"+OK ")?).ok()?.trim_end().parse().ok()
+}
+
+/// What a `HALT` adds to [`EraId::orders`]. A member that runs 0.2.0 adds nothing, and must not reach the same
+/// number by counting a `RESUME`.
+const HALT_STEP: u64 = 1 << 32;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]
@@ -31,8 +57,9 @@ pub(crate) struct EraId {
     /// The latest epoch that may have lost data.
     #[n(0)]
     lost_in: Option<Epoch>,
+    /// Counts each `RESUME` and `HALT` since then.
     #[n(1)]
-    resumes: u64,
+    orders: u64,
 }
 
 /// An era as one server tells it to another. The age leaves out the time in transit or on disk, so the era
@@ -52,12 +79,24 @@ pub(crate) struct Era(EraAge, Time);
 
 impl Era {
     pub fn of_loss(epoch: Epoch, now: Time) -> Era {
-        Era(EraAge { id: EraId { lost_in: Some(epoch), resumes: 0 }, age: Duration::ZERO }, now)
+        Era(EraAge { id: EraId { lost_in: Some(epoch), orders: 0 }, age: Duration::ZERO }, now)
     }
 
     pub fn next(self, now: Time) -> Era {
-        let id = EraId { resumes: self.id().resumes.wrapping_add(1), ..self.id() };
-        Era(EraAge { id, age: Duration::ZERO }, now)
+        self.numbered(self.id().orders.wrapping_add(1), now)
+    }
+
+    pub fn numbered(self, orders: u64, now: Time) -> Era {
+        Era(EraAge { id: EraId { orders, ..self.id() }, age: Duration::ZERO }, now)
+    }
+
+    pub fn next_halt_number(self) -> u64 {
+        self.id().orders.wrapping_add(HALT_STEP)
+    }
+
+    /// Whether there has been a `HALT` since the last loss.
+    pub fn follows_a_halt(self) -> bool {
+        self.id().orders >= HALT_STEP
     }
 
     pub fn heard(age: EraAge, now: Time) -> Era {
@@ -102,7 +141,7 @@ impl KnownEra {
     /// Describes an operator's connection, afresh for each new batch. `refill` is the epoch that it has named for
     /// this group. A connection that has itself resumed the group counts as opened then.
     pub fn operator(&self, opened: Time, refill: Option<Epoch>) -> Operator {
-        Operator { refill, era: self.id, is_outdated: self.began_after(opened) }
+        Operator { refill, era: self.id, is_outdated: self.began_after(opened), own_halt: None }
     }
 }
 

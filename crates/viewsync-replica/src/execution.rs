@@ -6,6 +6,7 @@ use viewsync_engine::{Command, Context, Host, PREFETCH_BATCH, Protocol};
 use viewsync_proto::{Epoch, Name};
 
 use crate::batch::{Caller, Replies, Run};
+use crate::era::{Operator, halt_reply};
 use crate::format::Order;
 use crate::refusal;
 use crate::request::{Request, Watch, Words};
@@ -132,6 +133,10 @@ impl<'a> Execution<'a> {
             self.bytes.truncate(start);
             self.write_error(&refusal::disk_full(self.group));
         }
+        if self.state.engine.version() != version {
+            let own_halt = caller.operator.and_then(|it| it.own_halt);
+            self.state.exclusive_halt.take_if(|number| Some(*number) != own_halt);
+        }
         self.lengths.push((self.bytes.len() - start) as u32);
         true
     }
@@ -153,7 +158,9 @@ impl<'a> Execution<'a> {
             Request::Command(words) => look_at(words),
             Request::Transaction { commands, .. } => commands.iter().for_each(look_at),
             Request::Watch(keys) => is_served = keys.iter().all(|key| state.host.serves(key)),
-            Request::Order(order, epoch) => return self.check_order(*order, *epoch).map(|()| None),
+            Request::Order(order, epoch) => {
+                return self.check_order(caller, *order, *epoch).map(|()| None);
+            }
         }
         if state.is_halted && caller.operator.is_none() {
             return refuse(refusal::halted);
@@ -172,11 +179,16 @@ impl<'a> Execution<'a> {
             _ if state.skipped.may_differ_from_others() => refuse(refusal::halted),
             None => refuse(refusal::unnamed),
             named if named != state.epoch => refuse(refusal::refills_another_epoch),
+            Some(_) if self.is_displaced(operator) => refuse(refusal::displaced),
             Some(_) => Ok(last),
         }
     }
 
-    fn check_order(&self, order: Order, epoch: Epoch) -> Result<(), Bar> {
+    fn is_displaced(&self, operator: Operator) -> bool {
+        operator.own_halt.is_some() && operator.own_halt != self.state.exclusive_halt
+    }
+
+    fn check_order(&self, caller: &Caller, order: Order, epoch: Epoch) -> Result<(), Bar> {
         if self.state.epoch != Some(epoch) {
             Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into()))
         } else if self.is_disk_full {
@@ -184,6 +196,22 @@ impl<'a> Execution<'a> {
         } else if order == Order::Halt && !self.state.is_halted && self.state.engine.key_count() > 0
         {
             Err(Bar::Refused(refusal::not_empty(self.group)))
+        } else {
+            caller.operator.map_or(Ok(()), |operator| self.check_not_late(operator, order))
+        }
+    }
+
+    /// The epoch that an order names ties it to a loss, but does not tell one `HALT` from another.
+    fn check_not_late(&self, operator: Operator, order: Order) -> Result<(), Bar> {
+        let is_idle = order == Order::Resume && !self.state.is_halted;
+        if order == Order::Resume && self.is_displaced(operator) {
+            Err(Bar::Refused(refusal::displaced(self.group)))
+        } else if is_idle || !self.state.era.follows_a_halt() {
+            Ok(())
+        } else if operator.era != self.state.era.id() {
+            Err(Bar::OtherEra)
+        } else if operator.is_outdated {
+            Err(Bar::Refused(refusal::outdated(self.group)))
         } else {
             Ok(())
         }
@@ -213,7 +241,10 @@ impl<'a> Execution<'a> {
             }
             Request::Order(order, _) => {
                 self.order = Some(*order);
-                b"+OK\r\n"
+                match order {
+                    Order::Halt => &halt_reply(self.state.era.next_halt_number())[..],
+                    Order::Resume => b"+OK\r\n",
+                }
             }
         };
         self.bytes.extend_from_slice(reply);

@@ -28,6 +28,9 @@ pub struct Decision<'a> {
     /// It takes effect after the edits.
     #[n(2)]
     pub order: Option<Order>,
+    /// The state's [`exclusive_halt`](crate::state::State::exclusive_halt) after that.
+    #[n(3)]
+    pub exclusive_halt: Option<u64>,
 }
 
 /// A batch that changed something.
@@ -93,6 +96,8 @@ pub enum Part<'a> {
         reply_cache_covers_from: Option<ViewId>,
         #[n(6)]
         ancestors: Option<Vec<Epoch>>,
+        #[n(7)]
+        exclusive_halt: Option<u64>,
     },
     #[n(1)]
     Record(#[n(0)] ViewId, #[n(1)] Record),

@@ -39,7 +39,7 @@ mod state;
 mod tests;
 
 pub use batch::{Answer, Batch, Caller, LocalReplies, Replies, Run, RunReplies};
-pub use era::{EraAge, KnownEra, Operator};
+pub use era::{EraAge, KnownEra, Operator, halt_number};
 pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};
 pub use replica::Replica;

@@ -356,8 +356,12 @@ impl Owner {
     fn seal(&mut self, state: &mut State, paced_at: Option<Time>) {
         let Open { held, records, order, record_bytes, .. } = std::mem::take(&mut self.open);
         let (bytes, edits) = (state.engine.unsealed_bytes() + record_bytes, state.engine.seal());
+        let exclusive_halt = state.exclusive_halt_after(order);
         let encoded = match edits.is_some() || order.is_some() {
-            true => format::encode(&Decision { edits: edits.as_deref(), records, order }, bytes),
+            true => format::encode(
+                &Decision { edits: edits.as_deref(), records, order, exclusive_halt },
+                bytes,
+            ),
             false => Bytes::new(),
         };
         // A member passes a message to its subscribers as it applies it, and cannot take that back.

@@ -8,7 +8,7 @@ pub(crate) const NAMES_ANOTHER_EPOCH: &str = "ERR the group is in another epoch,
 /// For an operator's connection that is older than the group's era.
 pub fn outdated(group: &Name) -> String {
     format!(
-        "ERR group {group} has had a loss or a RESUME since this connection was opened, so the \
+        "ERR group {group} has had a loss or a RESUME or HALT since this connection was opened, so the \
          command may belong to an abandoned refill: see `viewsync status {group}`, and connect again"
     )
 }
@@ -19,6 +19,13 @@ pub fn unnamed(group: &Name) -> String {
         "ERR group {group} was not named by a REFILL on this connection, so the file may be older \
          than its halt: see `viewsync status {group}`. If the tool has reconnected, send its whole \
          file again"
+    )
+}
+
+pub(crate) fn displaced(group: &Name) -> String {
+    format!(
+        "ERR another restore or refill has changed group {group} since this connection halted it: \
+         see `viewsync status {group}`"
     )
 }
 

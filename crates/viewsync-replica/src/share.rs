@@ -79,6 +79,12 @@ impl Share {
         has(&self.prefix) && !self.except.iter().any(has)
     }
 
+    /// Whether it is the same as the other, but perhaps for longer prefixes that only the other leaves out.
+    pub fn includes(&self, other: &Share) -> bool {
+        (&self.prefix, self.before, self.after) == (&other.prefix, other.before, other.after)
+            && self.except.iter().all(|it| !other.covers(it.as_bytes()))
+    }
+
     /// Whether some key may be in both.
     pub fn overlaps(&self, other: &Share) -> bool {
         if self.prefix == other.prefix {

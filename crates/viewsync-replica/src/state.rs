@@ -25,6 +25,8 @@ pub struct State {
     /// Data may have been lost, and no operator has yet said to go on.
     pub is_halted: bool,
     pub era: Era,
+    /// The number of the `HALT` that began this era, while only the connection that sent it has written.
+    pub exclusive_halt: Option<u64>,
     pub skipped: Skipped,
     /// That of the latest view.
     pub epoch: Option<Epoch>,
@@ -48,6 +50,7 @@ impl State {
             reply_cache: ReplyCache::default(),
             is_halted: false,
             era: Era::default(),
+            exclusive_halt: None,
             skipped: Skipped::default(),
             epoch: None,
             applied: Version(0),
@@ -78,6 +81,7 @@ impl State {
             self.is_halted |= halts;
             // Also with no halt, or a state that is empty again would be back in its first era.
             self.era = Era::of_loss(view.id.epoch, now);
+            self.exclusive_halt = None;
         }
         if recovered && view.origin != Origin::NothingLost {
             self.reply_cache.begin_at(view.id);
@@ -95,7 +99,7 @@ impl State {
         own: Option<Version>,
         now: Time,
     ) -> Result<Option<Changes>, Unreadable> {
-        let Decision { edits, records, order } = format::decode(encoded)?;
+        let Decision { edits, records, order, exclusive_halt } = format::decode(encoded)?;
         let from = Position { epoch: view.epoch, edits: self.applied.0 };
         match (edits, own) {
             (None, _) => {}
@@ -107,12 +111,24 @@ impl State {
         }
         records.into_iter().for_each(|record| self.reply_cache.insert(view, record, now));
         self.is_halted |= order == Some(Order::Halt);
+        if let (Some(Order::Halt), Some(number)) = (order, exclusive_halt) {
+            (self.era, self.exclusive_halt) = (self.era.numbered(number, now), exclusive_halt);
+        }
+        self.exclusive_halt.take_if(|number| Some(*number) != exclusive_halt);
         if order == Some(Order::Resume) {
             self.is_halted &= self.skipped.may_differ_from_others();
             (self.era, self.is_overrun) = (self.era.next(now), false);
         }
         let to = Position { edits: self.applied.0, ..from };
         Ok(edits.map(|edits| Changes { from, to, edits: encoded.slice_ref(edits) }))
+    }
+
+    pub fn exclusive_halt_after(&self, order: Option<Order>) -> Option<u64> {
+        match order {
+            Some(Order::Halt) => Some(self.era.next_halt_number()),
+            Some(Order::Resume) => None,
+            None => self.exclusive_halt,
+        }
     }
 
     fn apply_edits(&mut self, edits: &[u8]) -> Result<(), Unreadable> {
@@ -136,6 +152,7 @@ impl State {
             epoch: self.epoch,
             is_halted: self.is_halted,
             era: self.era.age(now),
+            exclusive_halt: self.exclusive_halt,
             skipped: self.skipped.clone(),
             reply_cache_covers_from: self.reply_cache.covers_from,
             ancestors: Some(self.reply_cache.ancestors.clone()).filter(|it| !it.is_empty()),
@@ -161,6 +178,7 @@ impl State {
                 skipped,
                 reply_cache_covers_from,
                 ancestors,
+                exclusive_halt,
             } => {
                 if let Some(share) = share {
                     let share = Some(share).filter(|it| it.is_possible());
@@ -168,6 +186,7 @@ impl State {
                 }
                 (self.epoch, self.era) = (epoch, Era::heard(era, now));
                 self.is_halted |= is_halted;
+                self.exclusive_halt = exclusive_halt;
                 self.skipped.inherit(&skipped);
                 self.reply_cache.covers_from = reply_cache_covers_from;
                 self.reply_cache.ancestors = ancestors.unwrap_or_default();

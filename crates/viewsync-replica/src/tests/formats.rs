@@ -54,6 +54,7 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
     let (epoch, mut group) = (|round| Epoch { round, nonce: round + 1 }, Group::new());
     let began = viewsync_proto::Time::default();
     let header = Part::Header {
+        exclusive_halt: None,
         share: Some(Share::of(&name(1), &prefixes)),
         epoch: Some(epoch(8)),
         is_halted: true,
@@ -88,7 +89,10 @@ fn orders_announcements_and_records_without_replies_are_written_and_read_as_thei
     for (order, local_attempt, sample) in samples {
         let records = vec![Record { session: 7, number: 8, replies: None, local_attempt }];
         assert_eq!(
-            format::encode(&Decision { edits: None, records, order: Some(order) }, 0),
+            format::encode(
+                &Decision { edits: None, records, order: Some(order), exclusive_halt: None },
+                0
+            ),
             sample
         );
         assert_eq!(format::encode(&format::decode::<Decision>(sample).unwrap(), 0), sample);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use viewsync_proto::{Epoch, Time};
-use viewsync_replica::{Operator, refusal, request};
+use viewsync_replica::{Operator, halt_number, refusal, request};
 use viewsync_resp::{Handshake, Value};
 
 use super::backlog::Kind;
@@ -24,6 +24,8 @@ pub struct Orders {
     opened: Time,
     /// For a group that it has itself resumed or halted, it counts as opened then.
     reopened: BTreeMap<GroupId, Time>,
+    /// For each group to which its last order was a `HALT`, the number of that.
+    own_halts: BTreeMap<GroupId, u64>,
     /// The halts that it has named.
     epochs: BTreeMap<GroupId, Epoch>,
     /// It has sent `REFILL` as an ordinary client, whose writes an open group would take.
@@ -35,8 +37,8 @@ pub struct Orders {
 
 impl Orders {
     pub fn new(opened: Time) -> Orders {
-        let (reopened, epochs, is_barred, has_written, answer_at) = Default::default();
-        Orders { opened, reopened, epochs, is_barred, has_written, answer_at }
+        let (reopened, own_halts, epochs, is_barred, has_written, answer_at) = Default::default();
+        Orders { opened, reopened, own_halts, epochs, is_barred, has_written, answer_at }
     }
 
     pub fn check_not_barred(&self, handshake: &Handshake) -> Outcome {
@@ -48,14 +50,20 @@ impl Orders {
     }
 
     pub fn describe(&self, net: &Net, id: GroupId) -> Operator {
-        net.groups[id].era.operator(self.opened_for(id), self.epochs.get(&id).copied())
+        let (refill, own_halt) = (self.epochs.get(&id).copied(), self.own_halts.get(&id).copied());
+        net.groups[id].era.operator(self.opened_for(id), refill).after_halt(own_halt)
     }
 
     /// Returns as much as the client is told now.
     pub fn handle_reply<'a>(&mut self, net: &Net, id: GroupId, reply: &'a [u8]) -> &'a [u8] {
         self.answer_at = reply.starts_with(b"+").then(|| net.clock.running + AFTER_AN_ORDER);
-        self.reopened.extend(self.answer_at.map(|_| (id, net.clock.now + AFTER_AN_ORDER)));
-        if self.answer_at.is_some() { b"" } else { reply }
+        if self.answer_at.is_none() {
+            return reply;
+        }
+        self.reopened.insert(id, net.clock.now + AFTER_AN_ORDER);
+        self.own_halts.remove(&id);
+        self.own_halts.extend(halt_number(reply).map(|number| (id, number)));
+        b""
     }
 
     fn opened_for(&self, id: GroupId) -> Time {

@@ -1,0 +1,173 @@
+//! Getting groups ready for a restore: starting those that are new, and halting them all.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use viewsync::{Cause, Name, Order, Plan, app_table};
+use viewsync_engine::Loader;
+use viewsync_ops::{
+    Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, print_error, start_vetoes,
+};
+use viewsync_replica::Share;
+
+use crate::connection::Connection;
+use crate::fetch::Fetch;
+use crate::file::Held;
+
+const FORM_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// A group that is to be filled.
+pub struct Destination {
+    pub group: GroupOverview,
+    /// The only one, from `HALT` to `RESUME`. The group refuses it once any other has halted or written.
+    pub connection: Connection,
+    epoch: String,
+    /// It served clients until this restore.
+    was_open: bool,
+}
+
+pub type Destinations = BTreeMap<Name, Destination>;
+
+pub fn share_in(app: &[u8]) -> anyhow::Result<Share> {
+    Ok(app_table(app)?.remove("share").context("that is not a group of the cache")?.try_into()?)
+}
+
+/// Changes nothing. Returns the groups that are running, and the plans that would start the others.
+pub async fn check(
+    client: &Client,
+    held: &BTreeMap<Name, Held>,
+) -> anyhow::Result<(Destinations, BTreeMap<Name, Plan>)> {
+    let mut new = check_groups(client, &client.survey().await, held)?;
+    if !new.is_empty() {
+        tokio::time::sleep(SECOND_LOOK_AFTER).await;
+        let survey = client.survey().await;
+        new = check_groups(client, &survey, held)?;
+        let names = Vec::from_iter(new.keys().cloned());
+        if let Some((name, why)) =
+            start_vetoes(client, &survey, &force(), &[], &names).await.pop_first()
+        {
+            bail!("first start {name} with `viewsync force`, since {why}");
+        }
+    }
+    let running = Vec::from_iter(held.keys().filter(|it| !new.contains_key(*it)).cloned());
+    Ok((reach(client, &running).await?, new))
+}
+
+/// Or buyers could claim seats that are yet to be restored. If that fails, the groups that were open are opened again.
+pub async fn halt(
+    client: &Client,
+    running: Destinations,
+    new: BTreeMap<Name, Plan>,
+) -> anyhow::Result<Destinations> {
+    let mut halted = Destinations::new();
+    let outcome = async {
+        halt_each(running, &mut halted).await?;
+        let names = Vec::from_iter(new.keys().cloned());
+        for (name, reply) in client.found(new).await {
+            reply.with_context(|| format!("cannot start {name}"))?;
+        }
+        halt_each(reach(client, &names).await?, &mut halted).await
+    };
+    let Err(error) = outcome.await else { return Ok(halted) };
+    for (name, it) in halted.iter_mut().filter(|(_, it)| it.was_open) {
+        if let Err(why) = it.order("RESUME").await {
+            print_error(format!("cannot open {name} again: {why:#}"));
+        }
+    }
+    Err(error.context("nothing was restored"))
+}
+
+async fn halt_each(groups: Destinations, halted: &mut Destinations) -> anyhow::Result<()> {
+    for (name, mut it) in groups {
+        it.order("HALT").await.with_context(|| format!("cannot halt {name}"))?;
+        halted.insert(name, it);
+    }
+    Ok(())
+}
+
+/// Returns a plan for each group that no server remembers.
+fn check_groups(
+    client: &Client,
+    survey: &Survey,
+    held: &BTreeMap<Name, Held>,
+) -> anyhow::Result<BTreeMap<Name, Plan>> {
+    let (fleet, mut new) = (client.fleet(), BTreeMap::new());
+    for (name, Held { app, .. }) in held {
+        ensure!(fleet.group(name).is_some(), "the fleet file has no group {name}");
+        let configuration = match survey.primaries(name)[..] {
+            [view] => view.configuration.clone(),
+            _ => {
+                let is_new =
+                    survey.judge(name, fleet, None).is_err_and(|it| it.cause == Cause::NotStarted);
+                let plan = survey.judge(name, fleet, Some(&force())).ok().filter(|_| is_new);
+                let stuck = || format!("{name} has no one primary: see `viewsync status {name}`");
+                // With that doubt it begins halted even if its settings say to carry on.
+                let plan = Plan { app_settings_in_doubt: true, ..plan.with_context(stuck)? };
+                new.entry(name.clone()).or_insert(plan).configuration.clone()
+            }
+        };
+        let (then, now) = (share_in(app)?, share_in(&configuration.app)?);
+        ensure!(
+            now.includes(&then),
+            "{name} held other keys then ({}) than it does now ({})",
+            viewsync::toml::Value::try_from(&then)?,
+            viewsync::toml::Value::try_from(&now)?
+        );
+    }
+    Ok(new)
+}
+
+/// Unlike `init`, it claims nothing of a group's past, and so the group begins halted.
+fn force() -> Order {
+    Order::Force { gone: [].into() }
+}
+
+/// Waits for these groups to have primaries, and connects to each.
+async fn reach(client: &Client, names: &[Name]) -> anyhow::Result<Destinations> {
+    let (began, mut reached) = (Instant::now(), Destinations::new());
+    while reached.len() < names.len() {
+        let rest = names.iter().filter(|it| !reached.contains_key(*it));
+        for group in Overview::of_groups(client.fleet(), &client.survey().await, rest).groups {
+            let name = group.group.clone();
+            match Destination::connect(client, group).await? {
+                Some(it) => drop(reached.insert(name, it)),
+                None if began.elapsed() < FORM_WITHIN => {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                    break;
+                }
+                None => bail!("{name} has no primary: see `viewsync status {name}`"),
+            }
+        }
+    }
+    Ok(reached)
+}
+
+impl Destination {
+    /// Gives `None` if the group has no primary, and fails if it could not be halted.
+    async fn connect(client: &Client, group: GroupOverview) -> anyhow::Result<Option<Destination>> {
+        let (name, serves) = (&group.group, Role::Joined(viewsync::Phase::Primary));
+        let member = group.servers.iter().find(|it| it.in_view && it.role == serves);
+        let Some((view, member)) = group.view.as_ref().zip(member) else { return Ok(None) };
+        let (mut connection, epoch) =
+            (Connection::open(client, &member.server).await?, view.epoch.clone());
+        connection.call(&["REFILL", name, &epoch]).await?;
+
+        // The owner is asked last. So if the group halts after its answer, this connection's `HALT` is refused.
+        let page = Fetch::begin(client, &group).await?.first;
+        let (mut loader, mut has_keys) = (Loader::default(), false);
+        for part in &page.parts {
+            loader.scan(part, |edit| has_keys |= edit.key().is_some())?;
+        }
+        ensure!(
+            page.is_halted || !has_keys,
+            "{name} is not halted, and only a group with no keys can be"
+        );
+        Ok(Some(Destination { group, connection, epoch, was_open: !page.is_halted }))
+    }
+
+    pub async fn order(&mut self, verb: &str) -> anyhow::Result<()> {
+        self.connection.call(&[verb, &self.group.group, "EPOCH", &self.epoch]).await
+    }
+}
