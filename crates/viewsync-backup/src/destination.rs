@@ -9,7 +9,7 @@ use viewsync_engine::Loader;
 use viewsync_ops::{
     Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, print_error, start_vetoes,
 };
-use viewsync_replica::Share;
+use viewsync_replica::{GroupSettings, OnLoss, Share};
 
 use crate::connection::Connection;
 use crate::fetch::Fetch;
@@ -103,8 +103,10 @@ fn check_groups(
                     survey.judge(name, fleet, None).is_err_and(|it| it.cause == Cause::NotStarted);
                 let plan = survey.judge(name, fleet, Some(&force())).ok().filter(|_| is_new);
                 let stuck = || format!("{name} has no one primary: see `viewsync status {name}`");
-                // With that doubt it begins halted even if its settings say to carry on.
-                let plan = Plan { app_settings_in_doubt: true, ..plan.with_context(stuck)? };
+                let mut plan = plan.with_context(stuck)?;
+                // With that doubt it begins halted, like any other.
+                let settings: GroupSettings = app_table(&plan.configuration.app)?.try_into()?;
+                plan.app_settings_in_doubt |= settings.on_loss == OnLoss::CarryOn;
                 new.entry(name.clone()).or_insert(plan).configuration.clone()
             }
         };

@@ -10,6 +10,9 @@ const GROUPS: &str = "groups.g.roster = ['s0', 's1', 's2']\nauto_init = false\n\
 const SECURED: &str = "tls.dir = 'certs'\nauth.operator_token_file = 'operator.token'";
 const SAMPLE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../viewsync-backup/samples/format-1.backup");
+/// The same keys, and an empty `h`, as release 0.2.0 wrote them for the cluster `t`.
+const RELEASED: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../viewsync-backup/samples/release-0.2.0.backup");
 
 const WRITES: &str = "
     SET seat:1 ann => OK
@@ -171,4 +174,97 @@ fn a_damaged_or_wrong_file_changes_nothing() {
     let divided = running("groups.other.roster = ['s0']");
     hand_over(&old, &divided);
     run(&divided, "restore copy g", false, "g held other keys then");
+}
+
+#[test]
+fn a_backup_of_a_halted_group_opens_nothing() {
+    let fleet = running("");
+    std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
+    run(&fleet, "restore copy", true, "still halted: g");
+    run(&fleet, "backup another g", true, "not copied: h");
+    run(&fleet, "restore another --resume", false, "as they were when the backup was taken: g.");
+    run(&fleet, "restore another", true, "not in this backup: h");
+    fleet.client(0).transcript("GET seat:1 => HALTED...");
+}
+
+#[test]
+fn no_backup_replaces_one_of_more_groups_or_of_another_cluster() {
+    let fleet = running("");
+    let copy = fleet.dir.path().join("copy");
+    run(&fleet, "backup copy", true, "wrote and checked");
+    let whole = std::fs::read(&copy).unwrap();
+    run(&fleet, "backup copy g", false, "it has h, which the new backup would lack");
+    assert!(std::fs::read(&copy).unwrap() == whole);
+    std::fs::copy(RELEASED, &copy).unwrap();
+    run(&fleet, "backup copy", false, "it is of cluster t:");
+}
+
+#[test]
+fn a_backup_by_the_released_program_opens_a_new_group_that_carries_on_beside_a_buyer() {
+    let fleet = Fleet::start(3, &format!("{GROUPS}\ngroups.g.app.on_loss = 'carry_on'"));
+    std::fs::copy(RELEASED, fleet.dir.path().join("copy")).unwrap();
+    let buyers = [0, 1, 2].map(|server| {
+        let mut buyer = fleet.client(server);
+        std::thread::spawn(move || {
+            eventually("an answer", || {
+                let reply = buyer.say("SET seat:1 eve NX");
+                assert_ne!(reply, "OK");
+                reply == "nil"
+            })
+        })
+    });
+    run(&fleet, "restore copy --resume --from-cluster t", true, "open to clients: g, h.");
+    buyers.into_iter().for_each(|it| it.join().unwrap());
+    fleet.client(0).transcript(READS);
+}
+
+/// Does what `restore` does before it writes.
+fn begin_restoring(fleet: &Fleet, server: usize) -> Client {
+    let (mut client, halt) =
+        (refiller(fleet, server), fleet.resume(0, "g").replace("RESUME", "HALT"));
+    assert_eq!(client.say(&halt), "OK");
+    client
+}
+
+fn refiller(fleet: &Fleet, server: usize) -> Client {
+    let (mut client, refill) =
+        (fleet.client(server), fleet.resume(0, "g").replace("RESUME g EPOCH", "REFILL g"));
+    assert_eq!(client.pipeline(["AUTH operator client-secret", &refill]), ["OK", "OK"]);
+    client
+}
+
+#[test]
+fn a_restore_shuts_out_every_earlier_restore_and_refill_under_any_owner() {
+    let mut fleet = running("");
+    let owner = fleet.owner(0..3, "g");
+    let [one, other] = [1, 2].map(|it| (owner + it) % 3);
+    let earlier = [begin_restoring(&fleet, one), refiller(&fleet, one)];
+    let mut latest = begin_restoring(&fleet, other);
+    fleet.kill(owner);
+    fleet.until([one, other], "members=2");
+    for mut late in earlier {
+        late.transcript("RESUME g => ERR...\nHALT g => ERR...\nSET seat:1 eve => ERR...");
+    }
+    latest.transcript("SET seat:1 ann NX => OK\nRESUME g => OK");
+    fleet.client(one).transcript("GET seat:1 => ann");
+}
+
+#[test]
+fn the_late_end_of_a_restore_does_not_open_a_group_that_has_been_emptied_since() {
+    let fleet = running("");
+    let mut stalled = begin_restoring(&fleet, 0);
+    stalled.transcript("SET seat:1 ann => OK");
+    refiller(&fleet, 1).transcript("DEL seat:1 => :1");
+    stalled
+        .transcript("RESUME g => ERR another restore...\nSET seat:1 ann => ERR another restore...");
+    fleet.client(2).transcript("SET seat:1 eve NX => HALTED...");
+}
+
+#[test]
+fn a_restore_that_is_run_again_removes_scratch_keys_and_opens_the_group() {
+    let fleet = running("");
+    std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
+    begin_restoring(&fleet, 0).transcript("SET seat:1 ann => OK\nRPUSH \0restoring:7 c => :1");
+    run(&fleet, "restore copy --resume", true, "restored 5 keys, and kept its own 1");
+    fleet.client(1).transcript(&format!("{READS}\nDBSIZE => :6"));
 }
