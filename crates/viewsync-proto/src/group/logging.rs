@@ -160,6 +160,11 @@ impl Group {
 }
 
 impl Group {
+    /// Whether it is a member whose disk does not yet have its view, with the state that leads there.
+    pub fn is_view_unsynced(&self) -> bool {
+        self.membership().is_some_and(|member| member.unsynced_since().is_some())
+    }
+
     /// Returns whether the role has anything new to act on.
     pub(super) fn step_log(&mut self, cx: &mut Context) -> bool {
         let learns_durably =

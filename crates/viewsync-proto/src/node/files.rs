@@ -72,6 +72,12 @@ impl Node {
         self.host.files.get(&wire::digest([&**group])).is_some_and(|file| file.head().is_some())
     }
 
+    /// Whether this member's log has yet to get its view, and the state that leads there. In a group that has
+    /// just become durable, that takes a whole checkpoint.
+    pub fn is_view_unsynced(&self, group: crate::GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|slot| slot.group.is_view_unsynced())
+    }
+
     /// Answers the group's oldest [`Action::File`](crate::Action::File) that has had no answer. Only a read has any records.
     pub fn handle_file(&mut self, now: Time, group: &Name, result: Result<Vec<Bytes>, String>) {
         self.file(group).handle_reply(now, result);

@@ -107,7 +107,7 @@ pub struct ServerStatus {
     /// For each group that has a log here, or is loading its state.
     #[serde(default)]
     pub disks: BTreeMap<Name, DiskStatus>,
-    /// The groups whose latest note has yet to reach the disk.
+    /// The groups whose latest note has yet to reach the disk or, if they are durable, whose latest view and its state have.
     #[serde(default)]
     pub unwritten_notes: BTreeSet<Name>,
     /// What it remembers of each group for which it has no view to show, joined or not.
@@ -280,7 +280,10 @@ impl Server {
         let (groups, mut peers, app_states, mut unwritten_notes) =
             self.0.hold.lock().map_or_else(Default::default, |mut state| {
                 let now = self.0.hold.now();
-                let unwritten: BTreeSet<Name> = state.notes_to_write().collect();
+                let mut unwritten: BTreeSet<Name> = state.notes_to_write().collect();
+                let unsynced =
+                    state.joined().into_iter().filter(|it| state.node.is_view_unsynced(it.0));
+                unwritten.extend(unsynced.map(|(_, group)| group));
                 let mut groups = state.node.status(now);
                 // The node counts a view as taken once we have taken it, though we may be holding it.
                 for status in groups.iter_mut().filter(|it| it.phase == Phase::Primary) {
