@@ -80,6 +80,15 @@ impl SavedNote {
         if let SavedNote::Moving { newcomers, .. } = self { newcomers } else { &[] }
     }
 
+    /// Takes a later note at the server `me`. It keeps its newcomers, since it may have heard of that view from a
+    /// member that slept through the move.
+    pub fn replace(&mut self, me: &Name, note: Note) {
+        match self {
+            SavedNote::Moving { note: own, .. } if note.configuration.lists(me) => *own = note,
+            own => *own = SavedNote::Legible(note),
+        }
+    }
+
     /// Whether there is no sign that the group has ever run.
     pub fn is_blank(&self) -> bool {
         *self == SavedNote::Blank

@@ -13,7 +13,7 @@ mod start;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -52,23 +52,12 @@ struct Inner {
     published: watch::Sender<Arc<Fleet>>,
     network: Arc<Network>,
     data_dir: Option<DataDir>,
-    notes_at_start: NotesAtStart,
     started_blank: bool,
     moves: Arc<moves::Moves>,
     past_files: PastFiles,
     /// Tells the roll call that a group has been joined, or that the fleet has changed.
     news: Arc<Notify>,
     stopped: Answer<()>,
-}
-
-/// Read once, so that looking at a server never waits for its disk.
-type NotesAtStart = Arc<Mutex<BTreeMap<Name, SavedNote>>>;
-
-fn notes_in(at_start: &NotesAtStart, state: &State) -> BTreeMap<Name, SavedNote> {
-    let mut notes = at_start.lock().unwrap_or_else(PoisonError::into_inner).clone();
-    let since = state.notes.iter().map(|(it, note)| (it.clone(), SavedNote::Legible(note.clone())));
-    notes.extend(since);
-    notes
 }
 
 fn check_data_dir(fleet: &Fleet, server: &Name, dir: Option<&DataDir>) -> Result<(), Error> {
@@ -157,9 +146,7 @@ impl Server {
     /// knows them before it is given any state.
     pub fn agreed(&self, group: &Name) -> Option<Arc<Configuration>> {
         let mut state = self.0.hold.lock()?;
-        let at_start = self.notes_at_start();
-        let note = state.latest_note(group).or_else(|| at_start.get(group)?.legible());
-        note.map(|note| note.configuration.clone())
+        Some(state.latest_note(group)?.legible()?.configuration.clone())
     }
 
     /// Changes whenever this server learns of a newer answer to [`Server::agreed`], for any group.
@@ -169,10 +156,7 @@ impl Server {
 
     /// The newest note of each group that this server remembers.
     fn notes(&self) -> BTreeMap<Name, SavedNote> {
-        self.0
-            .hold
-            .lock()
-            .map_or_else(BTreeMap::new, |state| notes_in(&self.0.notes_at_start, &state))
+        self.0.hold.lock().map_or_else(BTreeMap::new, |state| state.notes.clone())
     }
 
     /// Call when the fleet has changed, or a note has been deleted.
@@ -180,7 +164,7 @@ impl Server {
         let servers = fleet.servers().iter().map(|spec| spec.name.clone());
         state.node.set_fleet(self.0.hold.now(), servers);
         state.node.set_format_of_new_groups(fleet.named_format().unwrap_or(crate::Format::NEWEST));
-        let notes = notes_in(&self.0.notes_at_start, state);
+        let notes = state.notes.clone();
         let named = fleet.groups().iter().map(|spec| &spec.name).chain(notes.keys());
         state.node.know_of(named.collect::<BTreeSet<_>>().into_iter().map(|group| {
             (
@@ -191,10 +175,6 @@ impl Server {
         }));
     }
 
-    fn notes_at_start(&self) -> MutexGuard<'_, BTreeMap<Name, SavedNote>> {
-        self.0.notes_at_start.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     /// Starts to take part in one of [`Server::groups`]. The server finds the others, fetches the
     /// state, and joins again whenever it is excluded; [`Events`] tells the story. The events end when
     /// the group has moved to a roster without this server.
@@ -203,7 +183,6 @@ impl Server {
     pub fn join(&self, group: &str) -> Result<(Group, Events), Error> {
         let unknown = || Error::UnknownGroup(group.to_owned());
         let name: Name = group.parse().map_err(|_| unknown())?;
-        let note = self.notes().remove(&name).unwrap_or_default();
         let budget_bytes = (self.fleet().settings().group_budget_mib as usize) << 20;
         let spill = self.0.data_dir.as_ref().map(|dir| dir.spill(budget_bytes));
 
@@ -211,6 +190,7 @@ impl Server {
         // Read under the lock, so that a reload cannot pass this group by.
         let fleet = self.fleet();
         let wanted = fleet.configuration(group);
+        let note = state.latest_note(&name).cloned().unwrap_or_default();
         if wanted.is_none() && note.legible().is_none() {
             return Err(unknown());
         }

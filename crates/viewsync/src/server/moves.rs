@@ -12,7 +12,6 @@ use tracing::warn;
 use viewsync_proto::{MAX_MEMBERS, Name, Note, SavedNote};
 
 use super::kept::lock;
-use super::{NotesAtStart, notes_in};
 use crate::config::Fleet;
 use crate::data_dir::{DataDir, moving};
 use crate::state::Hold;
@@ -94,7 +93,6 @@ pub(super) struct MoveWriter {
     pub hold: Hold,
     pub dir: DataDir,
     pub fleet: watch::Receiver<Arc<Fleet>>,
-    pub notes_at_start: NotesAtStart,
     pub moves: Arc<Moves>,
 }
 
@@ -127,7 +125,7 @@ impl MoveWriter {
 
     /// Those that have a file, or need one.
     fn groups(&self) -> Option<BTreeSet<Name>> {
-        let mut notes = notes_in(&self.notes_at_start, &*self.hold.lock()?);
+        let mut notes = self.hold.lock()?.notes.clone();
         notes.retain(|group, it| it.legible().is_some_and(|it| !self.wanted(group, it).is_empty()));
         Some(notes.into_keys().chain(lock(&self.moves.0).keys().cloned()).collect())
     }
@@ -170,9 +168,12 @@ impl MoveWriter {
             state.node.allow_newcomers(self.hold.now(), id, record.allowed.clone());
         }
         // A later join begins from this.
-        if let Some(SavedNote::Moving { newcomers, .. }) = lock(&self.notes_at_start).get_mut(group)
-        {
+        if let Some(SavedNote::Moving { note, newcomers }) = state.notes.get_mut(group) {
             newcomers.retain(|server| record.asked.contains(server));
+            if newcomers.is_empty() {
+                let settled = SavedNote::Legible(note.clone());
+                state.notes.insert(group.clone(), settled);
+            }
         }
         match record.asked.is_empty() && !record.is_dirty {
             true => lock(&self.moves.0).remove(group),
@@ -184,8 +185,7 @@ impl MoveWriter {
     /// Also takes back the leave to ask for servers that are no longer wanted, so that it stays true.
     fn assess(&self, group: &Name) -> Option<Need> {
         let mut state = self.hold.lock()?;
-        let latest = state.latest_note(group).cloned().map(SavedNote::Legible);
-        let saved = latest.or_else(|| lock(&self.notes_at_start).get(group).cloned());
+        let saved = state.latest_note(group).cloned();
         let note = saved.as_ref().and_then(SavedNote::legible).cloned();
         let wanted = note.as_ref().map(|it| self.wanted(group, it)).unwrap_or_default();
 

@@ -108,13 +108,14 @@ impl Server {
         {
             let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
             state.remove(self.0.hold.now(), group);
-            self.notes_at_start().remove(group);
             self.brief_node(&mut state, &self.fleet());
         }
         let Some(dir) = &self.0.data_dir else { return Ok(()) };
         dir.delete(self.0.hold.shared(), group).await.map_err(|error| {
             // Whatever is left on the disk must stay in sight, so that the removal is repeated.
-            self.notes_at_start().insert(group.clone(), SavedNote::Illegible);
+            if let Some(mut state) = self.0.hold.lock() {
+                state.notes.insert(group.clone(), SavedNote::Illegible);
+            }
             Error::NoteRemains(group.clone(), error)
         })
     }

@@ -28,7 +28,6 @@ use viewsync_proto::{AreRivals, Configuration, Name, Node, SavedNote, Time};
 use self::roll::{Answer, File, MOST_AT_ONCE, Message, ROLL_LASTS, Roll, Trace, encode};
 use self::stamp::{Candidate, Question};
 pub(super) use self::stamp::{Stamp, draw};
-use super::NotesAtStart;
 use crate::channel::{Channel, Inbox};
 use crate::config::Fleet;
 use crate::state::Hold;
@@ -56,7 +55,6 @@ pub(super) struct RollCall {
     pub me: Name,
     pub hold: Hold,
     pub fleet: watch::Receiver<Arc<Fleet>>,
-    pub notes_at_start: NotesAtStart,
     /// A group has been joined, or the fleet has changed.
     pub news: Arc<Notify>,
     pub are_rivals: AreRivals,
@@ -82,7 +80,7 @@ impl RollCall {
 
     fn notes(&self) -> BTreeMap<Name, SavedNote> {
         let state = self.hold.lock();
-        state.map_or_else(BTreeMap::new, |state| super::notes_in(&self.notes_at_start, &state))
+        state.map_or_else(BTreeMap::new, |state| state.notes.clone())
     }
 
     async fn answer(&self, mut inbox: Inbox, latest: &watch::Sender<Latest>, is_wanted: &Notify) {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
@@ -147,13 +147,13 @@ impl ServerBuilder {
             data_dir: data_dir.clone(),
             stopped: stopped.clone(),
         };
-        let (notes_at_start, news) = (Arc::new(Mutex::new(notes)), Arc::default());
+        shared.lock().ok_or(Error::Stopped)?.notes = notes;
+        let news = Arc::default();
         past_files.add(&fleet.borrow());
         let roll_call = RollCall {
             me: name.clone(),
             hold: Hold::weak(shared.clone()),
             fleet: fleet.subscribe(),
-            notes_at_start: notes_at_start.clone(),
             news: Arc::clone(&news),
             are_rivals,
             stamp: Default::default(),
@@ -165,7 +165,6 @@ impl ServerBuilder {
                 hold: Hold::weak(shared.clone()),
                 dir,
                 fleet: fleet.subscribe(),
-                notes_at_start: notes_at_start.clone(),
                 moves: moves.clone(),
             };
             tokio::spawn(writer.run());
@@ -180,7 +179,6 @@ impl ServerBuilder {
             fleet,
             network,
             data_dir,
-            notes_at_start,
             started_blank,
             moves,
             past_files,

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use viewsync_proto::{
-    BarrierId, Event, GroupConfig, GroupId, Name, Note, Outcome, Refusal, SendError, Ticket, Time,
-    Unsaved, ViewId,
+    BarrierId, Event, GroupConfig, GroupId, Name, Outcome, Refusal, SavedNote, SendError, Ticket,
+    Time, Unsaved, ViewId,
 };
 
 use super::{State, Task};
@@ -148,8 +148,8 @@ impl State {
         self.groups.values().filter(|slot| slot.note_writes > 0).map(|slot| slot.name.clone())
     }
 
-    /// The group's latest note, if one has been taken since this server started.
-    pub fn latest_note(&mut self, group: &Name) -> Option<&Note> {
+    /// The group's latest note, if it has one.
+    pub fn latest_note(&mut self, group: &Name) -> Option<&SavedNote> {
         // It may still be among the actions.
         self.dispatch();
         self.notes.get(group)
