@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use tokio::time::{Instant, sleep};
+use viewsync::{Fleet, Name, Order};
 use viewsync_harness::{Process, Signal, append_to};
+use viewsync_ops::Client;
 
 use crate::front_end::{FrontEnd, PORT};
 use crate::network::{self, HOSTS, address};
@@ -51,14 +53,11 @@ impl Cluster {
         system: System,
         cache_program: PathBuf,
         answer_at: &str,
-        has_operator: bool,
         dir: PathBuf,
     ) -> anyhow::Result<Cluster> {
         network::build().await?;
         match system {
-            System::Cache => {
-                fs::write(dir.join("fleet.toml"), fleet_file(answer_at, has_operator)?)?
-            }
+            System::Cache => fs::write(dir.join("fleet.toml"), fleet_file(answer_at)?)?,
             System::Redis => fs::write(dir.join("redis.conf"), REDIS_CONF)?,
         }
         let probe = FrontEnd::new(Duration::from_secs(1));
@@ -69,9 +68,32 @@ impl Cluster {
             let create =
                 format!("redis-cli --cluster create{all} --cluster-replicas 1 --cluster-yes");
             network::shell(&format!("sleep 1; {create}")).await?;
+        } else {
+            cluster.init().await?;
         }
         cluster.until_whole().await?;
         Ok(cluster)
+    }
+
+    /// Starts each group, as `viewsync init` would.
+    async fn init(&mut self) -> anyhow::Result<()> {
+        let client = Client::new(Fleet::load(self.dir.join("fleet.toml"))?, RECOVERY_LIMIT)?;
+        let (began, order) = (Instant::now(), Order::Init { absent: [].into() });
+        loop {
+            self.check_alive()?;
+            let (survey, fleet) = (client.survey().await, client.fleet());
+            let names = fleet.groups().iter().map(|it| &it.name);
+            let waiting = Vec::from_iter(names.filter(|it| survey.primaries(it).is_empty()));
+            if waiting.is_empty() {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < RECOVERY_LIMIT, "{waiting:?} did not start");
+            let plan = |it: &Name| Some((it.clone(), survey.judge(it, fleet, Some(&order)).ok()?));
+            if survey.unreachable.is_empty() {
+                client.found(waiting.into_iter().filter_map(plan)).await;
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
     }
 
     fn spawn(&self, host: usize) -> anyhow::Result<Process> {
@@ -204,15 +226,13 @@ impl Cluster {
     }
 }
 
-fn fleet_file(answer_at: &str, has_operator: bool) -> Result<String, std::fmt::Error> {
-    let mut text = String::from("cluster = 'onsale'\ninsecure = true\nauto_init = true\n");
+fn fleet_file(answer_at: &str) -> Result<String, std::fmt::Error> {
+    let mut text = String::from("cluster = 'onsale'\ninsecure = true\n");
     for host in 0..HOSTS {
         let at = address(host);
         writeln!(text, "servers.s{host}.address = '{at}:7000'")?;
         writeln!(text, "servers.s{host}.client = '{at}:{PORT}'")?;
-        if has_operator {
-            writeln!(text, "servers.s{host}.http = '{at}:7100'")?;
-        }
+        writeln!(text, "servers.s{host}.http = '{at}:7100'")?;
     }
     for (group, roster) in ROSTERS.iter().enumerate() {
         let names: Vec<_> = roster.iter().map(|host| format!("s{host}")).collect();

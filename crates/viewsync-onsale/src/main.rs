@@ -129,10 +129,8 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
     let program = std::path::absolute(args.program.unwrap_or(beside))?;
     std::fs::create_dir(&args.dir)
         .with_context(|| format!("cannot make {}", args.dir.display()))?;
-    let is_roll = matches!(kind, Clients::Roll(_));
     let mut cluster =
-        Cluster::start(args.system, program.clone(), &args.answer_at, is_roll, args.dir.clone())
-            .await?;
+        Cluster::start(args.system, program.clone(), &args.answer_at, args.dir.clone()).await?;
 
     let victim = Victim::default();
     let mix = match (args.cold, args.brief) {

@@ -23,8 +23,9 @@ pub struct Planner;
 
 impl Application for Planner {
     fn prepare(&self, file: &Fleet, census: &Census) -> Result<Fleet, String> {
-        in_words(Plan::new(file, census).and_then(|plan| plan.fleet()))
-            .map(Fleet::durable_by_default)
+        let fleet =
+            in_words(Plan::new(file, census).and_then(|plan| plan.fleet()))?.durable_by_default();
+        fleet.check_auto_init().map(|()| fleet).map_err(|error| error.to_string())
     }
 
     fn allow_reload(&self, file: &Fleet, running: &Fleet, census: &Census) -> Result<(), String> {
@@ -233,6 +234,25 @@ fn rivalry(rivals: &[(&Name, Share)], group: &Name, share: &Share) -> Option<Str
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn auto_init_is_refused_for_durable_groups_that_halt_outside_the_loopback_address() {
+        let prepare = |host: &str, group: &str| {
+            let text = format!(
+                "cluster = 't'\nauto_init = true\ninsecure = true\nservers.a.address = '{host}:1'\n\
+                 [groups.g]\nroster = ['a']\n{group}"
+            );
+            let file = Fleet::from_toml(&text).map_err(|it| it.to_string())?;
+            Planner.prepare(&file, &Census::default()).map(drop)
+        };
+        for group in ["", "durable = true", "app.on_loss = 'halt'"] {
+            assert!(prepare("a.example", group).unwrap_err().contains("`viewsync init`"));
+            assert_eq!(prepare("127.0.0.1", group), Ok(()));
+        }
+        for group in ["durable = false", "app.on_loss = 'carry_on'"] {
+            assert_eq!(prepare("a.example", group), Ok(()));
+        }
+    }
 
     #[test]
     fn a_note_whose_settings_cannot_be_read_does_not_keep_a_server_from_starting() {

@@ -79,6 +79,11 @@ impl Site {
                 .delivery(name, plan.delivery)
                 .order(name, plan.order)
                 .durable(name, plan.durable);
+            if plan.durable {
+                // The lab's application never halts, which lets `auto_init` start the group.
+                let carries_on = [("on_loss".into(), "carry_on".into())];
+                fleet = fleet.group_app(name, carries_on.into_iter().collect());
+            }
             peers.extend(&plan.roster);
         }
         for peer in peers {
