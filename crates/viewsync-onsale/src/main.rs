@@ -153,6 +153,7 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         front_ends,
         timeout,
     };
+    let is_roll = matches!(kind, Clients::Roll(_));
     let buyers = load(if is_roll { roll::FRONT_ENDS } else { sale::FRONT_ENDS }, sale::TIMEOUT);
     match kind {
         Clients::Sale | Clients::Roll(_) => {
