@@ -17,6 +17,7 @@ install_python() {
 test_python() {
   run "$deps/venv/bin/python" -B -m unittest discover -v -s "$here"
   run "$deps/venv/bin/python" -B "$here/sentinel.py"
+  for kind in command transaction; do run_once "$deps/venv/bin/python" -B "$here/once.py" $kind; done
 }
 
 install_node() {
@@ -26,6 +27,7 @@ install_node() {
 test_node() {
   run node --test --test-reporter spec "$deps/libraries.test.mjs"
   for client in ioredis node-redis; do run node "$deps/sentinel.mjs" $client; done
+  for client in ioredis ioredis-5 node-redis; do run_once node "$deps/once.mjs" $client; done
 }
 
 install_go() {
@@ -33,7 +35,8 @@ install_go() {
   go test -C "$here" -buildvcs=false -c -o "$deps/tests"
 }
 test_go() {
-  run "$deps/tests" -test.v
+  run "$deps/tests" -test.v -test.skip TestOnce
+  run_once "$deps/tests" -test.v -test.run TestOnce -signal
 }
 
 install_java() {
@@ -44,6 +47,7 @@ test_java() {
   local java=(java -ea -XX:TieredStopAtLevel=1 -cp "$deps/classes:$deps/jars/*")
   run "${java[@]}" Libraries
   for client in jedis lettuce redisson; do run "${java[@]}" Sentinel $client; done
+  for client in jedis lettuce; do run_once "${java[@]}" Once $client; done
 }
 
 if [ "${2:-}" != --prepared ]; then
@@ -58,6 +62,14 @@ fi
 run() {
   start_caches
   timeout 180 "$@"
+}
+# Runs a program whose owner is killed, and then one whose owner hangs. Each gets a new group.
+run_once() {
+  for signal in KILL STOP; do
+    kill -KILL "${cache_pids[@]}" 2>/dev/null || true
+    wait 2>/dev/null
+    run "$@" $signal
+  done
 }
 "test_$language"
 echo ok
