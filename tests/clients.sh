@@ -30,6 +30,7 @@ else
   go -C clients/go test -c -o "$deps/test"
   tests/lib/private-network "$deps/test"
   python tests/clients/test_shops.py
+  for seed in 1 2 3; do python tests/clients/values.py $seed; done
   python tests/clients/sale.py 50 go go go
   python tests/clients/sale.py 8 go python go
 fi

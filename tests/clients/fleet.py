@@ -32,7 +32,7 @@ class Fleet:
         (self.path / "fleet.toml").write_text("\n".join(lines))
         (self.path / "token").write_text("a-token-for-these-tests")
         for n in SERVERS:
-            self.start(f"s{n}", os.environ["VIEWSYNC"], "serve", "--name", f"s{n}", "--data-dir", f"s{n}")
+            self.start(f"s{n}", os.environ["VIEWSYNC"], "serve", "--name", f"s{n}", "--data-dir", f"s{n}", "--socket", f"s{n}.sock")
 
     def start(self, name, *command):
         command = self.commands.setdefault(name, command)

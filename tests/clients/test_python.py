@@ -4,6 +4,7 @@ import json
 import math
 import multiprocessing
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -234,7 +235,7 @@ class WithSidecars(unittest.TestCase):
         self.fleet.signal(EVERYONE, SIGHUP)
         until(lambda: not any(map(is_admitted, SERVERS)))
         for replica in replicas:
-            replica._sidecar.pool.disconnect()  # as a call that runs out of time does
+            replica._sidecar.close_idle()  # as a call that runs out of time does
         token.write_text(first)
         self.fleet.restart(EVERYONE, SIGTERM)
         self.assertEqual(replicas[0].read(dict, PATIENCE_S), {0: "kept"})
@@ -246,6 +247,20 @@ class WithSidecars(unittest.TestCase):
             self.fleet.processes[name].wait()
         replicas[0].close()
         self.assertRaises(viewsync.Error, replicas[1].close)
+
+    def test_a_call_ends_in_its_time_beside_a_paused_sidecar(self):
+        replica = self.start(ORDERED)[0]
+        self.fleet.signal(["s0"], SIGSTOP)
+        self.fleet.await_pause(["s0"])
+        began = time.monotonic()
+        for _ in range(3):
+            self.assertRaises(viewsync.Error, replica.execute, "late", 0.2)
+        self.assertLess(time.monotonic() - began, 5)
+
+    def test_a_replica_connects_to_a_unix_socket(self):
+        self.start(ORDERED)[0].close()
+        replica = self.replicas.enter_context(Replica(f"unix://:a-token-for-these-tests@{self.fleet.path}/s0.sock", "seats", {}, append))
+        self.assertEqual(replica.execute("first", PATIENCE_S), 1)
 
     def test_a_forked_worker_cannot_use_its_parents_replica(self):
         replica = self.start(ORDERED)[0]

@@ -50,7 +50,7 @@ class Member:
     def _run(self) -> None:
         logged = ""
         while not self.closing.is_set():
-            connection = self._sidecar.pool.connection_class(**self._sidecar.pool.connection_kwargs)
+            connection = self._sidecar.connection()
             try:
                 self._take_part(connection)
                 problem = "it has left the group"
@@ -65,7 +65,7 @@ class Member:
                 self.changed.notify_all()
             self.closing.wait(REJOIN_AFTER_S)
         for sidecar in self._sidecar, self._asking:
-            sidecar.pool.disconnect(inuse_connections=False)
+            sidecar.close_idle()
 
     def _take_part(self, connection: Any) -> None:
         for sidecar in self._sidecar, self._asking:

@@ -102,7 +102,7 @@ class Replica(Generic[State, Command, Result]):
         with self._member.changed:
             self._member.changed.notify_all()
         self._member.thread.join(min(timeout, LONGEST_TIMEOUT_S))
-        self._sidecar.pool.disconnect(inuse_connections=False)
+        self._sidecar.close_idle()
         if self._member.thread.is_alive():
             raise NotSaved("the time ran out before the replica had left")
         unsaved, self._member.unsaved = self._member.unsaved, None

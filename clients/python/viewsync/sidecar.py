@@ -1,5 +1,8 @@
 """Connections to the sidecar."""
 
+import time
+from collections import deque
+from contextlib import suppress
 from typing import Any
 
 import redis
@@ -12,22 +15,47 @@ CONNECT_WITHIN_S = 5.0
 
 class Sidecar:
     def __init__(self, url: str) -> None:
-        # No retries, since a new connection has not joined. The sidecar itself limits connections.
-        self.pool = redis.ConnectionPool.from_url(
+        # No retries, since a new connection has not joined.
+        self._settings = redis.ConnectionPool.from_url(
             url,
             retry=Retry(NoBackoff(), 0),
             socket_timeout=CONNECT_WITHIN_S,
             socket_connect_timeout=CONNECT_WITHIN_S,
-            max_connections=1 << 16,
             **({} if url.startswith("unix:") else {"socket_keepalive": True}),
         )
+        # In place of redis-py's pool, which connects without regard to a call's time.
+        self._idle: deque[Any] = deque()
+
+    def connection(self) -> Any:
+        return self._settings.connection_class(**self._settings.connection_kwargs)
 
     def call(self, *command: str | int | bytes, timeout: float | None = None) -> Any:
-        connection = self.pool.get_connection()
+        began, connection = time.monotonic(), self._take()
+        if timeout is not None:
+            connection.socket_timeout = connection.socket_connect_timeout = max(timeout, 0.001)
+        connection.connect()
         try:
-            return call(connection, *command, timeout=timeout)
-        finally:
-            self.pool.release(connection)
+            left = None if timeout is None else max(0, began + timeout - time.monotonic())
+            reply = call(connection, *command, timeout=left)
+        except redis.ResponseError:
+            self._idle.append(connection)
+            raise
+        self._idle.append(connection)
+        return reply
+
+    def _take(self) -> Any:
+        with suppress(IndexError):
+            while connection := self._idle.pop():
+                with suppress(redis.RedisError):
+                    if not connection.can_read(0):  # or else the sidecar has closed it
+                        return connection
+                connection.disconnect()
+        return self.connection()
+
+    def close_idle(self) -> None:
+        with suppress(IndexError):
+            while True:
+                self._idle.pop().disconnect()
 
 
 def call(connection: Any, *command: str | int | bytes, timeout: float | None = None) -> Any:
