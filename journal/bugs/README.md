@@ -175,3 +175,36 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../docs/known
 - [Three faults in a cache server's wait before it leaves](2027-01-06-o-the-wait-before-a-leave.md)
 - [Two fixes for leavers each caused a fault in the wait](2027-01-06-o-two-faults-in-a-leavers-wait.md)
 - [A data directory that could not be listed was taken for an empty one](2027-01-06-o-unreadable-directory-looks-new.md)
+
+## Found in 0.2.0
+
+- [H17: a slow disk prevented a view](2027-01-09-h17-a-slow-disk-prevents-a-view.md)
+- [H18: an outsider's relay stopped a group](2027-01-09-h18-an-outsiders-relay-stops-a-group.md)
+- [H19: two large reads at once were never answered, and hung other buyers](2027-01-09-h19-put-off-for-ever.md)
+- [One panic in `apply` ended every Go replica](2027-01-09-h37-a-panic-in-apply.md)
+- [ioredis 5 hung with the manual's setting](2027-01-09-h40-ioredis-5-hangs.md)
+- [Python's `unix://` never connected](2027-01-09-h41-python-unix-url.md)
+- [A Python call outlasted its timeout](2027-01-09-p33-a-call-outlasts-its-timeout.md)
+- [S9: keys with one hash crashed every owner](2027-01-09-s9-keys-with-one-hash.md)
+- [One `PermissionError` in `apply` destroyed a group](2027-01-09-w20-an-oserror-in-apply.md)
+- [Tuple keys, NaN or infinity lost the state at a restart](2027-01-09-w21-a-state-that-json-cannot-carry.md)
+- [A snapshot changed the state](2027-01-09-w22-a-snapshot-changed-the-state.md)
+- [One replica skipped a command that another applied](2027-01-09-w23-a-command-that-one-replica-cannot-read.md)
+- [W24: a repeated restore opened a group with wrong seats](2027-01-09-w24-a-repeated-restore.md)
+- [W25: a write that got `INDOUBT` landed on top of a later one](2027-01-09-w25-late-write-in-doubt.md)
+- [`Close` saved nothing after a change of token](2027-01-09-w29-close-saved-nothing-after-a-change-of-token.md)
+- [W30: `reload` succeeded before a group was durable](2027-01-09-w30-reload-before-the-disk.md)
+- [W31: `restore --resume` opened a copy of a halted group](2027-01-09-w31-a-backup-of-a-halted-group.md)
+- [W32: `backup` replaced the only copy of a lost group](2027-01-09-w32-backup-replaced-the-only-copy.md)
+- [W33: `backup` with an old fleet file left a group out](2027-01-09-w33-backup-with-an-old-file.md)
+- [W38: under `auto_init`, a cache without its volumes sold everything again](2027-01-09-w38-auto-init-without-volumes.md)
+- [`resume` opened a group whose repair had been lost](2027-01-09-w40-resume-after-a-lost-repair.md)
+- [`resume` said `Unavailable`, and had opened the group](2027-01-09-w41-resume-said-unavailable.md)
+- [A retried command was applied twice](2027-01-09-w42-a-retry-without-its-record.md)
+- [A forked worker's answer went to its parent's call](2027-01-09-w43-a-forked-worker.md)
+- [A late `hold` undid a release or an extension](2027-01-09-w44-a-late-hold.md)
+- [The two example shops sold one seat twice](2027-01-09-w45-the-shops-read-urls-differently.md)
+- [redis-py ran a transaction twice with its retries off](2027-01-09-w46-redis-py-repeats-a-transaction.md)
+- [W47: the cache's own errors made libraries resend a pipeline that partly ran](2027-01-09-w47-errors-that-invite-a-resend.md)
+- [W48: a paused server confirmed a sale after a loss, a `RESUME` and a second sale](2027-01-09-w48-confirmation-after-a-pause.md)
+- [W49: a second `JOIN` forgot a move](2027-01-09-w49-a-second-join-forgets-a-move.md)
