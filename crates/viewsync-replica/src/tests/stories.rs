@@ -254,10 +254,13 @@ fn known_issue_a_founder_reports_a_halt_before_it_is_in_a_view() {
 #[test]
 fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     let mut group = Group::new();
-    let (epoch, opened) = (group.view.id.epoch, group.now.steady());
-    assert_eq!(group.ask(encoded(|out| request::halt(out, epoch))), "+OK");
+    let (epoch, mut era) = (group.view.id.epoch, KnownEra::default());
+    assert_eq!(group.ask(encoded(|out| request::halt(out, epoch))), "+OK 4294967296");
+    let now = group.now.steady();
+    era.hear(group.replicas[0].state.era.age(now), now, now);
+    let opened = now + std::time::Duration::from_millis(1);
     let runs = [None, Some(epoch), None].map(|refill| {
-        let operator = Some(KnownEra::default().operator(opened, refill));
+        let operator = Some(era.operator(opened, refill));
         Run { caller: Caller { operator, ..Caller::default() }, ..run("SET seat ann") }
     });
     let refused = refusal::unnamed(&super::group());
