@@ -12,8 +12,3 @@ Time ran out before these were merged and tested together. Apply each with `git 
 `2027-01-09-unmerged-client-finds.patch` has a model tester's scripts for W72 to W75 and H48 to H50. Each showed once against the new clients, with no control. Several are regressions from the clients' cures, which are kept because the old bugs were worse.
 
 Still to do: run `tests/bugs` in CI as expected failures, write tests for N2, N3 and N5, merge the two lists of known issues, and have the merged cures of the cache, the operator's tools and view changes tested independently. The tests and scripts whose demands changed need a second check too.
-
-`2027-01-09-unmerged-views.patch` cures H17 and H18 by their scripts. It was taken out because `a_ballot_that_no_majority_promises_is_abandoned_for_a_rest` demands a fixed 500 ms, and these fixed seeds failed beside it. They are not traced, and may be older bugs that the new timing dealt:
-
-- FAILED seed 1984 (4 servers) settings-in-doubt: 1004132-f4803bea747df207 is wrong about whether a participant's file, or the newest note, has other settings
-- FAILED seed 232 (5 servers) settings-in-doubt: 1010540-7d05c78bf207a44a is wrong about whether a participant's file, or the newest note, has other settings

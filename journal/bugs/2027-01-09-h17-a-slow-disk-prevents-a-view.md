@@ -1,7 +1,5 @@
 # H17: a slow disk prevented a view
 
-**Still open.** The fix below was taken out again: see [the unmerged cures](../2027-01-09-unmerged-cures.md).
-
 A model tester found it. With syncs of 500 ms a durable group never ended a flush: a vote follows a sync, a ballot lasted 500 ms, and each new ballot needed a new sync.
 
 **Fix.** A health report says that a vote is waiting for its disk, and no ballot times out while every quorum needs such a member. Later ballots and foundings get more time. Growth alone was rejected on paper, since the failed rounds would use 3 of the 5 s.

@@ -1,7 +1,5 @@
 # H18: an outsider's relay stopped a group
 
-**Still open.** The fix below was taken out again: see [the unmerged cures](../2027-01-09-unmerged-cures.md).
-
 A model tester found it. A quicker relay replaced a slow link that worked, the group did not count that relay, and a direct dial got only 25 ms.
 
 **Fix.** A group that needs the peer has one dial given the full time. A pair that has been relayed takes no relay that some group cannot count, while its direct path answers as usual.

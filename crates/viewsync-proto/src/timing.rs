@@ -373,6 +373,12 @@ impl Timing {
         self.just_answered(Duration::ZERO)
     }
 
+    /// How much longer than the first a ballot of this round may take over each phase (100 ms for each round
+    /// before it, and at most 3 s). So a delay that nothing measures makes a view late, and does not prevent it.
+    pub fn extra_for_round(self, round: u64) -> Duration {
+        round.saturating_sub(1).min(30) as u32 * self.tick
+    }
+
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).
     pub fn phase_timeout_without_holder(self) -> Duration {
         self.tick / 4
@@ -546,9 +552,10 @@ impl Timing {
         3 * self.tick
     }
 
-    /// How long each of a founder's two rounds may take (1 s).
-    pub fn founding_round_timeout(self) -> Duration {
-        10 * self.tick
+    /// How long each of a founder's two rounds may take, if so many attempts have run out of time (1 s, then 3 s,
+    /// and at most 9 s).
+    pub fn founding_round_timeout(self, timeouts: u32) -> Duration {
+        (10 + 20 * timeouts.min(4)) * self.tick
     }
 
     /// How long a server that has given up its view waits for its application to hear so (500 ms).
@@ -651,7 +658,7 @@ mod tests {
             assert!(timing.behind_borne() > timing.tick, "the others hear of it first");
             assert!(timing.standing_lasts() > 2 * timing.inquiry_interval(), "one may be lost");
             assert!(timing.caller_remembered_for() > timing.announcement_interval());
-            assert!(timing.founding_round_timeout() > timing.exclusion_notice_timeout());
+            assert!(timing.founding_round_timeout(0) > timing.exclusion_notice_timeout());
             assert!(timing.fetch_hopeless_after() > timing.fetch_timeout());
             assert!(timing.leave_timeout() > timing.drain_timeout() + timing.tick);
             assert!(timing.catching_up_believed() <= Duration::from_secs(20));

@@ -106,6 +106,8 @@ struct Server {
     pub majority: MajorityWatch,
     /// How far ahead its wall clock will be when it next starts, in microseconds.
     pub clock_error: i64,
+    /// The least that an append to one of its logs takes.
+    pub sync_takes: Micros,
 }
 
 /// What outlives a server's processes, for one group.
@@ -202,6 +204,7 @@ impl World {
                 has_installed: false,
                 has_held_in_memory: false,
                 clock_error: 0,
+                sync_takes: 0,
                 majority: MajorityWatch::default(),
                 slots: files.enumerate().map(|(group, it)| MemberSlot::new(group, it)).collect(),
             }

@@ -64,9 +64,10 @@ impl Seeker {
         // There is no point in giving up a state for a snapshot that cannot lead to admission. This
         // also rules out a view that still lists this server, whose state may be the best there is.
         let reaches_all = view.members.iter().all(|member| survey.has_answer_from(&member.server));
-        let is_apart = !Seeker::apart_from(cx, view).is_empty();
+        let apart = Seeker::apart_from(cx, view);
+        apart.iter().for_each(|it| cx.need_direct(&it.server));
         cx.wake_at(self.rest_until);
-        if cx.now < self.rest_until || knows_better || !reaches_all || is_apart {
+        if cx.now < self.rest_until || knows_better || !reaches_all || !apart.is_empty() {
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());

@@ -59,14 +59,30 @@ impl Links {
         if now < peer.side_dial_at {
             return peer.side_dial_at;
         }
-        let (generation, until) = (late.generation - 1, now + CONNECT_TIMEOUT);
+        self.begin_side_dial(now, server, late.generation - 1);
+        Uptime::NEVER
+    }
+
+    /// If a group needs the direct path however slow it is, one dial beside the brief ones gets the full time.
+    pub(super) fn dial_patiently(&mut self, now: Uptime, server: &Name) {
+        if let Some(peer) = self.peers.get(server)
+            && peer.replacement.is_needed(now)
+            && peer.via.is_some()
+            && peer.side_dial.is_none()
+            && now >= peer.side_dial_at
+        {
+            self.begin_side_dial(now, server, peer.generation.saturating_add(1));
+        }
+    }
+
+    fn begin_side_dial(&mut self, now: Uptime, server: &Name, generation: u64) {
+        let until = now + CONNECT_TIMEOUT;
         let id = self.add_connection(until, Stage::Dialling, Some(server.clone()));
         self.connections.entry(id).and_modify(|it| it.generation = generation);
         self.peers
             .entry(server.clone())
             .and_modify(|it| (it.side_dial, it.side_dial_at) = (Some(id), until));
         self.actions.push_back(Action::Dial { connection: id, server: server.clone(), via: None });
-        Uptime::NEVER
     }
 
     /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and

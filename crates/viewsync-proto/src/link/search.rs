@@ -56,9 +56,15 @@ pub(super) struct Replacement {
     /// Those who have been asked, and whose offer would be taken.
     pub relays: BTreeSet<Name>,
     pub asked_at: Option<Uptime>,
+    /// When a group last said that it needs another path.
+    pub needed_at: Option<Uptime>,
 }
 
 impl Replacement {
+    pub fn is_needed(&self, now: Uptime) -> bool {
+        self.needed_at.is_some_and(|at| now - at < REDIAL_UNANSWERED)
+    }
+
     /// A relay remembers a seek until the peer answers it, which may be long after the need has passed.
     pub fn takes(&self, now: Uptime, relay: &Name) -> bool {
         self.asked_at.is_some_and(|at| now - at < REDIAL_UNANSWERED) && self.relays.contains(relay)

@@ -186,6 +186,9 @@ pub(crate) struct HealthReport {
     /// It has come back from a file, perhaps in another process than the view lists.
     #[n(8)]
     pub has_resumed: bool,
+    /// It has a vote that is waiting for its disk.
+    #[cbor(n(9), skip_if = "std::ops::Not::not")]
+    pub is_syncing_vote: bool,
 }
 
 /// How the author's application is doing.

@@ -11,6 +11,11 @@ use crate::marks;
 const APPENDS_FOR_EACH_BACKUP: u64 = 30;
 
 impl World {
+    /// From now on, every append to a log of this server takes at least so long.
+    pub fn set_sync_time(&mut self, server: usize, takes: crate::Micros) {
+        self.servers[server].sync_takes = takes;
+    }
+
     /// Whether the server's disk has a log of the group with a checkpoint in it.
     pub fn has_log(&self, server: usize, group: usize) -> bool {
         self.servers[server].slots[group].drive.log.has_state()
@@ -42,9 +47,11 @@ impl World {
     }
 
     pub(super) fn spin_log(&mut self, server: usize, group: usize) {
+        // An append takes two steps.
+        let least = self.servers[server].sync_takes / 2;
         let slot = &mut self.servers[server].slots[group];
         if !slot.drive.log.is_idle() && !std::mem::replace(&mut slot.is_syncing, true) {
-            let delay = self.disk_dice.spread(1, self.layout.disk_delay);
+            let delay = self.disk_dice.spread(1, self.layout.disk_delay).max(least);
             self.agenda.after(delay, Task::Sync { server, group });
         }
     }

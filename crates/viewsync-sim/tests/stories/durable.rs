@@ -13,7 +13,7 @@ fn layout(servers: usize) -> Layout {
 }
 
 /// Each disk has old copies, and all of them lack the sale.
-fn after_a_sale<const N: usize>() -> (Stage, [usize; N], MessageId) {
+pub fn after_a_sale<const N: usize>() -> (Stage, [usize; N], MessageId) {
     let (mut stage, everyone) = Stage::from(layout(N));
     stage.chatter(&everyone[..1], 500 * MS);
     let sale = stage.send_until_stable(everyone[0]);
@@ -21,7 +21,7 @@ fn after_a_sale<const N: usize>() -> (Stage, [usize; N], MessageId) {
     (stage, everyone, sale)
 }
 
-fn cut_power(stage: &mut Stage, servers: &[usize]) {
+pub fn cut_power(stage: &mut Stage, servers: &[usize]) {
     for &server in servers {
         stage.lose_last_words(server);
         stage.vanish(server);

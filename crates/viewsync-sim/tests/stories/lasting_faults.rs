@@ -291,6 +291,48 @@ fn a_majority_that_is_joined_by_an_outsider_turns_to_a_relay_on_its_roster() {
     }
 }
 
+#[track_caller]
+fn assert_keeps_serving(stage: &mut Stage, servers: &[usize]) {
+    stage.wait(5 * SECOND);
+    stage.until_view_of(servers);
+    for _ in 0..2_000 {
+        for &server in servers {
+            assert_eq!(stage.status(server, 0).unwrap().phase, Phase::Primary);
+        }
+        stage.wait(10 * MS);
+    }
+    stage.send_until_stable(servers[0]);
+}
+
+#[test]
+fn a_majority_keeps_a_slow_link_although_an_outsider_could_relay() {
+    for (delay, is_cut) in [20, 50, 120, 240].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut stage, [a, b, c, _]) = overlapping();
+        stage.set_load(Some(STEADY));
+        stage.crash(c);
+        stage.until_view_of(&[a, b]);
+        if is_cut {
+            stage.set_paths(&[a], &[b], Path::Cut);
+            stage.wait(300 * MS);
+        }
+        stage.set_paths(&[a], &[b], Path::Slow(delay * MS));
+        assert_keeps_serving(&mut stage, &[a, b]);
+    }
+}
+
+#[test]
+fn a_member_with_slow_links_keeps_its_place_although_an_outsider_could_relay() {
+    let mut layout = Layout::plain(4, Delivery::OnReceipt);
+    layout.groups.push(layout.groups[0].clone());
+    layout.groups[0].0 = vec![0, 1, 2];
+    let (mut stage, [a, b, c]) = Stage::from(layout);
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[a], &[b, c], Path::Slow(50 * MS));
+    assert_keeps_serving(&mut stage, &[a, b, c]);
+    stage.set_paths(&[b], &[c], Path::Slow(50 * MS));
+    assert_keeps_serving(&mut stage, &[a, b, c]);
+}
+
 /// The other's latest answer is fresh, and it is no longer reached through an outsider, nor at all.
 #[test]
 fn losing_an_outsiders_relay_ends_no_minority() {
@@ -674,8 +716,7 @@ fn a_member_that_is_very_distant_from_the_start_keeps_its_place() {
 }
 
 #[test]
-#[should_panic(expected = "the group has not started")]
-fn known_issue_a_group_starts_though_one_server_is_a_second_away() {
+fn a_group_starts_though_one_server_is_a_second_away() {
     let views = on_two_sites_for_a_minute(1, 500 * MS).views();
     assert!(!views.is_empty(), "the group has not started");
 }

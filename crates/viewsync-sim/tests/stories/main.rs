@@ -38,6 +38,7 @@ mod returning;
 mod rosters;
 mod saving;
 mod shares;
+mod slow_disks;
 mod slow_steps;
 mod stage;
 mod starvation;

@@ -1,0 +1,83 @@
+//! A disk that a view change needs may make it late, and never prevents it.
+
+use viewsync_sim::{Disk, MS, Micros, SECOND};
+
+use crate::durable::{after_a_sale, cut_power};
+use crate::stage::Stage;
+
+/// How long a sync takes, and within how long a view is due.
+const SYNCS: [(Micros, Micros); 5] = [
+    (300 * MS, 5 * SECOND),
+    (550 * MS, 5 * SECOND),
+    (700 * MS, 5 * SECOND),
+    (SECOND, 5 * SECOND),
+    (3 * SECOND, 30 * SECOND),
+];
+
+#[track_caller]
+fn assert_next_view_within(stage: &mut Stage, sync: Micros, limit: Micros) {
+    let (since, views) = (stage.now(), stage.views().len());
+    while stage.views().len() == views {
+        assert!(stage.now() < since + limit, "no view, with syncs of {} ms", sync / MS);
+        stage.wait(10 * MS);
+    }
+}
+
+#[test]
+fn a_crash_beside_slow_disks_leads_to_a_view() {
+    for (sync, limit) in SYNCS {
+        for (crashed, slow) in (0..3).flat_map(|it| (1..8).map(move |slow| (it, slow))) {
+            let (mut stage, all, _) = after_a_sale::<3>();
+            for server in all.into_iter().filter(|it| slow >> it & 1 == 1) {
+                stage.set_sync_time(server, sync);
+            }
+            // The first vote waits behind this.
+            let sale = stage.send((crashed + 1) % 3);
+            stage.wait(10 * MS);
+            stage.crash(crashed);
+            assert_next_view_within(&mut stage, sync, limit);
+            stage.wait(3 * sync);
+            assert!(stage.is_stable(sale));
+        }
+    }
+}
+
+#[test]
+fn disks_that_are_unequally_slow_stop_nothing() {
+    let (mut stage, all, _) = after_a_sale::<3>();
+    all.into_iter().zip([500, 600, 700]).for_each(|(it, ms)| stage.set_sync_time(it, ms * MS));
+    let mut sales = Vec::new();
+    for turn in 0..300 {
+        sales.extend(stage.try_send(turn % 3, false).ok().filter(|_| turn >= 200));
+        stage.wait(100 * MS);
+    }
+    stage.wait(10 * SECOND);
+    assert!(sales.iter().filter(|it| stage.is_stable(**it)).count() > 50);
+}
+
+#[test]
+fn a_group_resumes_beside_a_slow_disk() {
+    for (sync, limit) in SYNCS {
+        for slow in 0..3 {
+            let (mut stage, all, _) = after_a_sale::<3>();
+            cut_power(&mut stage, &all);
+            stage.set_sync_time(slow, sync);
+            stage.start_all(&all);
+            assert_next_view_within(&mut stage, sync, limit);
+        }
+    }
+}
+
+#[test]
+fn a_group_is_founded_anew_beside_a_slow_disk_and_an_empty_one() {
+    for (sync, limit) in SYNCS {
+        for slow in 0..2 {
+            let (mut stage, all @ [.., c], _) = after_a_sale::<3>();
+            cut_power(&mut stage, &all);
+            stage.set_sync_time(slow, sync);
+            stage.start(c, Disk::Empty);
+            stage.start_all(&all);
+            assert_next_view_within(&mut stage, sync, limit);
+        }
+    }
+}
