@@ -266,3 +266,15 @@ fn a_second_group_for_the_same_keys_does_not_start_by_itself_and_one_for_other_k
     eventually("h to be refused or started", is_settled);
     assert!(!fleet.sell(3, "bob").contains(&"nil".into()), "a seat was sold twice");
 }
+
+#[test]
+fn a_group_that_is_left_out_of_the_file_hides_no_other_from_a_command_for_every_group() {
+    let kept = "groups.g.roster = ['s0']";
+    let fleet = Fleet::start(2, &format!("{kept}\ngroups.h.roster = ['s1']"));
+    fleet.until(0..2, "members=1");
+    let sales = (0..40).map(|seat| format!("SET seat:{seat} ann"));
+    assert_eq!(fleet.client(0).pipeline(sales), ["OK"; 40]);
+    fleet.reload(0..2, &format!("auto_init = false\n{kept}"));
+    fleet.client(1).transcript("DBSIZE => :40 \n FLUSHDB => OK");
+    fleet.client(0).transcript("DBSIZE => :0");
+}

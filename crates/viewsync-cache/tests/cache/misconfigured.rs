@@ -139,3 +139,41 @@ fn a_group_that_waits_for_init_does_not_have_the_whole_server_say_that_it_is_loa
     let info = fleet.client(0).say("INFO");
     assert!(info.contains("group_h:state=loading") && info.contains("loading:0"), "{info}");
 }
+
+#[test]
+fn force_does_not_carry_on_by_the_file_of_a_server_that_missed_a_change_to_halt() {
+    let group = |on_loss| {
+        format!(
+            "auto_init = false\n\
+             groups.g = {{ roster = ['s0', 's1', 's2'], app.on_loss = '{on_loss}' }}"
+        )
+    };
+    for keeps_its_disk in [true, false] {
+        let mut fleet = Fleet::start(3, &group("carry_on"));
+        fleet.init();
+        fleet.until(0..3, "members=3");
+        fleet.kill(2);
+        fleet.until(0..2, "members=2");
+        fleet.reload(0..2, &group("halt"));
+        fleet.client(0).transcript("SET seat ann NX => OK");
+        fleet.destroy_states(0..2);
+        if !keeps_its_disk {
+            std::fs::remove_dir_all(fleet.dir.path().join("data/s2")).unwrap();
+        }
+        fleet.configure(&group("carry_on"));
+        fleet.restart(2);
+        fleet.until([2], "group_g:");
+
+        fleet.configure(&group("halt"));
+        let order =
+            viewsync::Order::Force { gone: ["s0", "s1"].map(|it| it.parse().unwrap()).into() };
+        eventually("force to be refused", || {
+            fleet.veto(&order, &["g"]).is_some_and(|why| why.contains("other settings"))
+        });
+        fleet.reload([2], &group("halt"));
+        eventually("force to be allowed", || fleet.veto(&order, &["g"]).is_none());
+        fleet.force("g", &["s0", "s1"]);
+        fleet.until([2], "state=halted");
+        fleet.client(2).transcript("SET seat bob NX => HALTED...");
+    }
+}

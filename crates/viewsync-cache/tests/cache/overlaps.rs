@@ -95,11 +95,13 @@ fn init_needs_every_server_of_any_file_to_answer_or_be_named() {
 }
 
 #[test]
-fn force_is_not_refused_for_files_that_its_plan_does_not_use() {
+fn force_is_refused_for_other_settings_only_if_it_would_start_the_group() {
     let mut fleet = Fleet::stopped(1, 0, "");
     let file = format!("{TOLD}{}", group("g", 0, "x:"));
     start(&mut fleet, 0, &file, "g");
     fleet.configure(&file.replace(" }", ", app.max_memory_mib = 7 }"));
+    assert_says(fleet.veto(&force(), &["g"]), "this file has other settings");
+    fleet.configure(&file);
     assert_eq!(fleet.veto(&force(), &["g"]), None);
 
     fleet.force("g", &[]);

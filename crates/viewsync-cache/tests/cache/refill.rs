@@ -365,8 +365,10 @@ fn a_file_with_a_mistaken_first_line_neither_writes_nor_resumes() {
     }
     operator(&fleet, 0).transcript(&format!(
         "REFILL g 1-1 => OK \n SET seat eve => ERR group g is in another epoch...
-         RESUME g => ERR the group is in another epoch... \n {resume} => ERR this connection's..."
+         RESUME g => {INCOMPLETE} \n {resume} => ERR this connection's..."
     ));
+    operator(&fleet, 0)
+        .transcript("REFILL g 1-1 => OK \n RESUME g => ERR the group is in another epoch...");
 
     // A tool that waits for no answer is served if it names the halt.
     let mut hasty = TcpStream::connect(("127.0.0.1", fleet.port(0))).unwrap();
@@ -617,4 +619,36 @@ fn a_reconnected_tool_opens_no_later_halt_though_its_resume_has_no_epoch() {
     refiller(&fleet, 0, "g").transcript("SET seat ann => OK");
     cut_power(&mut fleet);
     assert_ne!(operator(&fleet, 0).say("RESUME g"), "OK", "the first half of the file is lost");
+}
+
+const INCOMPLETE: &str = "ERR a line of this connection's refill has failed...";
+
+#[test]
+fn a_refill_with_a_failed_line_opens_nothing_unless_that_was_for_another_group() {
+    let mut fleet = Fleet::start(4, &format!("{FLEET}\n{OPEN}"));
+    fleet.until(0..3, "members=3");
+    fleet.until([3], "members=1");
+    cut_power(&mut fleet);
+    let head = &*advised(&fleet, "REFILL g");
+    for file in [
+        &["SET g:seat ann", head][..],
+        &["REFILL g 1-1", "SET g:seat ann", head],
+        &[head, "SET g:seat ann smith"],
+        &[head, "SET g:seat"],
+        &[head, "ST g:seat ann"],
+        &[head, "MSET g:seat ann h:seat ann"],
+        &[head, "MULTI", "SET g:other ann", "SET g:seat ann smith", "EXEC"],
+    ] {
+        let mut socket = TcpStream::connect(("127.0.0.1", fleet.port(0))).unwrap();
+        let text = format!("AUTH operator operator-secret\n{}\nRESUME g\nQUIT\n", file.join("\n"));
+        socket.write_all(text.as_bytes()).unwrap();
+        let replies = std::io::read_to_string(socket).unwrap();
+        assert!(replies.contains(INCOMPLETE.trim_end_matches('.')), "{file:?}: {replies}");
+    }
+    fleet.client(1).transcript("SET g:seat bob NX => HALTED...");
+    refiller(&fleet, 0, "g").transcript(
+        "SET h:seat ann => NOTHALTED... \n SET g:seat -1 => OK \n SET g:seat ann GET => -1
+         RESUME nobody => ERR no such group \n RESUME g => OK",
+    );
+    fleet.client(1).transcript("SET g:seat bob NX GET => ann");
 }

@@ -58,6 +58,7 @@ pub async fn vetoes_of_plans(
             let plan = plan(group)?;
             veto_for_silence(survey, group, &plan, absent)
                 .or_else(|| veto_for_files(survey, &census, group, &plan))
+                .or_else(|| veto_for_unseen_settings(survey, &previews, group, &plan))
         };
         Some((group.clone(), other_files.chain(vetoes).next().or_else(of_plan)?))
     };
@@ -159,6 +160,27 @@ fn other_file_at(
         .then(|| {
             format!("the file at {server} has other settings: copy this one there, and reload")
         })
+}
+
+/// The servers that are left may all have missed a change of settings, of which the operator's file is then the
+/// only record. Once one of them has that file, the plan follows it or tells applications of the doubt.
+fn veto_for_unseen_settings(
+    survey: &Survey,
+    previews: &BTreeMap<Name, Result<Preview, RequestError>>,
+    group: &Name,
+    plan: &Plan,
+) -> Option<String> {
+    let (founder, planned) = (&plan.founder, &plan.configuration);
+    let asked = previews.get(founder)?.as_ref().ok()?.configurations.get(group)?;
+    let files = survey.statuses(group).filter_map(|(_, status)| status.wanted.as_ref());
+    let is_seen = (plan.app_settings_in_doubt || asked.app == planned.app)
+        && files.chain([planned]).any(|it| it.durable == asked.durable);
+    (!is_seen).then(|| {
+        format!(
+            "this file has other settings for it than any of its servers that answer. If this file \
+             is the newest, copy it to them, {founder} included, and reload. If not, use the newest"
+        )
+    })
 }
 
 fn veto_at(

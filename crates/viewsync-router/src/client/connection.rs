@@ -204,6 +204,7 @@ impl Connection {
                     self.start_or_hold(cx, &Vec::from_iter(words.iter().map(|it| &it[..])))?;
                 }
                 Ok(Some(Parsed::TooLarge)) => {
+                    self.orders.gaps.note(&self.handshake, None);
                     self.refuse(
                         cx,
                         Value::error(format!("ERR command is larger than {max} bytes")),
@@ -223,7 +224,12 @@ impl Connection {
     fn start_or_hold(&mut self, cx: &mut Context, words: &Words) -> Option<()> {
         match self.start(cx, words) {
             Ok(()) => {}
-            Err(Halt::Error(error)) => self.refuse(cx, error),
+            Err(Halt::Error(error)) => {
+                if !own::is_own(words[0]) {
+                    self.orders.gaps.note(&self.handshake, None);
+                }
+                self.refuse(cx, error);
+            }
             Err(Halt::Later) => {
                 self.held = Some(words.iter().map(|it| Bytes::copy_from_slice(it)).collect());
                 self.held_since.get_or_insert(cx.net.clock.running);

@@ -61,7 +61,7 @@ impl Directory {
         self.by_name.values().map(|id| &self[*id])
     }
 
-    /// The groups that hold keys, in the order of their names.
+    /// The groups that may hold keys, in the order of their names.
     pub fn holders(&self) -> &[GroupId] {
         &self.holders
     }
@@ -127,7 +127,9 @@ impl Directory {
     fn sort_keys(&mut self) {
         let claims = Vec::from_iter(self.by_name.values().filter_map(|id| self.claim_of(*id)));
         let is_overruled = |(share, place): &&(Share, Place)| {
-            claims.iter().any(|(other, its)| its.rank < place.rank && other.overlaps(share))
+            // The file's share is only a guess, so an overlap does not show that its group holds nothing.
+            self[place.group].agreed_share().is_some()
+                && claims.iter().any(|(other, its)| its.rank < place.rank && other.overlaps(share))
         };
         self.holders = claims.iter().filter(|it| !is_overruled(it)).map(|it| it.1.group).collect();
         self.by_prefix.clear();

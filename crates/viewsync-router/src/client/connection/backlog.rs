@@ -160,6 +160,9 @@ impl Connection {
         self.queued_bytes -= request.memory_bytes();
         self.unanswered_bytes -= request.sent_bytes as usize;
         self.unanswered_writes -= usize::from(request.writes);
+        if request.writes && matches!(request.kind, Kind::Command(_)) {
+            self.orders.gaps.note_reply_to_write(&self.handshake, id, reply);
+        }
         match request.kind {
             Kind::Command(command) if request.part == 0 => {
                 stats.of(command).observe(net.clock.now - request.started)

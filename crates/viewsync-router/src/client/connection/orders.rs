@@ -3,7 +3,7 @@
 //! No server can tell how old a refill file is. So its first lines name groups and their epochs, each write carries
 //! the epoch that was named for its group, and the owner compares that with its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use viewsync_proto::{Epoch, Time};
@@ -16,6 +16,8 @@ use crate::net::{GroupId, Net};
 
 const NOT_THE_OPERATOR: &str = "NOPERM a refill is for the user `operator`, and redis-cli \
                                 ignores --user unless it is given a password too";
+const INCOMPLETE: &str = "ERR a line of this connection's refill has failed, so the group may lack \
+                          sales: reconnect, and send the whole file again";
 /// Other servers put an era's start later than it was, by the time that the news takes. An order is answered this
 /// much later, so that they do not take a connection which is opened straight afterwards for an older one.
 const AFTER_AN_ORDER: Duration = Duration::from_millis(100);
@@ -31,14 +33,66 @@ pub struct Orders {
     /// It has sent `REFILL` as an ordinary client, whose writes an open group would take.
     is_barred: bool,
     pub has_written: bool,
+    pub gaps: Gaps,
     /// When to answer the order that is under way.
     answer_at: Option<Time>,
+}
+
+/// What the operator has sent on this connection, and may be missing from a group.
+#[derive(Default)]
+pub struct Gaps {
+    groups: BTreeSet<GroupId>,
+    /// A line failed before its group was known.
+    may_be_anywhere: bool,
+}
+
+impl Gaps {
+    pub fn note(&mut self, sender: &Handshake, group: Option<GroupId>) {
+        if sender.is_operator() {
+            self.groups.extend(group);
+            self.may_be_anywhere |= group.is_none();
+        }
+    }
+
+    pub fn note_reply_to_write(&mut self, sender: &Handshake, id: GroupId, reply: &[u8]) {
+        if sender.is_operator() && may_hold_error(reply) {
+            self.groups.insert(id);
+        }
+    }
+
+    fn may_be_in(&self, id: GroupId) -> bool {
+        self.may_be_anywhere || self.groups.contains(&id)
+    }
+}
+
+/// A transaction's errors are inside its reply, where a string may look like one.
+fn may_hold_error(reply: &[u8]) -> bool {
+    fn holds_error(value: &Value) -> bool {
+        match value {
+            Value::Array(items) => items.iter().any(holds_error),
+            // A restore renames each collection into place, and one whose time is up has gone by then.
+            Value::Error(text) => text != "ERR no such key",
+            _ => false,
+        }
+    }
+    let parsed = || Value::parse(&mut reply.into(), reply.len()).ok().flatten();
+    reply.split(|&byte| byte == b'\n').any(|line| line.starts_with(b"-"))
+        && parsed().as_ref().is_none_or(holds_error)
 }
 
 impl Orders {
     pub fn new(opened: Time) -> Orders {
         let (reopened, own_halts, epochs, is_barred, has_written, answer_at) = Default::default();
-        Orders { opened, reopened, own_halts, epochs, is_barred, has_written, answer_at }
+        Orders {
+            opened,
+            reopened,
+            own_halts,
+            epochs,
+            is_barred,
+            has_written,
+            gaps: Gaps::default(),
+            answer_at,
+        }
     }
 
     pub fn check_not_barred(&self, handshake: &Handshake) -> Outcome {
@@ -125,6 +179,9 @@ impl Connection {
         self.check_right_to_order(name, offered)?;
         let id = group_named(cx, group)?;
         let epoch = self.epoch_of_order(cx, name, id, epoch)?;
+        if name == "RESUME" && self.orders.gaps.may_be_in(id) {
+            return fail(INCOMPLETE);
+        }
         self.orders.answer_at = Some(Time::NEVER);
         let encode = if name == "HALT" { request::halt } else { request::resume };
         self.send(cx, id, Kind::Order, true, words, |out| encode(out, epoch));

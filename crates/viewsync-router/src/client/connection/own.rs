@@ -69,11 +69,20 @@ pub fn specs() -> &'static [CommandSpec] {
     &SPECS
 }
 
+fn place_in_own(name: &[u8]) -> Option<usize> {
+    OWN.iter().position(|it| name.eq_ignore_ascii_case(it.0.as_bytes()))
+}
+
+/// Whether this command is the connection's own affair, and so touches no key.
+pub(super) fn is_own(name: &[u8]) -> bool {
+    place_in_own(name).is_some() || Handshake::takes(name)
+}
+
 impl Connection {
     /// `None` if it is not one of these.
     pub(super) fn start_own(&mut self, cx: &mut Context, words: &Words) -> Option<Outcome> {
-        let own = OWN.iter().find(|it| words[0].eq_ignore_ascii_case(it.0.as_bytes()));
-        (own.is_some() || Handshake::takes(words[0])).then_some(())?;
+        is_own(words[0]).then_some(())?;
+        let own = place_in_own(words[0]).map(|place| &OWN[place]);
         let (name, count) = (words[0].to_ascii_lowercase(), words.len() as i64);
         Some(match own {
             _ if self.transaction.is_open() && !matches!(&name[..], b"quit" | b"reset") => {
