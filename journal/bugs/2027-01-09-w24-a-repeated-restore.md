@@ -16,3 +16,5 @@ H42 is cured by starting a `carry_on` group with its settings in doubt, which ha
 **Test.** `a_restore_shuts_out_every_earlier_restore_and_refill_under_any_owner` and its neighbours in the cache's `backups.rs`, and the scripts in `tests/bugs/operator`.
 
 **Cost.** A restore reads each group twice more, and keeps three digests for each key. It was not timed. An operator's connection from before a `HALT` can no longer resume the group.
+
+**A bug in the first cure of H42.** It let a founder follow any plan that had more doubt about settings than the answers. Seeds 1984 and `--durable` 232 failed `settings-in-doubt`: an order that was planned before the files were put right was carried out with its stale doubt, which would halt a cache needlessly. The oracle was right. The operator's wish is now a field of its own, `doubt_is_ordered`, and the rest of a plan must match as before.

@@ -106,7 +106,7 @@ fn check_groups(
                 let mut plan = plan.with_context(stuck)?;
                 // With that doubt it begins halted, like any other.
                 let settings: GroupSettings = app_table(&plan.configuration.app)?.try_into()?;
-                plan.app_settings_in_doubt |= settings.on_loss == OnLoss::CarryOn;
+                plan.doubt_is_ordered = settings.on_loss == OnLoss::CarryOn;
                 new.entry(name.clone()).or_insert(plan).configuration.clone()
             }
         };

@@ -286,9 +286,9 @@ fn a_request_is_repeated_each_tick_to_those_who_have_not_answered() {
 fn a_ballot_that_no_majority_promises_is_abandoned_for_a_rest() {
     let mut scene = Scene::after_a_crash(A);
     scene.until_ballot();
-    for rest in [100, 1400] {
+    for (phase, rest) in [(500, 100), (600, 1500)] {
         scene.promise(&[A, B]);
-        assert!((500 + rest..=525 + rest).contains(&scene.until_ballot().unwrap()));
+        assert!((phase + rest..=phase + rest + 25).contains(&scene.until_ballot().unwrap()));
     }
 }
 
