@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::commands::{Command, Words};
 use crate::data::{Keyspace, Kind, UndoLog};
 use crate::error::Result;
-use crate::format::{self, edit::Edit, effects::Cause};
+use crate::format::{self, FormatError, edit::Edit, effects::Cause};
 use crate::limits::{
     BYTES_PER_STEP, Budget, MAX_WRITE_BYTES, OUT_OF_MEMORY, REPLY_TOO_LARGE, STEPS_PER_EDIT,
     WRITE_TOO_LARGE,
@@ -17,6 +17,8 @@ use crate::{Context, Host};
 
 /// A buffer that one large request has grown is cut back to this.
 pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
+/// So many of a range are removed between two looks at the time.
+const MEMBERS_PER_SLICE: usize = 1000;
 
 pub struct Call {
     /// With every edit applied, whether or not it is settled.
@@ -144,12 +146,21 @@ impl Call {
     }
 
     pub fn edit(&mut self, edit: Edit) -> Result {
+        self.record(edit)?;
+        let applied = self.keys.apply(edit, &mut self.undo);
+        self.check_fit(applied)
+    }
+
+    fn record(&mut self, edit: Edit) -> Result {
         self.budget.spend(STEPS_PER_EDIT)?;
         format::append(edit, &mut self.edits);
         if self.written_bytes() > MAX_WRITE_BYTES {
             return Err(self.budget.refuse(WRITE_TOO_LARGE));
         }
-        let applied = self.keys.apply(edit, &mut self.undo);
+        Ok(())
+    }
+
+    fn check_fit(&mut self, applied: std::result::Result<(), FormatError>) -> Result {
         applied.map_err(|bug| self.budget.refuse(format!("ERR internal error: {bug}").into()))
     }
 
@@ -189,7 +200,16 @@ impl Call {
                         STEPS_PER_EDIT + (key.len() + member.name().len()) / BYTES_PER_STEP,
                     )?;
                 }
-                self.edit(Edit::RemoveRange { key, rank: ranks.start, count })
+                // Replicas get one edit. Here it is applied in slices, and only the last is counted.
+                let removal = |count| Edit::RemoveRange { key, rank: ranks.start, count };
+                self.record(removal(count))?;
+                for _ in 0..count / MEMBERS_PER_SLICE {
+                    self.budget.check_now()?;
+                    let applied = self.keys.restore(removal(MEMBERS_PER_SLICE), &mut self.undo);
+                    self.check_fit(applied)?;
+                }
+                let applied = self.keys.apply(removal(count % MEMBERS_PER_SLICE), &mut self.undo);
+                self.check_fit(applied)
             }
         }
     }

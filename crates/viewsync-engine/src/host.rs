@@ -24,7 +24,7 @@ pub struct Context {
     /// How long the request may run, by [`Host::stopwatch`]. Undoing it can take as long again, so keep this
     /// below half of the time after which a silent member is evicted.
     pub time_limit: Duration,
-    /// How much work it may do, in steps of up to about 10 ns. Some commands pay beforehand, and cannot be timed.
+    /// How much work it may do, in steps of up to about 10 ns.
     pub step_limit: usize,
     /// Any number, which comes back in the [effects](crate::effects) of this request. It is for `NOLOOP`.
     pub author: Option<u64>,

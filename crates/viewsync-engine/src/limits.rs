@@ -18,8 +18,9 @@ pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// The most that a running script may add to Lua's heap, garbage included.
 pub const MAX_SCRIPT_MEMORY_BYTES: usize = 32 << 20;
 
-/// A request of fewer steps never reads the stopwatch.
+/// A request of fewer steps and fewer items never reads the stopwatch.
 const STEPS_PER_CHECK: usize = 20_000;
+const ITEMS_PER_CHECK: usize = 64;
 const SHORT_STEPS: usize = MAX_STEPS / 50;
 /// To look at a key or a member that is probably not in the processor's cache.
 const STEPS_PER_VISIT: usize = 20;
@@ -40,6 +41,9 @@ pub const TOO_MUCH_WORK: Error =
     Error::new("ERR request takes too long, and had no effect: do the work in smaller parts");
 pub const SCRIPT_TOO_LARGE: Error =
     Error::new("ERR script uses more than 32 MiB of memory, and had no effect");
+pub const OUT_OF_STACK: Error = Error::new(
+    "ERR script ran out of stack, and had no effect: pass fewer values at once, or use less memory",
+);
 pub const OUT_OF_MEMORY: Error =
     Error::new("OOM command not allowed when used memory > 'maxmemory'.");
 
@@ -52,6 +56,7 @@ pub struct Budget {
     last_reading: Option<Duration>,
     steps: usize,
     next_check: usize,
+    timed_items: usize,
     refusal: Option<Error>,
     /// It outlasts the request.
     pub has_timed_out: bool,
@@ -68,6 +73,7 @@ impl Budget {
             last_reading,
             steps,
             next_check,
+            timed_items: 0,
             refusal,
             has_timed_out: false,
         }
@@ -76,7 +82,7 @@ impl Budget {
     pub fn begin(&mut self, context: &Context) {
         (self.time_used, self.last_reading, self.steps, self.refusal) = Default::default();
         (self.time_limit, self.step_limit) = (context.time_limit, context.step_limit);
-        self.next_check = STEPS_PER_CHECK;
+        (self.next_check, self.timed_items) = (STEPS_PER_CHECK, 0);
     }
 
     pub fn spend(&mut self, steps: usize) -> Result {
@@ -116,6 +122,23 @@ impl Budget {
         self.spend_each(count, STEPS_PER_VISIT)
     }
 
+    /// Pays for looking at these, and gives them [timed](Budget::timed).
+    pub fn visit_each<I: ExactSizeIterator>(&mut self, items: I) -> Result<Timed<'_, I>> {
+        self.visit(items.len())?;
+        Ok(self.timed(items))
+    }
+
+    /// For items that have been paid for. They end early if the time runs out, which refuses the request.
+    pub fn timed<I>(&mut self, items: I) -> Timed<'_, I> {
+        Timed { budget: self, items }
+    }
+
+    /// Counts an item that has been paid for, but whose time its price may not cover.
+    pub fn time_item(&mut self) -> Result {
+        self.timed_items += 1;
+        if self.timed_items.is_multiple_of(ITEMS_PER_CHECK) { self.check_now() } else { Ok(()) }
+    }
+
     /// Pays for finding or comparing this name.
     pub fn search(&mut self, name: &[u8]) -> Result {
         self.spend(STEPS_PER_SEARCH + name.len() / BYTES_PER_STEP)
@@ -131,3 +154,22 @@ impl Budget {
         self.refusal.clone().map_or(Ok(()), Err)
     }
 }
+
+pub struct Timed<'a, I> {
+    budget: &'a mut Budget,
+    items: I,
+}
+
+impl<I: Iterator> Iterator for Timed<'_, I> {
+    type Item = I::Item;
+
+    fn next(&mut self) -> Option<I::Item> {
+        self.items.next().filter(|_| self.budget.time_item().is_ok())
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.items.size_hint()
+    }
+}
+
+impl<I: ExactSizeIterator> ExactSizeIterator for Timed<'_, I> {}

@@ -19,6 +19,7 @@ pub enum Operation {
 type Scored<'a> = (&'a [u8], f64);
 
 struct Inputs {
+    kind: Kind,
     /// Each with its weight. They are clones, which cost nothing, so that one of them can be overwritten.
     sets: Vec<(Collection, f64)>,
     aggregate: fn(f64, f64) -> f64,
@@ -50,7 +51,7 @@ impl Inputs {
             |key| call.keys.collection(key, kind).or_else(|_| call.keys.collection(key, Kind::Set));
         let sets = keys.iter().map(|key| Ok((find(key)?.clone(), 1.0))).collect::<Result<_>>()?;
         let mut inputs =
-            Inputs { sets, aggregate: sum, only_counts: false, with_scores: false, limit: 0 };
+            Inputs { kind, sets, aggregate: sum, only_counts: false, with_scores: false, limit: 0 };
         while let Some(option) = take_option(&mut rest) {
             match allowed.iter().copied().find(|it| it.as_bytes() == &option[..]) {
                 Some("weights") if rest.len() >= keys.len() => {
@@ -96,10 +97,17 @@ impl Inputs {
 
     fn combine(&self, operation: Operation, budget: &mut Budget) -> Result<Vec<Scored<'_>>> {
         let mut result = Vec::<Scored>::new();
+        let mut order = Vec::from_iter(0..self.sets.len());
+        // Redis adds scores from the smallest input up, and a sum of floats depends on the order.
+        if let (Operation::Intersection, _) | (Operation::Union, Kind::Sorted) =
+            (operation, self.kind)
+        {
+            order.sort_by_key(|&input| self.sets[input].0.len());
+        }
         if operation == Operation::Union {
             let mut places = hashbrown::HashMap::new();
-            for (input, (set, _)) in self.sets.iter().enumerate() {
-                for member in set.iter() {
+            for input in order {
+                for member in self.sets[input].0.iter() {
                     budget.search(member.name())?;
                     let place = *places.entry(member.name()).or_insert(result.len());
                     let score = zero_if_nan(self.score(input, member));
@@ -110,10 +118,6 @@ impl Inputs {
                 }
             }
             return Ok(result);
-        }
-        let mut order = Vec::from_iter(0..self.sets.len());
-        if operation == Operation::Intersection {
-            order.sort_by_key(|&input| self.sets[input].0.len());
         }
         'members: for member in self.sets[order[0]].0.iter() {
             budget.visit(1)?;
@@ -164,7 +168,7 @@ pub fn of_sets(call: &mut Call, words: &Words, operation: Operation) -> Result {
     let inputs = Inputs::read(call, Kind::Set, &words[1..], &[], &[])?;
     let members = inputs.combine(operation, &mut call.budget)?;
     call.reply.set(members.len());
-    members.iter().for_each(|(name, _)| call.reply.bulk(name));
+    call.budget.timed(members.iter()).for_each(|(name, _)| call.reply.bulk(name));
     Ok(())
 }
 
@@ -202,7 +206,7 @@ pub fn of_sorted(call: &mut Call, words: &Words, operation: Operation) -> Result
     members.sort_unstable_by(|one, other| {
         (one.1 + 0.0).total_cmp(&(other.1 + 0.0)).then_with(|| one.0.cmp(other.0))
     });
-    call.reply.scored(members.into_iter(), inputs.with_scores);
+    call.reply.scored(call.budget.timed(members.into_iter()), inputs.with_scores);
     Ok(())
 }
 

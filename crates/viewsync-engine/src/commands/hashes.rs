@@ -47,7 +47,7 @@ pub fn hstrlen(call: &mut Call, words: &Words) -> Result {
 pub fn list(call: &mut Call, words: &Words, part: fn(&Member) -> &[u8]) -> Result {
     let hash = call.keys.collection(words[1], Hash)?;
     call.budget.visit(hash.len())?;
-    call.reply.bulks(hash.listed().into_iter().map(part));
+    call.reply.bulks(call.budget.timed(hash.listed().into_iter()).map(part));
     Ok(())
 }
 
@@ -55,7 +55,7 @@ pub fn hgetall(call: &mut Call, words: &Words) -> Result {
     let hash = call.keys.collection(words[1], Hash)?;
     call.budget.visit(hash.len())?;
     call.reply.map(hash.len());
-    for field in hash.listed() {
+    for field in call.budget.timed(hash.listed().into_iter()) {
         call.reply.bulk(field.name());
         call.reply.bulk(field.value());
     }

@@ -60,8 +60,7 @@ pub fn lrange(call: &mut Call, words: &Words) -> Result {
     let (start, stop) = (integer(words[2])?, integer(words[3])?);
     let list = call.keys.collection(words[1], List)?;
     let elements = list.range(ranks(start, stop, list.len()));
-    call.budget.visit(elements.len())?;
-    call.reply.bulks(elements.map(Member::name));
+    call.reply.bulks(call.budget.visit_each(elements)?.map(Member::name));
     Ok(())
 }
 

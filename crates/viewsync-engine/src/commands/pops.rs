@@ -19,8 +19,7 @@ fn pop_with(
 ) -> Result {
     let held = call.keys.collection(key, kind)?;
     let ranks = end.window(0..held.len(), 0, count);
-    call.budget.visit(ranks.len())?;
-    answer(&mut call.reply, &mut held.range(end.walk(ranks.clone())));
+    answer(&mut call.reply, &mut call.budget.visit_each(held.range(end.walk(ranks.clone())))?);
     call.announce(pop_event(kind, end));
     call.remove_range(key, kind, ranks)
 }

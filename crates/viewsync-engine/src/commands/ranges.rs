@@ -158,7 +158,7 @@ pub fn list(call: &mut Call, words: &Words, form: Option<(By, End)>) -> Result {
     let query = Query::parse(&words[2..], form, false)?;
     let set = call.keys.collection(words[1], Sorted)?;
     let members = set.range(query.from.walk(query.ranks(set)));
-    call.budget.visit(members.len())?;
+    let members = call.budget.visit_each(members)?;
     call.reply.scored(members.map(|it| (it.name(), it.score())), query.with_scores);
     Ok(())
 }

@@ -59,6 +59,7 @@ pub fn sample(call: &mut Call, words: &Words, kind: Kind) -> Result {
         distinct_ranks(call, len, wanted)?
     };
     let members = call.keys.collection(words[1], kind)?.range(ranks.into_iter());
+    let members = call.budget.timed(members);
     if in_pairs && kind == Kind::Hash {
         call.reply.pairs(members, |reply, field| {
             reply.bulk(field.name());
@@ -87,7 +88,8 @@ pub fn spop(call: &mut Call, words: &Words) -> Result {
     }
     let ranks = distinct_ranks(call, len, count)?.into_iter();
     call.reply.set(count);
-    for member in Vec::from_iter(call.keys.collection(key, Kind::Set)?.range(ranks).cloned()) {
+    let members = call.keys.collection(key, Kind::Set)?.range(ranks);
+    for member in Vec::from_iter(call.budget.timed(members).cloned()) {
         call.reply.bulk(member.name());
         call.remove(key, Kind::Set, member.name())?;
     }

@@ -70,6 +70,7 @@ fn list_keys(call: &mut Call, ranks: Range<usize>, options: &Options) -> Result 
     call.budget.visit(ranks.len())?;
     let (mut listed, mut due) = (Vec::new(), Vec::new());
     for (_, entry) in call.keys.entries().range(ranks) {
+        call.budget.time_item()?;
         let has_type = |name: &[u8]| name.eq_ignore_ascii_case(entry.type_name().as_bytes());
         if options.type_name.is_none_or(has_type)
             && options.matches(entry.key(), &mut call.budget)?
@@ -81,7 +82,7 @@ fn list_keys(call: &mut Call, ranks: Range<usize>, options: &Options) -> Result 
             }
         }
     }
-    call.reply.bulks(listed.into_iter());
+    call.reply.bulks(call.budget.timed(listed.into_iter()));
     due.iter().try_for_each(|entry| call.edit(Edit::Expire { key: entry.key() }))
 }
 

@@ -32,7 +32,7 @@ pub fn eval(call: &mut Call, words: &Words, access: Access) -> Result {
 pub fn evalsha(call: &mut Call, words: &Words, access: Access) -> Result {
     let digest = parse_digest(words[1]).ok_or(NO_SCRIPT)?;
     let (keys, arguments) = keys_and_arguments(words)?;
-    if !call.scripting.has_compiled(&digest) {
+    if !call.scripting.has_compiled(&call.keys, &digest) {
         let source = call.keys.script(&digest).ok_or(NO_SCRIPT)?.clone();
         compile(call, &source)?;
     }
@@ -42,7 +42,7 @@ pub fn evalsha(call: &mut Call, words: &Words, access: Access) -> Result {
 fn compile(call: &mut Call, source: &[u8]) -> Result<Digest> {
     call.budget.spend(source.len() / 4)?;
     let digest = digest(source);
-    if !call.scripting.has_compiled(&digest) {
+    if !call.scripting.has_compiled(&call.keys, &digest) {
         script::compile(call, &digest, source)?;
     }
     Ok(digest)
@@ -58,14 +58,15 @@ pub fn script(call: &mut Call, words: &Words) -> Result {
             }
         }
         (b"exists", digests @ [_, ..]) => {
-            let is_known = |it| call.scripting.has_compiled(&it) || call.keys.script(&it).is_some();
+            let is_known = |it| {
+                call.scripting.has_compiled(&call.keys, &it) || call.keys.script(&it).is_some()
+            };
             call.reply.array(digests.len());
             digests
                 .iter()
                 .for_each(|word| call.reply.flag(parse_digest(word).is_some_and(is_known)));
         }
         (b"flush", options) if are_flush_options(options) => {
-            call.scripting.forget();
             call.reply.ok();
             call.edit(Edit::FlushScripts)?;
         }

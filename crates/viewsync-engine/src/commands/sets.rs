@@ -42,7 +42,7 @@ pub fn smembers(call: &mut Call, words: &Words) -> Result {
         members.sort_by_cached_key(|it| integer(it.name()).ok());
     }
     call.reply.set(members.len());
-    members.iter().for_each(|member| call.reply.bulk(member.name()));
+    call.budget.timed(members.iter()).for_each(|member| call.reply.bulk(member.name()));
     Ok(())
 }
 

@@ -132,10 +132,13 @@ impl Keyspace {
                 self.scripts.insert(rank, 0, (digest, source.into()));
                 self.script_bytes += source.len() + SCRIPT_OVERHEAD_BYTES;
             }
-            Edit::FlushScripts => log.push_back(Undo::Scripts {
-                scripts: std::mem::take(&mut self.scripts),
-                bytes: std::mem::take(&mut self.script_bytes),
-            }),
+            Edit::FlushScripts => {
+                self.script_flushes += 1;
+                log.push_back(Undo::Scripts {
+                    scripts: std::mem::take(&mut self.scripts),
+                    bytes: std::mem::take(&mut self.script_bytes),
+                });
+            }
         }
         Some(())
     }

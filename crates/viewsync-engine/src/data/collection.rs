@@ -125,23 +125,25 @@ impl Collection {
         self.range(0..self.len())
     }
 
-    fn is_listed_by_arrival(&self) -> bool {
-        matches!(self.kind, Kind::Hash | Kind::Set) && self.len() <= SMALL
+    fn is_unsorted(&self) -> bool {
+        matches!(self.kind, Kind::Hash | Kind::Set)
     }
 
     /// Every member, in the order that clients are shown.
     pub fn listed(&self) -> SmallVec<[&Member; 32]> {
         let mut members = SmallVec::<[&Member; 32]>::from_iter(self.iter());
-        if self.is_listed_by_arrival() {
+        if self.is_unsorted() && self.len() <= SMALL {
             members.sort_unstable_by(|one, other| one.score().total_cmp(&other.score()));
         }
         members
     }
 
-    /// As [`Collection::listed`], one at a time.
+    /// In the order that would build it again. A large hash keeps its order of arrival too, since it may shrink.
     pub fn to_members(&self) -> Box<dyn Iterator<Item = Member> + Send> {
-        if self.is_listed_by_arrival() {
-            Box::new(Vec::from_iter(self.listed().into_iter().cloned()).into_iter())
+        if self.is_unsorted() {
+            let mut members = Vec::from_iter(self.iter().map(|it| (it.score() as u64, it.clone())));
+            members.sort_unstable_by_key(|(arrival, _)| *arrival);
+            Box::new(members.into_iter().map(|(_, member)| member))
         } else {
             self.ranked().clone().into_items()
         }

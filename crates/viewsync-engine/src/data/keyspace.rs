@@ -27,6 +27,8 @@ pub struct Keyspace {
     /// Those that were given to `SCRIPT LOAD`.
     pub(super) scripts: Scripts,
     pub(super) script_bytes: usize,
+    /// How often this copy has had them flushed, even if that was undone.
+    pub(super) script_flushes: u64,
     /// How many edits the group has ever made.
     pub(super) version: u64,
     /// Orders the members of hashes and sets by arrival. Servers agree on that order, but not on this count.
@@ -77,6 +79,10 @@ impl Keyspace {
 
     pub fn script(&self, digest: &Digest) -> Option<&Arc<[u8]>> {
         self.scripts.find(0, |it| it.0.cmp(digest)).ok().map(|(_, it)| &it.1)
+    }
+
+    pub fn script_flushes(&self) -> u64 {
+        self.script_flushes
     }
 
     pub fn next_deadline_ms(&self) -> Option<u64> {

@@ -10,9 +10,10 @@ use crate::Protocol;
 use crate::commands::{Command, Route};
 use crate::data::digest;
 use crate::error::{CROSS_SLOT, Error, Result, fail};
-use crate::text::number::{Short, format_float};
+use crate::text::number::{Short, format_float, integer};
 
 const REPLICATE_ALL: f64 = 3.0;
+const WRONG_ARITY: Error = Error::new("ERR Wrong number of args calling Redis command from script");
 
 /// An argument of a command, unless it was neither a string nor a number. It is copied out at once, since
 /// mlua can refer to only a few thousand values at a time.
@@ -21,7 +22,8 @@ struct Word(Option<Short>);
 impl FromLua for Word {
     fn from_lua(value: Value, lua: &Lua) -> mlua::Result<Word> {
         let Value::String(string) = value else {
-            return Ok(Word(number(&value).map(format_float)));
+            // The sum makes 0 of -0.
+            return Ok(Word(number(&value).map(|it| format_float(it + 0.0))));
         };
         let word = Short::from_slice(&string.as_bytes());
         if word.spilled() {
@@ -44,11 +46,12 @@ pub fn install(lua: &Lua) -> mlua::Result<()> {
         Value::String(text) => error_table(lua, &text.as_bytes()),
         _ => error_table(lua, b"ERR wrong number or type of arguments"),
     })?;
-    redis.add("sha1hex", |lua, words: Variadic<Word>| {
-        let [Word(word)] = &words[..] else {
+    redis.add("sha1hex", |lua, values: Variadic<Value>| {
+        let [value] = &values[..] else {
             return Err(Error::new("ERR wrong number of arguments").into());
         };
-        let bytes = word.as_deref().unwrap_or_default();
+        let text = lua.coerce_string(value.clone())?.map(|it| it.as_bytes());
+        let bytes = text.as_deref().unwrap_or_default();
         spend(lua, bytes.len() / 4)?;
         lua.create_string(digest(bytes))
     })?;
@@ -101,7 +104,7 @@ fn call(lua: &Lua, words: Variadic<Word>, raises: bool) -> mlua::Result<Value> {
         [b'-', text @ .., b'\r', b'\n'] if raises => {
             Err(Error::from(String::from_utf8_lossy(text).into_owned()).into())
         }
-        mut reply => replies::read(lua, &mut reply),
+        mut reply => replies::read(lua, &mut reply, &mut call.budget),
     };
     call.reply.bytes.truncate(start);
     drop(guard);
@@ -119,10 +122,13 @@ fn run(running: &mut Running, words: &[Word]) -> Result {
     let name = words
         .first()
         .ok_or(Error::new("ERR Please specify at least one argument for this redis lib call"))?;
+    if name.eq_ignore_ascii_case(b"select") {
+        return select(&words[1..]).map(|()| running.call.reply.ok());
+    }
     let command =
         Command::named(name).ok_or(Error::new("ERR Unknown Redis command called from script"))?;
     if !command.takes(words.len()) {
-        return fail("ERR Wrong number of args calling Redis command from script");
+        return Err(WRONG_ARITY);
     }
     if command.is_scripting || command.route == Route::Connection {
         return fail("ERR This Redis command is not allowed from script");
@@ -136,4 +142,10 @@ fn run(running: &mut Running, words: &[Word]) -> Result {
         return Err(call.budget.refuse(CROSS_SLOT));
     }
     call.run(command, &words)
+}
+
+/// Outside a script, the connection answers it.
+fn select(arguments: &[&[u8]]) -> Result {
+    let [index] = arguments else { return Err(WRONG_ARITY) };
+    if integer(index)? == 0 { Ok(()) } else { fail("ERR DB index is out of range") }
 }

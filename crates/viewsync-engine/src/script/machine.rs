@@ -57,6 +57,7 @@ impl Machine {
             call: Call::new(host),
             access: Access::OnlyReads,
             protocol: Protocol::Resp2,
+            random: fastrand::Rng::with_seed(0),
             failed_at_line: None,
             idle_bytes: lua.used_memory(),
             instructions_per_hook: 0,
@@ -115,6 +116,7 @@ impl Machine {
             let mut running = running(lua);
             (running.access, running.protocol, running.failed_at_line) =
                 (access, Protocol::Resp2, None);
+            running.random = call.random.fork();
             std::mem::swap(&mut running.call, call);
         }
         let outcome = within_limits(lua, || {
@@ -145,7 +147,10 @@ fn within_limits<T>(lua: &Lua, work: impl FnOnce() -> mlua::Result<T>) -> mlua::
 }
 
 fn sequence(lua: &Lua, words: &Words) -> mlua::Result<Table> {
-    lua.create_sequence_from(words.iter().map(mlua::LuaString::wrap))
+    let budget = &mut running(lua).call.budget;
+    let table = lua.create_sequence_from(budget.timed(words.iter().map(mlua::LuaString::wrap)));
+    budget.refusal()?;
+    table
 }
 
 fn failure(lua: &Lua, digest: &Digest, raised: &Value) -> Error {
@@ -161,13 +166,18 @@ fn failure(lua: &Lua, digest: &Digest, raised: &Value) -> Error {
     }
 }
 
-/// What `pcall` gives for an error. A refusal cannot be caught.
-fn caught(lua: &Lua, value: Value) -> mlua::Result<Value> {
-    let (Raised::Reply(text) | Raised::Message(text)) = Raised::read(lua, &value);
+/// What `pcall` gives for an error, or `xpcall` passes to its handler. A refusal cannot be caught.
+fn caught(lua: &Lua, (value, is_for_handler): (Value, bool)) -> mlua::Result<Value> {
+    let raised = Raised::read(lua, &value);
     super::running::spend(lua, 100)?;
-    match &value {
-        Value::Error(_) => lua.create_string(text).map(Value::String),
-        Value::Table(table) => {
+    match (&value, raised) {
+        (Value::Error(_), Raised::Reply(text)) if is_for_handler => {
+            replies::tagged(lua, "err", text)
+        }
+        (Value::Error(_), Raised::Reply(text) | Raised::Message(text)) => {
+            lua.create_string(text).map(Value::String)
+        }
+        (Value::Table(table), _) if !is_for_handler => {
             Ok(Some(table.raw_get("err")?).filter(Value::is_string).unwrap_or(value))
         }
         _ => Ok(value),

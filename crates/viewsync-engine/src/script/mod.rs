@@ -11,7 +11,7 @@ use machine::Machine;
 
 use crate::call::Call;
 use crate::commands::Words;
-use crate::data::Digest;
+use crate::data::{Digest, Keyspace};
 use crate::error::{Error, Result};
 
 const MAX_SOURCE_BYTES: usize = 256 << 10;
@@ -27,15 +27,14 @@ pub enum Access {
 pub struct Scripting {
     /// Made for the first script, so a member that has never been an owner has none.
     machine: Option<Box<Machine>>,
+    /// What the machine has compiled counts only until the next `SCRIPT FLUSH`, whichever owner runs that.
+    script_flushes: u64,
 }
 
 impl Scripting {
-    pub fn has_compiled(&self, digest: &Digest) -> bool {
-        self.machine.as_ref().is_some_and(|it| it.has_compiled(digest))
-    }
-
-    pub fn forget(&mut self) {
-        self.machine.iter_mut().for_each(|it| it.forget());
+    pub fn has_compiled(&self, keys: &Keyspace, digest: &Digest) -> bool {
+        self.script_flushes == keys.script_flushes()
+            && self.machine.as_ref().is_some_and(|it| it.has_compiled(digest))
     }
 }
 
@@ -47,6 +46,10 @@ fn with_machine(call: &mut Call, work: impl FnOnce(&mut Machine, &mut Call) -> R
                 .map_err(|error| format!("ERR Lua did not start: {error}"))?,
         ),
     };
+    let flushes = call.keys.script_flushes();
+    if std::mem::replace(&mut call.scripting.script_flushes, flushes) != flushes {
+        machine.forget();
+    }
     let outcome = work(&mut machine, call);
     call.scripting.machine = Some(machine);
     outcome

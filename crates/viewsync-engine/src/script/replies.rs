@@ -5,7 +5,7 @@ use mlua::{IntoLua, Lua, Value};
 use super::library::{MAX_DEPTH, Meter, STEPS_PER_VALUE, number};
 use super::running::running;
 use crate::error::Error;
-use crate::limits::REPLY_TOO_LARGE;
+use crate::limits::{Budget, REPLY_TOO_LARGE};
 use crate::reply::{Protocol, Reply};
 
 /// A table with one field, which is how Lua holds a reply of a type that it lacks.
@@ -14,7 +14,9 @@ pub fn tagged(lua: &Lua, tag: &str, value: impl IntoLua) -> mlua::Result<Value> 
 }
 
 /// Takes one reply, which the engine has itself written, off the front of `input`.
-pub fn read(lua: &Lua, input: &mut &[u8]) -> mlua::Result<Value> {
+pub fn read(lua: &Lua, input: &mut &[u8], budget: &mut Budget) -> mlua::Result<Value> {
+    // Lua hashes only 32 bytes of a string, so to make one can mean comparing it with all the others.
+    budget.time_item()?;
     let end = memchr::memchr(b'\r', input).expect("a reply begins with a line");
     let (kind, body) = (input[0], &input[1..end]);
     *input = &input[end + 2..];
@@ -34,17 +36,17 @@ pub fn read(lua: &Lua, input: &mut &[u8]) -> mlua::Result<Value> {
         b'*' => {
             let array = lua.create_table_with_capacity(number() as usize, 0)?;
             for index in 1..=number() as usize {
-                array.raw_seti(index, read(lua, input)?)?;
+                array.raw_seti(index, read(lua, input, budget)?)?;
             }
             Value::Table(array)
         }
         b'%' | b'~' => {
             let table = lua.create_table()?;
             for _ in 0..number() as usize {
-                let key = read(lua, input)?;
+                let key = read(lua, input, budget)?;
                 table.raw_set(
                     key,
-                    if kind == b'%' { read(lua, input)? } else { Value::Boolean(true) },
+                    if kind == b'%' { read(lua, input, budget)? } else { Value::Boolean(true) },
                 )?;
             }
             tagged(lua, if kind == b'%' { "map" } else { "set" }, table)?

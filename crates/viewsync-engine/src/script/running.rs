@@ -6,7 +6,7 @@ use super::Access;
 use crate::Protocol;
 use crate::call::Call;
 use crate::error::Error;
-use crate::limits::SCRIPT_TOO_LARGE;
+use crate::limits::{OUT_OF_STACK, SCRIPT_TOO_LARGE};
 
 const MAX_INSTRUCTIONS_PER_HOOK: usize = 256;
 /// One instruction may copy or compare the largest string there is. So the larger the heap, the more often
@@ -15,6 +15,13 @@ const BYTES_PER_HOOK: usize = 8 << 20;
 
 /// What Lua raises when it is refused memory.
 const NO_MEMORY: &str = "not enough memory";
+/// How its own functions end their errors when the stack cannot grow: `unpack`, `string.byte`, `table.sort`, `xpcall`.
+const NO_STACK: [&str; 4] = [
+    ": too many results to unpack",
+    ": stack overflow (string slice too long)",
+    ": stack overflow ()",
+    "error in error handling",
+];
 
 /// Lua's functions reach this through the interpreter. The engine's [`Call`] is swapped in while a script runs.
 pub struct Running {
@@ -22,6 +29,8 @@ pub struct Running {
     pub access: Access,
     /// In which the script is given its commands' replies.
     pub protocol: Protocol,
+    /// For `math.random`. No command and no later script draws from it, since a script can seed it.
+    pub random: fastrand::Rng,
     /// Where an error was raised that nothing caught.
     pub failed_at_line: Option<usize>,
     /// The size of the heap with no garbage and no script running.
@@ -70,6 +79,15 @@ fn cause(error: &mlua::Error) -> &mlua::Error {
     }
 }
 
+/// A function in C or Rust has found no room for its values, because of their number or of the limit on memory.
+fn is_out_of_stack(raised: &Value) -> bool {
+    match raised {
+        Value::Error(error) => matches!(cause(error), mlua::Error::StackError),
+        Value::String(text) => NO_STACK.iter().any(|it| text.as_bytes().ends_with(it.as_bytes())),
+        _ => false,
+    }
+}
+
 /// What was raised in a script.
 pub enum Raised {
     /// The text of an error reply, with its code.
@@ -78,7 +96,7 @@ pub enum Raised {
 }
 
 impl Raised {
-    /// If it shows that memory ran out, the request is refused.
+    /// If it shows that memory or stack ran out, the request is refused.
     pub fn read(lua: &Lua, value: &Value) -> Raised {
         let text = |value| lua.coerce_string(value).ok().flatten().map(|it| it.to_string_lossy());
         let raised = match value {
@@ -106,6 +124,8 @@ impl Raised {
         };
         if matches!(&raised, Raised::Message(text) if text == NO_MEMORY) {
             running(lua).call.budget.refuse(SCRIPT_TOO_LARGE);
+        } else if is_out_of_stack(value) {
+            running(lua).call.budget.refuse(OUT_OF_STACK);
         }
         raised
     }

@@ -57,7 +57,7 @@ end
 
 local function after_pcall(handler, ok, ...)
   if ok then return true, ... end
-  local raised = caught((...))
+  local raised = caught((...), handler ~= nil)
   if handler then return false, (handler(raised)) end
   return false, raised
 end

@@ -268,3 +268,21 @@ fn a_decision_says_what_it_touched_and_published_in_order() {
         ]
     );
 }
+
+#[test]
+fn a_hash_that_shrinks_after_a_snapshot_is_listed_in_order_of_arrival() {
+    let mut owner = Member::new();
+    owner.eval("for n = 1, 600 do redis.call('hset', 'queue', n, 'waits') end");
+    owner.decide();
+    for mut member in [Member::loaded(owner.engine.snapshot()), owner] {
+        member.eval("for n = 1, 594 do redis.call('hdel', 'queue', n) end");
+        assert_eq!(member.say("HKEYS queue"), "[595 596 597 598 599 600]");
+    }
+}
+
+#[test]
+fn a_union_adds_scores_in_the_order_that_redis_does() {
+    let mut owner = Member::new();
+    owner.transact(&[], &["ZADD a 0.1 m 0 x 0 y", "ZADD b 0.2 m 0 x", "ZADD c 0.3 m"]);
+    assert_eq!(owner.say("ZUNION 3 a b c WITHSCORES"), "[x 0 y 0 m 0.6]");
+}

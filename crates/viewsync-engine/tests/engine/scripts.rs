@@ -54,6 +54,46 @@ fn a_script_that_takes_too_much_memory_is_refused_whatever_it_catches() {
     }
 }
 
+/// Lua reports a stack that it has no memory to grow in several ways, none of which speaks of memory.
+#[test]
+fn a_script_whose_stack_outgrows_the_heap_has_no_effect() {
+    for work in [
+        "unpack(list)",
+        "redis.call('exists', unpack(list))",
+        "cmsgpack.unpack(packed)",
+        "packed:byte(1, 7000)",
+        "local function f(n) table.sort({}) bit.bor(1) return n == 0 or f(n - 1) and 1 end f(1000)",
+    ] {
+        let mut refusals = 0;
+        for spare_kib in (0..800).step_by(20) {
+            let mut owner = Member::new();
+            let reply = owner.eval(&format!(
+                "redis.call('set', 'seat', 'ann')
+                local list, packed, ballast = {{}}, ('\\161a'):rep(3500), {{}}
+                for n = 1, 7000 do list[n] = 'a' end
+                for n = 1, 31 do ballast[n] = ('x'):rep(2^20 - n) end
+                ballast[32] = ('y'):rep((880 - {spare_kib}) * 1024)
+                {work} return 'sold'"
+            ));
+            assert_eq!(owner.engine.seal().is_some(), reply == "sold", "{work}: {reply}");
+            refusals += usize::from(reply.contains("had no effect"));
+        }
+        assert!((1..40).contains(&refusals), "{work}: {refusals}");
+    }
+}
+
+#[test]
+fn a_script_that_passes_a_command_more_arguments_than_fit_has_no_effect() {
+    for count in 7985..8000 {
+        let mut owner = Member::new();
+        let reply = owner.eval(&format!(
+            "redis.call('set', 'seat', 'ann') local t = {{}} for n = 1, {count} do t[n] = 's' end
+            return redis.call('exists', unpack(t))"
+        ));
+        assert_eq!(owner.engine.seal().is_some(), reply == "0", "{count}: {reply}");
+    }
+}
+
 /// Its stopwatch gives this function of the number of readings.
 struct TimedHost(AtomicU32, fn(u32) -> Duration);
 
@@ -89,6 +129,52 @@ fn slow_requests_are_refused_by_the_stopwatch_but_one_pause_is_not() {
     );
     assert_eq!(timed(|_| panic!("an ordinary command needs no stopwatch")).say("SET k v"), "OK");
     assert_eq!(timed(|n| Duration::from_secs((n > 3).into())).eval(script), "1");
+}
+
+/// What one item takes depends on the processor's cache and on collisions in Lua's table of strings.
+#[test]
+fn the_stopwatch_is_read_throughout_work_on_many_items() {
+    let host = Arc::new(TimedHost(0.into(), |_| Duration::ZERO));
+    let mut owner = Member { engine: Engine::new(host.clone()), ..Member::new() };
+    for add in ["'zadd', 'z', n, n", "'hset', 'h', n, n", "'sadd', 's', n", "'rpush', 'l', n"] {
+        assert_eq!(owner.eval(&format!("for n = 1, 3e4 do redis.call({add}) end")), "nil");
+    }
+    let many_arguments = format!("EVAL return 0{}", " a".repeat(30_000));
+    let too_seldom = [
+        ("ZRANGE z 0 -1 WITHSCORES", 25),
+        ("ZUNION 1 z WITHSCORES", 60),
+        ("ZRANDMEMBER z -30000", 25),
+        ("HGETALL h", 25),
+        ("HKEYS h", 25),
+        ("SMEMBERS s", 25),
+        ("LRANGE l 0 -1", 25),
+        ("EVAL redis.call('lrange','l',0,-1) 0", 300),
+        (&many_arguments, 300),
+        ("ZREMRANGEBYSCORE z 2 29001", 100),
+    ]
+    .into_iter()
+    .filter(|(line, least)| {
+        host.0.store(0, Ordering::Relaxed);
+        owner.say(line).starts_with("ERR") || host.0.load(Ordering::Relaxed) < *least
+    });
+    assert_eq!(Vec::from_iter(too_seldom.map(|it| format!("{:.30}", it.0))), [""; 0]);
+}
+
+#[test]
+fn a_long_range_is_removed_whole_or_not_at_all_whenever_the_time_runs_out() {
+    let ticking = TimedHost(0.into(), |n| n * Duration::from_millis(1));
+    let mut owner = Member { engine: Engine::new(Arc::new(ticking)), ..Member::new() };
+    let mut replica = Member::new();
+    (0..5002).for_each(|n| drop(owner.say(&format!("ZADD z {n} {n}"))));
+    replica.engine.apply(&owner.decide()).unwrap();
+    owner.context.time_limit = Duration::from_millis(1);
+    while owner.say("ZREMRANGEBYSCORE z 1 5000").starts_with("ERR request takes too long") {
+        assert_eq!((owner.say("ZCARD z"), owner.engine.seal()), ("5002".into(), None));
+        owner.context.time_limit += Duration::from_millis(1);
+    }
+    replica.engine.apply(&owner.decide()).unwrap();
+    assert_eq!(replica.engine.version(), owner.engine.version());
+    assert_eq!([owner, replica].map(|mut it| it.say("ZRANGE z 0 -1")), ["[0 5001]"; 2]);
 }
 
 #[test]
@@ -169,6 +255,70 @@ fn a_loaded_script_reaches_later_owners_and_outlasts_any_number_of_others() {
         member.say("SCRIPT FLUSH");
         assert!(member.say(&run).starts_with("NOSCRIPT "));
     }
+}
+
+#[test]
+fn a_flush_at_another_owner_removes_what_this_one_has_compiled() {
+    let (mut first, mut second) = (Member::new(), Member::new());
+    let digest = first.say("SCRIPT LOAD return(7)");
+    second.engine.apply(&first.decide()).unwrap();
+    second.say("SCRIPT FLUSH");
+    first.engine.apply(&second.decide()).unwrap();
+    for _ in 0..2 {
+        assert_eq!(first.say(&format!("SCRIPT EXISTS {digest}")), "[0]");
+        assert!(first.say(&format!("EVALSHA {digest} 0")).starts_with("NOSCRIPT "));
+        first.eval("return(8)");
+    }
+    first.eval("return(7)");
+    assert_eq!(first.say(&format!("EVALSHA {digest} 0")), "7");
+}
+
+#[test]
+fn a_seed_fixes_only_its_own_scripts_numbers() {
+    let mut owner = Member::new();
+    owner.eval("for n = 1, 1000 do redis.call('sadd', 'entrants', n) end");
+    let seeded = "math.randomseed(1) return math.random(1e9)";
+    let draws = [(); 5].map(|()| {
+        [
+            owner.eval(seeded),
+            owner.say("SRANDMEMBER entrants"),
+            owner.eval("return math.random(1e9)"),
+            owner.eval("math.randomseed(1) return redis.call('srandmember', 'entrants')"),
+        ]
+    });
+    let is_fixed = |at: usize| draws.iter().all(|it| it[at] == draws[0][at]);
+    assert_eq!([0, 1, 2, 3].map(is_fixed), [true, false, false, false]);
+}
+
+#[test]
+fn a_command_is_passed_minus_zero_as_zero() {
+    let script = "return redis.call('hincrby', 'stock', 'stalls', -tonumber('0'))";
+    assert_eq!(Member::new().eval(script), "0");
+}
+
+#[test]
+fn json_numbers_are_read_as_lua_reads_them() {
+    let script = "local wrong = 0
+        for n = 1, 1000 do
+          local text = string.format('%.17g', 1800000000 + n / 997)
+          if cjson.decode(text) ~= tonumber(text) then wrong = wrong + 1 end
+        end
+        return wrong";
+    assert_eq!(Member::new().eval(script), "0");
+}
+
+#[test]
+fn select_sha1hex_and_xpcall_answer_as_in_redis() {
+    let replies = [
+        "return redis.call('SELECT', 0)",
+        "return redis.pcall('select', 1)",
+        "return redis.sha1hex(1 / 3) == redis.sha1hex(tostring(1 / 3))",
+        "return {xpcall(function() redis.call('incrby', 'n', 'x') end, function(why) return why.err end)}",
+        "return {xpcall(function() error({err = 'SOLD out', seat = 7}) end, function(why) return why.seat end)}",
+    ]
+    .map(|script| Member::new().eval(script));
+    let not_a_number = "[nil ERR value is not an integer or out of range]";
+    assert_eq!(replies, ["OK", "ERR DB index is out of range", "1", not_a_number, "[nil 7]"]);
 }
 
 #[test]

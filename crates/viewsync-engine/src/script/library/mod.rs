@@ -37,11 +37,11 @@ pub fn install(lua: &Lua) -> mlua::Result<()> {
 fn install_random(lua: &Lua) -> mlua::Result<()> {
     let math = Library::named(lua, "math")?;
     math.add("randomseed", |lua, seed: f64| {
-        running(lua).call.random.seed(seed as i64 as u64);
+        running(lua).random.seed(seed as i64 as u64);
         Ok(())
     })?;
     math.add("random", |lua, bounds: (Option<f64>, Option<f64>)| {
-        let random = &mut running(lua).call.random;
+        let random = &mut running(lua).random;
         let range = match bounds {
             (None, _) => return Ok(random.f64()),
             (Some(high), None) => 1..=high as i64,
