@@ -8,12 +8,16 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
 use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
 use viewsync_replica::{Config, Moment, Replica, Surroundings, Trouble};
 
+use crate::fleet_clocks::FleetClocks;
 use crate::metrics::GroupGauges;
 use crate::usage::Meter;
 use crate::{clock, layout};
@@ -24,11 +28,16 @@ const MEASURE_EVERY_US: i64 = 100_000;
 /// What `PUBLISH` answers for a channel, which may be sharded.
 pub type Subscribers = Arc<dyn Fn(&[u8], bool) -> usize + Send + Sync>;
 
+/// A question to another server, and what its wall clock said.
+type ClockAnswer = ((Name, Moment), Option<i64>);
+
 pub struct GroupMember {
     port: Port,
     /// `None` only while it is being dropped.
     replica: Option<Box<Replica>>,
     gauges: GroupGauges,
+    clocks: FleetClocks,
+    asking: FuturesUnordered<BoxFuture<'static, ClockAnswer>>,
     measure_at_us: i64,
     /// What operators were last told, and why.
     reported: (AppState, Option<Trouble>),
@@ -54,6 +63,7 @@ impl GroupMember {
         group: &Name,
         subscribers: Subscribers,
         gauges: GroupGauges,
+        clocks: FleetClocks,
     ) -> Result<Option<GroupMember>, Error> {
         let port = match Port::join(server, group) {
             Err(Error::UnknownGroup(_) | Error::Join(JoinError::NotOnRoster { .. })) => {
@@ -75,6 +85,8 @@ impl GroupMember {
             port,
             replica,
             gauges,
+            clocks,
+            asking: FuturesUnordered::new(),
             measure_at_us: 0,
             reported: Default::default(),
         }))
@@ -116,6 +128,9 @@ impl GroupMember {
                 Poll::Pending => break,
             }
         }
+        while let Poll::Ready(Some((question, wall_us))) = self.asking.poll_next_unpin(cx) {
+            self.replica().handle_clock(clock::read(), question, wall_us);
+        }
         let (port, replica) = self.parts();
         port.take_notices(cx, |network, notice, is_behind| {
             replica.handle_notice(network, clock::read(), &notice.from, &notice.payload, is_behind);
@@ -126,6 +141,14 @@ impl GroupMember {
             wake_after_others(cx);
         }
         replica.take_garbage().into_iter().for_each(free_elsewhere);
+        while let Some(question) = self.replica().poll_clock_question() {
+            let clocks = self.clocks.clone();
+            self.asking.push(Box::pin(async move {
+                let wall_us = clocks.wall_us(&question.0).await;
+                (question, wall_us)
+            }));
+            cx.waker().wake_by_ref();
+        }
         self.report(now);
         Poll::Pending
     }
@@ -205,6 +228,7 @@ mod tests {
                 &group,
                 Arc::new(|_, _| 0),
                 Metrics::default().group(&group),
+                FleetClocks::serve(&server),
             );
             assert!(matches!(member, Ok(None)), "{group}");
         }

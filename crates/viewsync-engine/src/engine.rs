@@ -14,6 +14,7 @@ use crate::{Command, Context, Error, FormatError, Host, Loader, Snapshot};
 
 /// One call of [`Engine::expire`] stops at this many bytes of edits, which is about a millisecond of work.
 const EXPIRY_BATCH_BYTES: usize = 16 << 10;
+const POSTPONED_AT_ONCE: usize = 512;
 
 /// A point in a group's history, for `WATCH`. It means the same to every member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -147,6 +148,25 @@ impl Engine {
             }
         }
         before - self.key_count()
+    }
+
+    /// Makes the deadlines of a batch of keys later, from the key with this rank on. Gives the rank to go on from,
+    /// unless that was all. No key may be added or removed in between. The edits join the next decision.
+    pub fn postpone(&mut self, by_ms: u64, rank: usize) -> Option<usize> {
+        let end = self.key_count().min(rank + POSTPONED_AT_ONCE);
+        let entries = self.call.keys.entries().range(rank..end);
+        let held =
+            Vec::from_iter(entries.filter_map(|(_, it)| Some((it.deadline_ms()?, it.clone()))));
+        let context =
+            Context { time_limit: Duration::MAX, max_memory_bytes: usize::MAX, ..Context::at(0) };
+        let batch = self.call.atomically(&context, |call| {
+            held.iter().try_for_each(|(at_ms, entry)| {
+                let deadline_ms = Some(at_ms.saturating_add(by_ms).min(i64::MAX as u64));
+                call.edit(Edit::Deadline { key: entry.key(), deadline_ms })
+            })
+        });
+        batch.expect("a batch of the longest keys is within every limit");
+        (end < self.key_count()).then_some(end)
     }
 
     /// The earliest deadline. [`Engine::expire`] has work from the millisecond after it.

@@ -13,7 +13,7 @@ mod script;
 mod slot;
 mod text;
 
-pub use commands::{COMMANDS, Command, Route};
+pub use commands::{COMMANDS, Command, Route, takes_the_time};
 pub use data::{CURSOR_BITS, PREFETCH_BATCH};
 pub use engine::{Engine, Version};
 pub use error::{CROSS_SLOT, Error};

@@ -11,6 +11,8 @@ const TAG: u8 = NOTICE_TAG + 1;
 /// A question or its answer may be lost, so it is repeated this often. A server outside the view that has not
 /// answered by then is taken to be down.
 const REPEAT_AFTER_US: i64 = 200_000;
+/// One that is not on the roster is asked once, by the driver, which may first have to dial it.
+const FLEET_WAIT_US: i64 = 1_000_000;
 
 #[derive(Encode, Decode)]
 enum Notice {
@@ -38,21 +40,39 @@ struct Question {
 pub struct Clocks {
     pub time: GroupTime,
     members: Vec<Name>,
+    roster: Vec<Name>,
+    fleet: Vec<Name>,
+    /// Questions for servers that have no replica of this group to take a notice.
+    pub for_the_fleet: Vec<(Name, Moment)>,
     under_way: Vec<Question>,
 }
 
 impl Clocks {
     pub fn new(now: Moment) -> Clocks {
-        Clocks { time: GroupTime::new(now), members: Vec::new(), under_way: Vec::new() }
+        let (members, roster, fleet, for_the_fleet, under_way) = Default::default();
+        Clocks { time: GroupTime::new(now), members, roster, fleet, for_the_fleet, under_way }
     }
 
     pub fn enter_view(&mut self, view: &View, me: &Name) {
         self.members = view.members.iter().map(|it| it.server.clone()).collect();
         let rank = self.members.iter().position(|it| it == me);
         self.members.rotate_left(rank.unwrap_or_default());
-        let mut roster = view.configuration.roster.clone();
-        [&mut self.members, &mut roster].iter_mut().for_each(|list| list.retain(|it| it != me));
-        self.time.enter_view(&self.members, &roster);
+        self.roster = view.configuration.roster.clone();
+        [&mut self.members, &mut self.roster]
+            .iter_mut()
+            .for_each(|list| list.retain(|it| it != me));
+        self.choose_peers();
+    }
+
+    pub fn set_fleet(&mut self, others: &[Name]) {
+        if self.fleet != others {
+            self.fleet = others.into();
+            self.choose_peers();
+        }
+    }
+
+    fn choose_peers(&mut self) {
+        self.time.enter_view(&self.members, &self.roster, &self.fleet);
         self.under_way.clear();
     }
 
@@ -76,15 +96,18 @@ impl Clocks {
                 tell(network, from, Notice::Answer { asked_us, wall_us: now.wall_us });
             }
             Ok(Notice::Answer { asked_us, wall_us }) => {
-                let is_answered =
-                    |it: &mut Question| it.peer == *from && it.asked.steady_us == asked_us;
-                for question in self.under_way.extract_if(.., is_answered) {
-                    self.time.hear(from, question.asked, Some(wall_us), now);
-                }
+                self.hear(from, asked_us, Some(wall_us), now)
             }
             Err(_) => {}
         }
         true
+    }
+
+    pub fn hear(&mut self, from: &Name, asked_us: i64, wall_us: Option<i64>, now: Moment) {
+        let is_answered = |it: &mut Question| it.peer == *from && it.asked.steady_us == asked_us;
+        for question in self.under_way.extract_if(.., is_answered) {
+            self.time.hear(from, question.asked, wall_us, now);
+        }
     }
 
     /// Call it a few times a second, and whenever the time was needed and not known.
@@ -102,8 +125,14 @@ impl Clocks {
             repeat_at_us: i64::MIN,
         }));
         for question in self.under_way.iter_mut().filter(|it| now.steady_us >= it.repeat_at_us) {
-            question.repeat_at_us = now.steady_us + REPEAT_AFTER_US;
-            tell(network, &question.peer, Notice::Question { asked_us: question.asked.steady_us });
+            let Question { peer, asked, repeat_at_us } = question;
+            if self.members.contains(peer) || self.roster.contains(peer) {
+                *repeat_at_us = now.steady_us + REPEAT_AFTER_US;
+                tell(network, peer, Notice::Question { asked_us: asked.steady_us });
+            } else {
+                *repeat_at_us = now.steady_us + FLEET_WAIT_US;
+                self.for_the_fleet.push((peer.clone(), *asked));
+            }
         }
     }
 }

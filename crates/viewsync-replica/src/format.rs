@@ -31,6 +31,23 @@ pub struct Decision<'a> {
     /// The state's [`exclusive_halt`](crate::state::State::exclusive_halt) after that.
     #[n(3)]
     pub exclusive_halt: Option<u64>,
+    /// While any key has a deadline.
+    #[n(8)]
+    pub stamp: Option<Stamp>,
+}
+
+/// The time by which an owner was setting deadlines.
+#[derive(Clone, Copy, Encode, Decode)]
+#[cbor(map)]
+pub struct Stamp {
+    #[n(0)]
+    pub at_ms: i64,
+    /// It had no second clock.
+    #[n(1)]
+    pub is_alone: bool,
+    /// Its replica's [seed](crate::Config::seed).
+    #[n(2)]
+    pub by: u64,
 }
 
 /// A batch that changed something.
@@ -98,6 +115,8 @@ pub enum Part<'a> {
         ancestors: Option<Vec<Epoch>>,
         #[n(7)]
         exclusive_halt: Option<u64>,
+        #[n(12)]
+        stamp: Option<Stamp>,
     },
     #[n(1)]
     Record(#[n(0)] ViewId, #[n(1)] Record),

@@ -4,6 +4,9 @@
 //! own, and expires keys by the lower median. Among three clocks a wrong one is outvoted, and between two it makes
 //! keys late. Deadlines stay times of day, so they mean the same to a new owner, to a joiner and after a restart.
 //!
+//! A machine can be frozen with both its clocks, so a new deadline rests only on answers to questions that were asked
+//! after its request came. If the time still [steps](Step) forward, the owner [postpones](crate::deadlines) every deadline.
+//!
 //! This module does no I/O and reads no clock. Its driver asks whoever is [due](GroupTime::take_due), and
 //! [hands in](GroupTime::hear) the answers.
 
@@ -21,6 +24,8 @@ const IDLE_ASK_EVERY_US: i64 = 300_000_000;
 const ASK_MEMBER_AGAIN_US: i64 = 25_000;
 /// The most uncertainty that is put up with while a better answer may be on its way.
 const TOLERANCE_US: i64 = 100_000;
+/// A smaller change in the group's time may be only drift, or a slow answer.
+pub const LEAST_STEP_MS: i64 = 500;
 /// Operators are told of clocks that differ by this much.
 pub const REPORTED_SKEW_SECONDS: f64 = 1.0;
 
@@ -50,6 +55,13 @@ impl Moment {
 pub struct Now {
     pub earliest_ms: i64,
     pub latest_ms: i64,
+}
+
+/// The group's time has gone further than this server's steady clock, and the deadlines may not have followed.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Step {
+    pub by_ms: i64,
+    pub to_ms: i64,
 }
 
 /// How far some clock is ahead of this server's wall clock.
@@ -113,9 +125,13 @@ impl Reading {
 struct Peer {
     name: Name,
     is_member: bool,
+    /// Otherwise it is asked only while deadlines are in use, since that takes a connection.
+    is_on_roster: bool,
     /// When the question that is under way was asked.
     asked: Option<Moment>,
     heard: Heard,
+    /// When the question for that was asked.
+    heard_since_us: i64,
     /// Its latest answer took longer than the tolerance.
     was_slow: bool,
 }
@@ -138,26 +154,53 @@ pub struct GroupTime {
     peers: Vec<Peer>,
     /// The group's time, when it was last known.
     known: Reading,
+    /// Whether deadlines may have been set by that.
+    is_relied_on: bool,
+    step: Option<Step>,
+    /// Whether it rests on no other clock, and whether it always has.
+    pub is_alone: bool,
+    pub was_always_alone: bool,
     in_use_until_us: i64,
+    /// A request waits for answers to questions that were asked no earlier than this.
+    wanted_since_us: i64,
 }
 
 impl GroupTime {
     pub fn new(now: Moment) -> GroupTime {
         let known = Reading { lead: Lead::default(), at: now };
-        GroupTime { peers: Vec::new(), known, in_use_until_us: now.steady_us }
+        GroupTime {
+            peers: Vec::new(),
+            known,
+            is_relied_on: false,
+            step: None,
+            is_alone: true,
+            was_always_alone: true,
+            in_use_until_us: now.steady_us,
+            wanted_since_us: 0,
+        }
     }
 
-    /// Both lists leave this server out, and the members begin with the next in rank. A view of one or two cannot
-    /// outvote a clock, so the rest of the roster is asked too.
-    pub fn enter_view(&mut self, members: &[Name], roster: &[Name]) {
-        let outsiders = roster.iter().filter(|it| members.len() < 2 && !members.contains(it));
+    /// The lists leave this server out, and the members begin with the next in rank. A view of one or two cannot
+    /// outvote a clock, so the rest of the roster is asked too, and then some of the fleet.
+    pub fn enter_view(&mut self, members: &[Name], roster: &[Name], fleet: &[Name]) {
+        let beyond = fleet.iter().filter(|it| !roster.contains(it));
+        let beyond = beyond.take(MEMBERS_ASKED.saturating_sub(roster.len()));
+        let outsiders =
+            roster.iter().chain(beyond).filter(|it| members.len() < 2 && !members.contains(it));
         let old = std::mem::take(&mut self.peers);
         for name in members.iter().take(MEMBERS_ASKED).chain(outsiders) {
             let heard = old.iter().find(|it| it.name == *name).map(|it| it.heard);
             let heard =
                 heard.filter(|it| matches!(it, Heard::Reading(_))).unwrap_or(Heard::Nothing);
-            let (name, is_member) = (name.clone(), members.contains(name));
-            self.peers.push(Peer { name, is_member, asked: None, heard, was_slow: false });
+            self.peers.push(Peer {
+                name: name.clone(),
+                is_member: members.contains(name),
+                is_on_roster: members.contains(name) || roster.contains(name),
+                asked: None,
+                heard,
+                heard_since_us: 0,
+                was_slow: false,
+            });
         }
     }
 
@@ -166,17 +209,36 @@ impl GroupTime {
         self.peers.iter_mut().for_each(|peer| (peer.asked, peer.heard) = (None, Heard::Nothing));
     }
 
-    /// No key has a deadline, so a server that is alone can go back to its wall clock.
+    /// No key has a deadline, so no step matters, and a server that is alone can go back to its wall clock.
     pub fn forget_steps(&mut self, now: Moment) {
-        if self.peers.iter().all(|it| !it.is_member && matches!(it.heard, Heard::Failure(_))) {
+        self.step = None;
+        if self.peers.iter().all(|it| !it.is_member && !matches!(it.heard, Heard::Reading(_))) {
             self.known = Reading { lead: Lead::default(), at: now };
         }
     }
 
-    /// `None` until more answers have come.
+    pub fn step(&self) -> Option<Step> {
+        self.step
+    }
+
+    /// An owner has brought the deadlines into line with this time.
+    pub fn note_stamp(&mut self, at_ms: i64) {
+        self.step.take_if(|step| step.to_ms <= at_ms);
+    }
+
+    /// `None` until more answers have come. After a freeze it may be behind, so it is not for setting deadlines.
     pub fn now(&mut self, now: Moment) -> Option<Now> {
+        self.after(Time::default(), now)
+    }
+
+    /// Likewise, but it is no earlier than the time was at `since`.
+    pub fn after(&mut self, since: Time, now: Moment) -> Option<Now> {
+        let since_us = since.as_micros() as i64;
         self.in_use_until_us = now.steady_us + IN_USE_FOR_US;
-        self.work_out(now).map(|lead| lead.at(now))
+        self.wanted_since_us = self.wanted_since_us.max(since_us);
+        let lead = self.work_out(since_us, now)?;
+        self.is_relied_on = true;
+        Some(lead.at(now))
     }
 
     /// Good enough to tell whether [`GroupTime::now`] is worth calling. It causes no question.
@@ -184,23 +246,36 @@ impl GroupTime {
         self.known.carried_to(now).lead.at(now)
     }
 
-    fn work_out(&mut self, now: Moment) -> Option<Lead> {
+    fn work_out(&mut self, since_us: i64, now: Moment) -> Option<Lead> {
         let (mut leads, mut is_complete) = (vec![Lead::default()], true);
         for peer in &self.peers {
-            let lead = peer.lead_at(now, READING_LASTS_US);
+            let lead =
+                peer.lead_at(now, READING_LASTS_US).filter(|_| peer.heard_since_us >= since_us);
             // A member that never answers is evicted.
             let is_given_up = !peer.is_member && matches!(peer.heard, Heard::Failure(_));
             is_complete &= lead.is_some() || is_given_up;
             leads.extend(lead.or(peer.is_member.then_some(Lead::UNKNOWN)));
         }
         if leads.len() == 1 {
+            self.is_alone |= is_complete;
             return is_complete.then(|| self.carry_known(now));
         }
         let lead = Lead::median(leads);
         (is_complete || lead.most_us - lead.least_us <= TOLERANCE_US).then(|| {
-            self.known = Reading { lead, at: now };
+            self.adopt(lead, now);
             lead
         })
+    }
+
+    fn adopt(&mut self, lead: Lead, now: Moment) {
+        let to_ms = lead.at(now).latest_ms;
+        let moved_ms = to_ms - self.guess(now).latest_ms;
+        if self.is_relied_on && moved_ms.abs() >= LEAST_STEP_MS {
+            let by_ms = moved_ms + self.step.map_or(0, |it| it.by_ms);
+            self.step = (by_ms >= LEAST_STEP_MS).then_some(Step { by_ms, to_ms });
+        }
+        (self.known, self.is_relied_on) = (Reading { lead, at: now }, true);
+        (self.is_alone, self.was_always_alone) = (false, false);
     }
 
     fn carry_known(&mut self, now: Moment) -> Lead {
@@ -219,12 +294,14 @@ impl GroupTime {
         let is_idle = now.steady_us >= self.in_use_until_us && self.skewed(now).next().is_none();
         let every_us = if is_idle { IDLE_ASK_EVERY_US } else { ASK_EVERY_US };
         let is_due = |peer: &&mut Peer| match peer.heard {
-            _ if peer.asked.is_some() => false,
+            _ if peer.asked.is_some() || is_idle && !peer.is_on_roster => false,
             Heard::Failure(at) if peer.is_member => {
                 now.steady_us - at.steady_us >= ASK_MEMBER_AGAIN_US
             }
             Heard::Failure(at) => now.steady_us - at.steady_us >= every_us,
-            Heard::Nothing | Heard::Reading(_) => peer.lead_at(now, every_us).is_none(),
+            Heard::Nothing | Heard::Reading(_) => {
+                peer.lead_at(now, every_us).is_none() || peer.heard_since_us < self.wanted_since_us
+            }
         };
         let ask = |peer: &mut Peer| {
             peer.asked = Some(now);
@@ -247,7 +324,8 @@ impl GroupTime {
             Some(wall_us) => Heard::Reading(read(wall_us, took_us, now)),
         };
         (peer.asked, peer.was_slow) = (None, is_slow && wall_us.is_some());
-        self.work_out(now);
+        peer.heard_since_us = asked.steady_us;
+        self.work_out(0, now);
     }
 
     /// The servers whose clocks are far from this one's, and by how many seconds each is ahead.

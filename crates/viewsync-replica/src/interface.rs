@@ -15,7 +15,7 @@ pub struct Config {
     pub server: Name,
     /// The group.
     pub group: Name,
-    /// For `SPOP` and the like.
+    /// For `SPOP` and the like. It differs at each start.
     pub seed: u64,
     /// Reads the agreed `app` table. One that cannot be read halts the group.
     pub read_settings: fn(&Configuration) -> Result<GroupSettings, String>,

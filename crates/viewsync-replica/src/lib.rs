@@ -13,11 +13,13 @@
 //! reply_cache.rs the replies to each session's latest write, so that a batch happens once
 //! format.rs      decisions and snapshots, as they are sent and stored
 //! clocks.rs      asking other members the time, for group_time.rs
+//! deadlines.rs   postponing deadlines when that time steps
 //! ```
 
 mod batch;
 mod batching;
 mod clocks;
+mod deadlines;
 mod era;
 mod execution;
 mod format;

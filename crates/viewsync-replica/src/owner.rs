@@ -13,12 +13,14 @@ use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
 use crate::batch::{Answer, Batch, Outcome, Replies};
 use crate::batching::Batching;
+use crate::deadlines::Deadlines;
 use crate::execution::{BRIEF, BRIEF_STEPS, Executed, Execution};
-use crate::format::{self, Decision, Order, Record};
-use crate::group_time::{GroupTime, Moment};
+use crate::format::{self, Decision, Order, Record, Stamp};
+use crate::group_time::{GroupTime, Moment, Now};
 use crate::interface::Output;
 use crate::long_requests::LongRequests;
 use crate::reply_cache::{Fate, reply_bytes};
+use crate::request::Request;
 use crate::state::State;
 
 /// One poll begins no more work after this long, so that the server's other tasks run.
@@ -47,6 +49,15 @@ pub struct Turn<'a> {
     pub outputs: &'a mut VecDeque<Output>,
 }
 
+/// A batch that has yet to be run.
+struct Waiting {
+    token: u64,
+    batch: Batch,
+    takes_the_time: bool,
+    /// The first turn after it came.
+    seen_at: Option<Time>,
+}
+
 /// A batch that has been run.
 struct Held {
     token: u64,
@@ -61,6 +72,8 @@ struct Open {
     held: Vec<Held>,
     records: Vec<Record>,
     order: Option<Order>,
+    /// It is a decision even if it has only a stamp.
+    needs_stamp: bool,
     /// Of its records, and of its replies.
     record_bytes: usize,
     reply_bytes: usize,
@@ -83,8 +96,7 @@ struct Round {
 
 pub struct Owner {
     pub term: Term,
-    /// With their tokens.
-    waiting: VecDeque<(u64, Batch)>,
+    waiting: VecDeque<Waiting>,
     /// For each session, the number and the attempt of the latest batch.
     latest: BTreeMap<u64, (u64, u32)>,
     open: Open,
@@ -98,6 +110,7 @@ pub struct Owner {
     long_requests: LongRequests,
     batching: Batching,
     next_sweep_at: Time,
+    deadlines: Deadlines,
 }
 
 impl Owner {
@@ -128,6 +141,7 @@ impl Owner {
             long_requests: LongRequests::default(),
             batching: Batching::new(members),
             next_sweep_at,
+            deadlines: Deadlines::default(),
         }
     }
 
@@ -136,7 +150,9 @@ impl Owner {
     }
 
     pub fn submit(&mut self, token: u64, batch: Batch) {
-        self.waiting.push_back((token, batch));
+        let takes_the_time =
+            batch.runs.iter().any(|run| Request::all(&run.requests).any(|it| it.takes_the_time()));
+        self.waiting.push_back(Waiting { token, batch, takes_the_time, seen_at: None });
     }
 
     /// This server has been paused, so it repeats no reply until a new round has shown that the group is still there.
@@ -165,8 +181,9 @@ impl Owner {
                 .extend(round.held.iter().map(|held| Output::Answer(held.token, answer.clone())));
         }
         let unsent = std::mem::take(&mut self.open).held.into_iter().map(|held| held.token);
-        let undone = unsent.chain(self.waiting.drain(..).map(|(token, _)| token));
+        let undone = unsent.chain(self.waiting.drain(..).map(|it| it.token));
         outputs.extend(undone.map(|token| Output::Answer(token, Answer::NotOwner)));
+        self.deadlines.take_back();
     }
 
     /// Answers the rounds that are settled. Nothing may be built on one that has failed, so call it before any work.
@@ -199,23 +216,32 @@ impl Owner {
         if !turn.ownership.owns(self.term) {
             return Time::NEVER;
         }
-        if self.must_catch_up && self.rounds.is_empty() && self.open.order.is_none() {
+        if self.must_catch_up
+            && self.rounds.is_empty()
+            && self.open.order.is_none()
+            && !self.open.needs_stamp
+        {
             self.must_catch_up = turn.ownership.unapplied(self.term).next().is_some();
         }
         let ends_at = turn.state.host.stopwatch() + TURN;
         if self.is_full(turn) {
             self.send(turn);
         }
+        for new in self.waiting.iter_mut().rev().take_while(|it| it.seen_at.is_none()) {
+            new.seen_at = Some(turn.now.steady());
+        }
+        let stamp_at = self.keep_time(turn);
         let mut again_at = self.sweep(turn);
         let is_nearly_full = turn.state.max_memory_bytes.unwrap_or_default()
             < turn.state.engine.memory_bytes() + MAX_WRITE_BYTES;
         // No write is refused for room that expired keys take.
         let must_sweep_first = is_nearly_full && again_at <= turn.now.steady();
         while !must_sweep_first
-            && !self.waiting.is_empty()
+            && let Some(since) =
+                self.waiting.front().map(|it| it.seen_at.filter(|_| it.takes_the_time))
             && self.has_room(turn)
-            && let Some(context) = turn.context()
-            && let Some((token, batch)) = self.waiting.pop_front()
+            && let Some(context) = self.context(turn, since)
+            && let Some(Waiting { token, batch, .. }) = self.waiting.pop_front()
         {
             self.run(turn, context, token, &batch);
             if self.is_full(turn) {
@@ -229,7 +255,59 @@ impl Owner {
                 break;
             }
         }
-        again_at.min(self.send(turn))
+        again_at = again_at.min(stamp_at).min(self.send(turn));
+        if self.deadlines.is_postponing() && !self.is_full(turn) {
+            turn.now.steady()
+        } else {
+            again_at
+        }
+    }
+
+    /// `None` until more clocks have been heard from, and the deadlines are in line with them. `since` is when the
+    /// requests had come, if they may set a deadline.
+    fn context(&mut self, turn: &mut Turn, since: Option<Time>) -> Option<Context> {
+        let mut time = match (since, turn.state.engine.next_deadline_ms()) {
+            (Some(since), _) => turn.time.after(since, turn.now)?,
+            (None, Some(_)) => turn.time.now(turn.now)?,
+            (None, None) => return Some(turn.context(turn.time.guess(turn.now))),
+        };
+        match self.deadlines.owed(turn.state, turn.time, time, turn.seed) {
+            None => {
+                turn.time.note_stamp(time.latest_ms);
+                self.deadlines.stamp = Some(turn.stamp(time.latest_ms));
+            }
+            // Reads go on, by the time from before the step.
+            Some(step) if !self.may_write_unasked(turn) => time.earliest_ms -= step.by_ms,
+            Some(step) => {
+                self.deadlines.begin(step);
+                return None;
+            }
+        }
+        Some(turn.context(time))
+    }
+
+    /// Goes on postponing deadlines, or has a stamp sent if one is due. Returns when the next will be.
+    fn keep_time(&mut self, turn: &mut Turn) -> Time {
+        let now = turn.now.steady();
+        if !self.is_full(turn)
+            && let Some(at_ms) = self.deadlines.postpone_some(&mut turn.state.engine)
+        {
+            self.deadlines.stamp = Some(turn.stamp(at_ms));
+            (self.open.needs_stamp, self.must_catch_up) = (true, true);
+        }
+        if self.deadlines.due_at(turn.state) <= now
+            && self.may_write_unasked(turn)
+            && self.context(turn, None).is_some()
+        {
+            (self.open.needs_stamp, self.deadlines.stamped_at) = (true, now);
+        }
+        Some(self.deadlines.due_at(turn.state)).filter(|at| *at > now).unwrap_or(Time::NEVER)
+    }
+
+    fn may_write_unasked(&self, turn: &Turn) -> bool {
+        // What it has skipped may have given a key a longer life.
+        let may_differ = turn.state.skipped.may_differ_from_others();
+        !may_differ && self.has_room(turn) && turn.now.steady() >= self.disk_full_until
     }
 
     fn is_full(&self, turn: &Turn) -> bool {
@@ -237,19 +315,17 @@ impl Owner {
     }
 
     fn has_room(&self, turn: &Turn) -> bool {
-        !self.must_catch_up && !self.is_full(turn)
+        !self.must_catch_up && !self.is_full(turn) && !self.deadlines.is_postponing()
     }
 
     /// Removes some keys whose time is up. Returns when more will be due.
     fn sweep(&mut self, turn: &mut Turn) -> Time {
-        // What it has skipped may have given a key a longer life.
-        let may_differ = turn.state.skipped.may_differ_from_others();
-        if may_differ || !self.has_room(turn) || turn.now.steady() < self.disk_full_until {
+        if !self.may_write_unasked(turn) {
             return Time::NEVER;
         }
         let now = turn.now.steady();
         if turn.next_expiry().max(self.next_sweep_at) <= now {
-            let Some(context) = turn.context() else { return Time::NEVER };
+            let Some(context) = self.context(turn, None) else { return Time::NEVER };
             if turn.state.engine.expire(&context) == 0 || turn.next_expiry() > now {
                 self.next_sweep_at = now + SWEEP_EVERY;
             }
@@ -336,7 +412,9 @@ impl Owner {
     /// Sends the open round, if it is time. Returns when it will be, unless that depends on the rounds before it.
     fn send(&mut self, turn: &mut Turn) -> Time {
         let now = turn.now.steady();
-        let is_empty = self.open.held.is_empty() && turn.state.engine.unsealed_bytes() == 0;
+        let is_empty = self.open.held.is_empty()
+            && !self.open.needs_stamp
+            && turn.state.engine.unsealed_bytes() == 0;
         let is_full = self.is_full(turn);
         if !self.send_last(turn) || is_empty || self.rounds.len() >= MOST_ROUNDS {
             return Time::NEVER;
@@ -354,12 +432,14 @@ impl Owner {
     }
 
     fn seal(&mut self, state: &mut State, paced_at: Option<Time>) {
-        let Open { held, records, order, record_bytes, .. } = std::mem::take(&mut self.open);
+        let Open { held, records, order, needs_stamp, record_bytes, .. } =
+            std::mem::take(&mut self.open);
         let (bytes, edits) = (state.engine.unsealed_bytes() + record_bytes, state.engine.seal());
         let exclusive_halt = state.exclusive_halt_after(order);
-        let encoded = match edits.is_some() || order.is_some() {
+        let stamp = state.engine.next_deadline_ms().and(self.deadlines.stamp.or(state.stamp));
+        let encoded = match edits.is_some() || order.is_some() || needs_stamp {
             true => format::encode(
-                &Decision { edits: edits.as_deref(), records, order, exclusive_halt },
+                &Decision { edits: edits.as_deref(), records, order, exclusive_halt, stamp },
                 bytes,
             ),
             false => Bytes::new(),
@@ -395,15 +475,17 @@ impl Owner {
 }
 
 impl Turn<'_> {
-    /// `None` until more clocks have been heard from.
-    fn context(&mut self) -> Option<Context> {
-        let time = self.time.now(self.now)?;
-        Some(Context {
+    fn stamp(&self, at_ms: i64) -> Stamp {
+        Stamp { at_ms, is_alone: self.time.is_alone, by: self.seed }
+    }
+
+    fn context(&self, time: Now) -> Context {
+        Context {
             expired_before_ms: time.earliest_ms.max(0) as u64,
             seed: self.seed,
             max_memory_bytes: self.state.max_memory_bytes.unwrap_or_default(),
             ..Context::at(time.latest_ms.max(0) as u64)
-        })
+        }
     }
 
     /// A guess, so that a group whose keys all have time left asks nobody what the time is.

@@ -120,6 +120,21 @@ impl Replica {
         }
     }
 
+    /// A few other servers of the fleet, whose clocks are asked if the group has too few of its own.
+    pub fn set_fleet(&mut self, others: &[Name]) {
+        self.clocks.set_fleet(others);
+    }
+
+    /// One of those to ask for its wall clock. Take them all after each poll.
+    pub fn poll_clock_question(&mut self) -> Option<(Name, Moment)> {
+        self.clocks.for_the_fleet.pop()
+    }
+
+    /// How such a question has ended.
+    pub fn handle_clock(&mut self, now: Moment, question: (Name, Moment), wall_us: Option<i64>) {
+        self.clocks.hear(&question.0, question.1.steady_us, wall_us, now);
+    }
+
     /// Does about a millisecond's work at most. Returns when to call it again if nothing else happens, by the steady
     /// clock. That is now if there is more to do.
     pub fn poll(&mut self, network: &mut dyn Network, now: Moment) -> Time {
@@ -315,6 +330,9 @@ impl Replica {
         match self.state.apply(view, decision, own, now) {
             Ok(changes) => self.outputs.extend(changes.map(Output::Changed)),
             Err(why) => self.skip(decision, why),
+        }
+        if let Some(stamp) = self.state.stamp {
+            self.clocks.time.note_stamp(stamp.at_ms);
         }
     }
 

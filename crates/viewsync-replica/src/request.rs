@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
-use viewsync_engine::Version;
+use viewsync_engine::{Version, takes_the_time};
 use viewsync_proto::Epoch;
 
 use crate::format::Order;
@@ -105,6 +105,15 @@ impl<'a> Request<'a> {
     /// Those that these bytes hold, as far as they are not damaged.
     pub fn all(mut bytes: &'a [u8]) -> impl Iterator<Item = Request<'a>> {
         std::iter::from_fn(move || Request::take(&mut bytes))
+    }
+
+    /// Whether it may set a deadline, or tell the time. It errs only towards yes.
+    pub fn takes_the_time(&self) -> bool {
+        match self {
+            Request::Command(words) => takes_the_time(words),
+            Request::Transaction { commands, .. } => commands.iter().any(|it| takes_the_time(it)),
+            _ => false,
+        }
     }
 
     /// Good enough to prefetch.

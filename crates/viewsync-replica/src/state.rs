@@ -9,7 +9,7 @@ use viewsync_engine::{Engine, Loader, Version};
 use viewsync_proto::{Epoch, Origin, Time, View, ViewId};
 
 use crate::era::Era;
-use crate::format::{self, Decision, Order, Part};
+use crate::format::{self, Decision, Order, Part, Stamp};
 use crate::host::Host;
 use crate::interface::{Changes, Position, Surroundings};
 use crate::reply_cache::{ReplyCache, reply_bytes};
@@ -28,6 +28,8 @@ pub struct State {
     /// The number of the `HALT` that began this era, while only the connection that sent it has written.
     pub exclusive_halt: Option<u64>,
     pub skipped: Skipped,
+    /// That of the latest decision.
+    pub stamp: Option<Stamp>,
     /// That of the latest view.
     pub epoch: Option<Epoch>,
     /// The end of the last decision that has been applied.
@@ -52,6 +54,7 @@ impl State {
             era: Era::default(),
             exclusive_halt: None,
             skipped: Skipped::default(),
+            stamp: None,
             epoch: None,
             applied: Version(0),
             max_memory_bytes: None,
@@ -99,7 +102,7 @@ impl State {
         own: Option<Version>,
         now: Time,
     ) -> Result<Option<Changes>, Unreadable> {
-        let Decision { edits, records, order, exclusive_halt } = format::decode(encoded)?;
+        let Decision { edits, records, order, exclusive_halt, stamp } = format::decode(encoded)?;
         let from = Position { epoch: view.epoch, edits: self.applied.0 };
         match (edits, own) {
             (None, _) => {}
@@ -109,6 +112,7 @@ impl State {
                 self.applied = end;
             }
         }
+        self.stamp = stamp;
         records.into_iter().for_each(|record| self.reply_cache.insert(view, record, now));
         self.is_halted |= order == Some(Order::Halt);
         if let (Some(Order::Halt), Some(number)) = (order, exclusive_halt) {
@@ -156,6 +160,7 @@ impl State {
             skipped: self.skipped.clone(),
             reply_cache_covers_from: self.reply_cache.covers_from,
             ancestors: Some(self.reply_cache.ancestors.clone()).filter(|it| !it.is_empty()),
+            stamp: self.stamp,
         };
         let records = self.reply_cache.records().into_iter().map(|(view, record)| {
             let bytes = reply_bytes(&record);
@@ -179,6 +184,7 @@ impl State {
                 reply_cache_covers_from,
                 ancestors,
                 exclusive_halt,
+                stamp,
             } => {
                 if let Some(share) = share {
                     let share = Some(share).filter(|it| it.is_possible());
@@ -190,6 +196,7 @@ impl State {
                 self.skipped.inherit(&skipped);
                 self.reply_cache.covers_from = reply_cache_covers_from;
                 self.reply_cache.ancestors = ancestors.unwrap_or_default();
+                self.stamp = stamp;
             }
             Part::Record(view, record) => self.reply_cache.insert(view, record, now),
             Part::Data(part) => self.loader.add(part)?,

@@ -169,6 +169,45 @@ fn a_group_of_one_ignores_a_jump() {
     until_status_says(&fleet, "its clock is +3600 s from the time that its keys expire by");
 }
 
+#[test]
+fn a_group_of_one_that_restarts_with_a_fast_clock_ends_no_hold_with_or_without_a_fleet_to_ask() {
+    for clocks in [&[0; 3][..], &[0]] {
+        let mut fleet = start(clocks, "groups.g.roster = ['s0']");
+        fleet.until([0], "members=1");
+        hold(&fleet, 0, "row");
+        fleet.kill(0);
+        set_clock(&fleet, 0, HOUR);
+        fleet.restart(0);
+        fleet.until([0], "members=1");
+        assert_a_short_hold_ends(&fleet, 0);
+        assert_has_its_ten_minutes(&fleet, 0, "row");
+    }
+}
+
+#[test]
+fn a_group_of_one_goes_by_the_clocks_of_its_fleet() {
+    let fleet = start(&[-HOUR, 0, 0], "groups.g.roster = ['s0']");
+    fleet.until([0], "members=1");
+    (1..3).for_each(|server| drop(fleet.client(server)));
+    hold(&fleet, 0, "row");
+    let deadline: u64 = fleet.client(0).say("EXPIRETIME row:0")[1..].parse().unwrap();
+    assert!(deadline > std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    until_status_says(&fleet, "s1 (+3600 s)");
+}
+
+#[test]
+fn two_clocks_of_three_that_jump_forward_end_no_hold_even_if_the_owner_dies_unaware() {
+    let mut fleet = start(&[0; 3], THREE);
+    fleet.until(0..3, "members=3");
+    hold(&fleet, 0, "row");
+    sleep(TWO_SWEEPS);
+    (1..3).for_each(|server| set_clock(&fleet, server, HOUR));
+    fleet.kill(0);
+    fleet.until(1..3, "members=2");
+    assert_a_short_hold_ends(&fleet, 1);
+    assert_is_held(&fleet, 1, "row");
+}
+
 #[track_caller]
 fn until_status_says(fleet: &Fleet, text: &str) {
     eventually(text, || {

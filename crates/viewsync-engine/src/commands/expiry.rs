@@ -60,6 +60,24 @@ impl Unit {
     }
 }
 
+/// Whether a command may set a deadline, or tell the time. It errs only towards yes.
+pub fn takes_the_time(words: &[&[u8]]) -> bool {
+    let is_any = |word: &[u8], names: &[&str]| {
+        names.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()))
+    };
+    match words {
+        [name, _, _, options @ ..] if is_any(name, &["set"]) => {
+            options.iter().any(|it| is_any(it, &["ex", "px", "exat", "pxat"]))
+        }
+        [name, ..] => {
+            is_any(name, &["setex", "psetex", "getex", "time"])
+                || is_any(name, &["expire", "pexpire", "expireat", "pexpireat"])
+                || is_any(name, &["eval", "evalsha", "eval_ro", "evalsha_ro"])
+        }
+        [] => false,
+    }
+}
+
 fn invalid(words: &Words) -> Error {
     format!("ERR invalid expire time in '{}' command", name(words)).into()
 }

@@ -21,6 +21,7 @@ mod table;
 
 use std::sync::LazyLock;
 
+pub use self::expiry::takes_the_time;
 use hashbrown::HashMap;
 pub use table::COMMANDS;
 

@@ -39,7 +39,7 @@ impl World {
 
     fn enter_view(&mut self, members: usize) {
         let others = Vec::from_iter((1..self.errors_us.len()).map(name));
-        self.time.enter_view(&others[..members - 1], &others);
+        self.time.enter_view(&others[..members - 1], &others, &[]);
     }
 
     fn moment(&self) -> Moment {

@@ -7,19 +7,22 @@ use crate::skipped::Skipped;
 
 const SNAPSHOT: [&[u8]; 3] = [b"\x02\x82\0\xa6\0\xa4\0`\x01\x80\x02\0\x03\0\x01\xa2\0\x08\x01\n\x02\xf5\x03\xa2\0\xa2\0\xa2\0\x08\x01\n\x01\0\x01\x82\0\0\x04\x82\0\0\x05\xa2\0\xa2\0\x08\x01\n\x01\x02", b"\x02\x82\x01\xa2\0\xa2\0\xa2\0\x07\x01\t\x01\x01\x01\xa3\0\0\x01\x01\x02\xa3\0\x81\x01\x01\x81\x05\x02E+OK\r\n", b"\x02\x82\x02\xa1\0X$\xa5\0\x01\x01\x01\x02\0\x03\xf5\x04X\x18\x82\0\xa3\0Dseat\x01Cann\x02\x1b\0\0\x01\xa3\x18]:`"];
 const DECISION: &[u8] = b"\x02\xa2\0X\x1f\xa3\0\x01\x01\0\x02\x01\x82\0\xa3\0Dseat\x01Cann\x02\x1b\0\0\x01\xa3\x18]:`\x01\x81\xa3\0\0\x01\x01\x02\xa3\0\x81\x01\x01\x81\x05\x02E+OK\r\n";
+const STAMP: &[u8] = b"\xa3\0\x1b\0\0\x01\xa3\x18\x5c\x50\0\x01\xf4\x02\x01";
 
 fn sale() -> Run {
     run("SET seat ann PX 60000")
 }
 
 #[test]
-fn what_is_written_has_not_changed() {
+fn what_is_written_has_not_changed_but_for_its_stamp() {
     let mut group = Group::new();
     group.ask(sale());
     let sent = Bytes::from(group.wire.broadcasts[1].1.clone());
     group.lose_data();
-    assert!(sent.ends_with(DECISION), "{sent:?}");
-    assert_eq!(group.snapshot(0)[2..], SNAPSHOT);
+    let decision = [b"\x02\xa3", &DECISION[2..], b"\x08", STAMP].concat();
+    assert!(sent.ends_with(&decision), "{sent:?}");
+    let header = [b"\x02\x82\0\xa7", &SNAPSHOT[0][4..], b"\x0c", STAMP].concat();
+    assert_eq!(group.snapshot(0)[2..], [&header[..], SNAPSHOT[1], SNAPSHOT[2]]);
 }
 
 #[test]
@@ -62,6 +65,7 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
         skipped,
         reply_cache_covers_from: Some(ViewId { epoch: epoch(6), number: 5 }),
         ancestors: None,
+        stamp: None,
     };
     assert_eq!(format::encode(&header, 0), HEADER);
 
@@ -90,7 +94,13 @@ fn orders_announcements_and_records_without_replies_are_written_and_read_as_thei
         let records = vec![Record { session: 7, number: 8, replies: None, local_attempt }];
         assert_eq!(
             format::encode(
-                &Decision { edits: None, records, order: Some(order), exclusive_halt: None },
+                &Decision {
+                    edits: None,
+                    records,
+                    order: Some(order),
+                    exclusive_halt: None,
+                    stamp: None
+                },
                 0
             ),
             sample

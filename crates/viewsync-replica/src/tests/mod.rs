@@ -1,5 +1,6 @@
 //! Replicas on a broadcast that the test works by hand. The simulator runs them on the real one.
 
+mod deadlines;
 mod formats;
 mod nonsense;
 mod stories;
@@ -122,6 +123,8 @@ struct Group {
     /// How many of the broadcasts each has been given.
     delivered: [usize; 3],
     now: Moment,
+    /// For how long each has been frozen with both its clocks.
+    frozen_us: [i64; 3],
     stopwatch: Arc<Stopwatch>,
     tokens: u64,
     answers: BTreeMap<u64, Answer>,
@@ -144,9 +147,19 @@ impl Group {
         let id = ViewId { epoch: Epoch { round: 7, nonce: 9 }, number: 0 };
         let (replicas, view) =
             (ALL.iter().map(replica).collect(), View::clone(&view_like(&template(), id, 3)));
-        let (wire, delivered, tokens, answers, changes) = Default::default();
-        let mut group =
-            Group { replicas, wire, view, delivered, now, stopwatch, tokens, answers, changes };
+        let (wire, delivered, tokens, answers, changes, frozen_us) = Default::default();
+        let mut group = Group {
+            replicas,
+            wire,
+            view,
+            delivered,
+            now,
+            frozen_us,
+            stopwatch,
+            tokens,
+            answers,
+            changes,
+        };
         group.agree_on("64");
         group
     }
@@ -180,8 +193,14 @@ impl Group {
         }
     }
 
+    fn now_at(&self, at: usize) -> Moment {
+        let (Moment { wall_us, steady_us }, frozen_us) = (self.now, self.frozen_us[at]);
+        Moment { wall_us: wall_us - frozen_us, steady_us: steady_us - frozen_us }
+    }
+
     fn handle(&mut self, at: usize, event: Input) {
-        self.replicas[at].handle_event(&mut self.wire, self.now, event);
+        let now = self.now_at(at);
+        self.replicas[at].handle_event(&mut self.wire, now, event);
     }
 
     fn load(&mut self, at: usize, parts: &[Bytes]) {
@@ -211,7 +230,8 @@ impl Group {
 
     fn poll(&mut self, at: usize) {
         self.wire.user = at;
-        self.replicas[at].poll(&mut self.wire, self.now);
+        let now = self.now_at(at);
+        self.replicas[at].poll(&mut self.wire, now);
         while let Some(output) = self.replicas[at].poll_output() {
             match output {
                 Output::Answer(token, answer) => {
@@ -239,13 +259,8 @@ impl Group {
             self.poll(at);
             while let Some((from, to, notice)) = self.wire.notices.pop() {
                 self.wire.user = to;
-                self.replicas[to].handle_notice(
-                    &mut self.wire,
-                    self.now,
-                    &name(from),
-                    &notice,
-                    false,
-                );
+                let now = self.now_at(to);
+                self.replicas[to].handle_notice(&mut self.wire, now, &name(from), &notice, false);
             }
         }
     }

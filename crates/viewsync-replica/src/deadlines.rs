@@ -1,0 +1,78 @@
+//! Keeps an owner's deadlines in line with the group's time, so that no step of it shortens a hold.
+//!
+//! A running member sees a step against its steady clock. One that has just started cannot, so each decision has a
+//! [`Stamp`]. Unless several clocks stood behind the time both then and now, all that seems to have passed since is
+//! taken for a step: an hour down with a right clock looks just like a second down with a fast one.
+//!
+//! Deadlines are postponed by ordinary edits, and nothing else runs meanwhile. Only the last has the new stamp. So an
+//! owner that takes over half way begins again, which makes some keys late.
+
+use std::time::Duration;
+
+use viewsync_engine::Engine;
+use viewsync_proto::Time;
+
+use crate::format::Stamp;
+use crate::group_time::{GroupTime, LEAST_STEP_MS, Now, Step};
+use crate::state::State;
+
+/// An owner with no second clock makes a decision this often. After a restart its keys are late by up to this much more.
+const STAMP_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Deadlines {
+    /// For the next decision, once the deadlines are known to be in line.
+    pub stamp: Option<Stamp>,
+    /// With the rank of the next key.
+    postponing: Option<(Step, usize)>,
+    pub stamped_at: Time,
+}
+
+impl Deadlines {
+    /// The step that they have yet to follow.
+    pub fn owed(&self, state: &State, time: &GroupTime, now: Now, me: u64) -> Option<Step> {
+        state.engine.next_deadline_ms()?;
+        let is_doubtful = |it: &Stamp| {
+            self.stamp.is_none() && it.by != me && (it.is_alone || time.was_always_alone)
+        };
+        let since = |it: Stamp| Step {
+            by_ms: now.latest_ms.saturating_sub(it.at_ms),
+            to_ms: now.latest_ms,
+        };
+        let unseen =
+            state.stamp.filter(is_doubtful).map(since).filter(|it| it.by_ms >= LEAST_STEP_MS);
+        let larger =
+            |a: Step, b: Step| Step { by_ms: a.by_ms.max(b.by_ms), to_ms: a.to_ms.max(b.to_ms) };
+        unseen.into_iter().chain(time.step()).reduce(larger)
+    }
+
+    /// The owner's unsettled edits have been taken back.
+    pub fn take_back(&mut self) {
+        (self.stamp, self.postponing) = (None, None);
+    }
+
+    pub fn begin(&mut self, step: Step) {
+        self.postponing = Some((step, 0));
+    }
+
+    pub fn is_postponing(&self) -> bool {
+        self.postponing.is_some()
+    }
+
+    /// Postpones the next few. After the last, returns the time that they are in line with.
+    pub fn postpone_some(&mut self, engine: &mut Engine) -> Option<i64> {
+        let (step, rank) = self.postponing?;
+        self.postponing = engine.postpone(step.by_ms as u64, rank).map(|next| (step, next));
+        self.postponing.is_none().then_some(step.to_ms)
+    }
+
+    /// When the owner has to take the time, though no request needs it.
+    pub fn due_at(&self, state: &State) -> Time {
+        match self.stamp.or(state.stamp) {
+            Some(stamp) if stamp.is_alone && state.engine.next_deadline_ms().is_some() => {
+                self.stamped_at + STAMP_EVERY
+            }
+            _ => Time::NEVER,
+        }
+    }
+}
