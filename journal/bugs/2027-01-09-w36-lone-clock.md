@@ -17,3 +17,5 @@ The test of what is written now demands the old samples plus the stamp.
 
 **Cost,** not timed. A postponement writes every key that has a deadline, which breaks `WATCH`es, and requests wait for it. Keys are late after a freeze, after a lone restart, and when one of only two clocks jumps forward.
 An owner with no second clock makes a decision every 10 s while keys have deadlines. Data last written by 0.2.0 has no stamp, so its first start is judged as before.
+
+**A failed run.** The first form failed 5 of 400 `--cache` seeds (157, 159, 225, 316, 392) with "never rests". A postponement whose edits were refused began again at once. It now waits for the next sweep or request.

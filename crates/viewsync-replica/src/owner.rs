@@ -279,6 +279,9 @@ impl Owner {
             // Reads go on, by the time from before the step.
             Some(step) if !self.may_write_unasked(turn) => time.earliest_ms -= step.by_ms,
             Some(step) => {
+                // If its edits are refused, the owner must not begin again at once.
+                let now = turn.now.steady();
+                (self.next_sweep_at, self.deadlines.stamped_at) = (now + SWEEP_EVERY, now);
                 self.deadlines.begin(step);
                 return None;
             }
