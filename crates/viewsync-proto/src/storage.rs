@@ -1,5 +1,7 @@
 //! What a node asks of the disk, so that a stop loses nothing.
 
+use std::io::{self, ErrorKind};
+
 use bytes::Bytes;
 
 use crate::format::Format;
@@ -36,6 +38,26 @@ pub enum FileRequest {
     Delete,
     /// Keep the file for an operator, and never load it again.
     SetAside,
+}
+
+/// Why a [`FileRequest`] failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FileError {
+    /// The disk has answered, and the file is not what was written. A file that is being loaded is set aside.
+    #[error("{0}")]
+    Damaged(String),
+    /// Any other error. It says nothing of the file, so the node tries again.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl From<io::Error> for FileError {
+    fn from(error: io::Error) -> FileError {
+        match error.kind() {
+            ErrorKind::InvalidData | ErrorKind::NotFound => FileError::Damaged(error.to_string()),
+            _ => FileError::Failed(error.to_string()),
+        }
+    }
 }
 
 /// A member that has loaded a saved file, and may resume only once the whole of a large fleet has answered.

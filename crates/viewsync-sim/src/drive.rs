@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tracing::debug;
-use viewsync_proto::FileRequest;
+use viewsync_proto::{FileError, FileRequest};
 use viewsync_store::{Found, Image, MemoryDir, Records, SavedFile, Saving};
 
 use self::log::{Log, LogFiles};
@@ -32,7 +32,7 @@ pub enum Health {
     Hung,
 }
 
-type Answer = Result<Vec<Bytes>, String>;
+type Answer = Result<Vec<Bytes>, FileError>;
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Files {
@@ -136,7 +136,7 @@ impl Drive {
                 Target::Saved => self.carry_out(request),
                 Target::Log => self.log.carry_out(request),
             };
-            self.answer = Some(outcome.map_err(|error| error.to_string()));
+            self.answer = Some(outcome.map_err(FileError::from));
         }
         answer
     }

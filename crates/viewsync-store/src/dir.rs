@@ -35,6 +35,9 @@ pub trait Dir: Debug + Send + Sync {
     /// Makes the present names survive a power cut.
     #[track_caller]
     fn sync(&self) -> io::Result<()>;
+
+    /// The room that is left on its disk.
+    fn free_bytes(&self) -> io::Result<u64>;
 }
 
 /// An open file.
@@ -58,6 +61,11 @@ pub trait File: Debug + Send {
     /// kernel may have dropped the pages that it could not write.
     #[track_caller]
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Fails if it is known that the name by which it was opened no longer leads to it.
+    fn check_name(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Reads or writes a file from its start.

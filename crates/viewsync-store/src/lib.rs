@@ -3,6 +3,7 @@
 //!
 //! - [`Dir`] is a directory of files: a [`RealDir`], or a [`MemoryDir`] that fails as disks do.
 //! - [`SavedFile`] is the file that a server writes for a group when it stops.
+//! - [`small_file`] is for what is written in one piece, such as a note.
 //! - [`log`] is for a group that must survive a power cut while it runs.
 //!
 //! Every file is called `GROUP.KIND`. A group's name may have dots, so a kind has none.
@@ -15,6 +16,7 @@ mod real;
 mod record;
 mod record_file;
 mod saved;
+pub mod small_file;
 
 pub use dir::{Dir, File};
 pub use memory::{Image, MemoryDir};

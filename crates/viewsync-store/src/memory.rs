@@ -250,6 +250,11 @@ impl Dir for MemoryDir {
         }
         Ok(())
     }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let disk = lock(&self.0);
+        Ok(disk.capacity.unwrap_or(u64::MAX).saturating_sub(disk.used_bytes()))
+    }
 }
 
 struct MemoryFile {

@@ -18,11 +18,6 @@ impl RealDir {
         RealDir(path.into())
     }
 
-    /// The room that is left on its disk.
-    pub fn free_bytes(&self) -> io::Result<u64> {
-        Ok(rustix::fs::statvfs(&self.0).map(|it| it.f_bavail.saturating_mul(it.f_frsize))?)
-    }
-
     /// Makes a directory and any missing parents, with mode 0700, so that they survive a power cut.
     /// One that exists keeps its mode, since it may be shared.
     pub fn make(path: &Path) -> io::Result<()> {
@@ -84,6 +79,10 @@ impl Dir for RealDir {
             Err(error) if is_missing(&error) => Ok(()),
             dir => dir?.sync_all(),
         }
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(rustix::fs::statvfs(&self.0).map(|it| it.f_bavail.saturating_mul(it.f_frsize))?)
     }
 }
 

@@ -62,8 +62,14 @@ pub enum Error {
     )]
     NoDataDir(Name),
     /// The directory may hold notes, so a server must not start as if it had none.
-    #[error("cannot list the data directory {0}: {1}")]
+    #[error("cannot list the data directory {0}, or read a file in it: {1}")]
     UnlistedDataDir(std::path::PathBuf, io::Error),
+    /// Another server is running on the directory. Nothing in it has been read or changed.
+    #[error(
+        "the data directory {0} is in use by another process: stop that one first, or give each \
+         server its own directory"
+    )]
+    DataDirInUse(std::path::PathBuf),
     /// The directory belongs to this other server, whose saved states would be lost.
     #[error(
         "the data directory {0} is that of server {1}: give each server its own or, if {1} is gone \

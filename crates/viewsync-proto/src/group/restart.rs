@@ -18,13 +18,17 @@ use super::tail::Learnt;
 use super::{Context, Group, Role};
 use crate::name::Name;
 use crate::note::Note;
-use crate::storage::ResumeQuestion;
+use crate::storage::{FileError, ResumeQuestion};
+use crate::time::Time;
+use crate::timing::FILE_RETRY_INTERVAL;
 use crate::view::{Member, View};
 use crate::wire::{Saved, Stage, Standing};
 
 #[derive(Default)]
 pub(super) struct Restart {
     loader: Option<Box<Loader>>,
+    /// When to begin again, if the disk has failed during a load.
+    load_at: Time,
     /// When the application's state was saved, if it is from the file and has entered no view since.
     pub saved_at_ms: Option<u64>,
     /// Whether the file has all that this server holds and has said.
@@ -124,7 +128,7 @@ impl Group {
     }
 
     fn step_load(&mut self, cx: &mut Context) -> bool {
-        if self.restart.loader.is_none() && self.recovery.survey.has_found_no_primary() {
+        if self.restart.loader.is_none() && self.recovery.survey.has_found_no_primary() && cx.has_come(self.restart.load_at) {
             info!(group = %cx.group(), "has found no primary, and loads its saved state");
             self.forget_retained_log(cx);
             self.restart.loader = Some(Box::default());
@@ -133,7 +137,11 @@ impl Group {
         match loader.poll(cx, &mut self.app.inbox) {
             Ok(None) => return false,
             Ok(Some((head, loaded))) => self.finish_load(cx, head, loaded),
-            Err(why) => _ = self.fail_load(cx, &why.to_string()),
+            Err(FileError::Damaged(why)) => _ = self.fail_load(cx, &why),
+            Err(FileError::Failed(_)) => {
+                self.stop_loading(cx);
+                self.restart.load_at = cx.now + FILE_RETRY_INTERVAL;
+            }
         }
         true
     }

@@ -9,7 +9,7 @@ use crate::action::GroupId;
 use crate::group::{Head, LogSummary, SavedFile};
 use crate::name::Name;
 use crate::rivals::AreRivals;
-use crate::storage::{BadRecord, ResumeQuestion, Unsaved};
+use crate::storage::{BadRecord, FileError, ResumeQuestion, Unsaved};
 use crate::time::Time;
 use crate::wire::{self};
 
@@ -79,7 +79,7 @@ impl Node {
     }
 
     /// Answers the group's oldest [`Action::File`](crate::Action::File) that has had no answer. Only a read has any records.
-    pub fn handle_file(&mut self, now: Time, group: &Name, result: Result<Vec<Bytes>, String>) {
+    pub fn handle_file(&mut self, now: Time, group: &Name, result: Result<Vec<Bytes>, FileError>) {
         self.file(group).handle_reply(now, result);
     }
 

@@ -64,6 +64,24 @@ impl Upkeep {
         size(CHECKPOINT) + size(DRAFT) + self.segments.len() as u64 * layout.segment_bytes
     }
 
+    /// Whether a step has failed after which the log must be opened afresh.
+    pub fn has_failed(&self) -> bool {
+        self.shared.check().is_err()
+    }
+
+    /// Fails the log if a start would no longer find its checkpoint or one of its segments.
+    pub fn check_files(&self) -> io::Result<()> {
+        let found = BTreeSet::from_iter(self.shared.files.kinds()?);
+        let first = self.shared.layout.segment_of(self.start.from);
+        let segments = (first..self.shared.segments_end.load(SeqCst)).map(segment_kind);
+        match segments.chain([CHECKPOINT.to_owned()]).find(|it| !found.contains(it)) {
+            None => Ok(()),
+            Some(kind) => self.shared.or_fail(|| {
+                Err(io::Error::other(format!("{} has gone", self.shared.files.name(&kind))))
+            }),
+        }
+    }
+
     /// Takes room on the disk. Call it first, after each checkpoint, and as the log grows.
     /// After [`ErrorKind::StorageFull`], a checkpoint or a later call may cure that.
     pub fn make_room(&mut self, room: Room) -> io::Result<()> {

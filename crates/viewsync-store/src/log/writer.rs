@@ -166,7 +166,8 @@ impl Writer {
             };
             file.write_at(bytes, offset)?;
             // After a failed sync the kernel's cache may still have the batch. The next process must not find it.
-            file.sync().inspect_err(|_| drop(file.write_at(&[0; PAGE_BYTES], offset)))
+            file.sync().inspect_err(|_| drop(file.write_at(&[0; PAGE_BYTES], offset)))?;
+            file.check_name()
         })?;
         let end = to.after(bytes.len());
         bytes.truncate(unended);

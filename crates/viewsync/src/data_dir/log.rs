@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tracing::{error, info};
 use viewsync_proto::{BadRecord, LogSummary, Name};
 use viewsync_store::log::{Log, Opened, Position, Replay, Room, Upkeep, Writer};
-use viewsync_store::{Dir, RealDir};
+use viewsync_store::Dir;
 
 use super::lock;
 use super::meter::Meter;
@@ -21,7 +21,7 @@ use crate::state::Store;
 #[derive(Debug)]
 pub(super) struct GroupLog {
     group: Name,
-    dir: Arc<RealDir>,
+    dir: Arc<dyn Dir>,
     log: Log,
     writer: Mutex<Option<Writer>>,
     upkeep: Mutex<Option<Upkeep>>,
@@ -37,6 +37,8 @@ struct Accounting {
     checkpoint: Option<Checkpoint>,
     /// It has the room that it needs, but could not get all that it would like.
     is_tight: bool,
+    /// It takes nothing more. The node learns that from its next append, and then starts the log afresh.
+    has_failed: bool,
 }
 
 /// One that is being written.
@@ -54,7 +56,7 @@ pub(super) struct Appended {
 }
 
 impl GroupLog {
-    pub fn new(dir: Arc<RealDir>, group: &Name) -> GroupLog {
+    pub fn new(dir: Arc<dyn Dir>, group: &Name) -> GroupLog {
         let (writer, upkeep, accounting, meter) = Default::default();
         let log = Log::new(dir.clone(), group);
         GroupLog { group: group.clone(), dir, log, writer, upkeep, accounting, meter }
@@ -181,8 +183,15 @@ impl GroupLog {
         }
         drop(accounting);
 
-        let is_tight = upkeep.make_room(ample).is_err();
+        let error = upkeep.check_files().and_then(|()| upkeep.make_room(ample)).err();
+        let is_tight = error.is_some();
         let shortage = is_tight.then(|| upkeep.make_room(least).err()).flatten();
+        if let Some(error) = error.filter(|_| upkeep.has_failed()) {
+            lock(&self.accounting).has_failed = true;
+            lock(&self.meter).append_failure.get_or_insert_with(|| error.to_string());
+            self.set_shortage(None);
+            return false;
+        }
         let (used_bytes, free_bytes) = (upkeep.disk_bytes(), self.dir.free_bytes().unwrap_or(0));
         lock(&self.accounting).is_tight = is_tight;
         self.set_shortage(shortage.as_ref());
@@ -205,9 +214,9 @@ impl GroupLog {
     }
 
     pub fn wants_a_checkpoint(&self, snapshot_bytes: u64) -> bool {
-        let Accounting { sizes, checkpoint, is_tight, .. } = &*lock(&self.accounting);
+        let Accounting { sizes, checkpoint, is_tight, has_failed, .. } = &*lock(&self.accounting);
         checkpoint.is_none()
-            && (sizes.is_checkpoint_due(snapshot_bytes) || *is_tight && sizes.has_slack())
+            && (*has_failed || sizes.is_checkpoint_due(snapshot_bytes) || *is_tight && sizes.has_slack())
     }
 
     pub fn write(&self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {
@@ -258,7 +267,9 @@ impl GroupLog {
     }
 
     pub fn read(&self) -> io::Result<Reading> {
-        self.open(&mut lock(&self.writer), false)?;
+        if !self.open(&mut lock(&self.writer), false)? {
+            return Err(io::Error::new(ErrorKind::NotFound, "the log has gone"));
+        }
         let (checkpoint, replay) = self.with_upkeep(|it| it.read())?;
         let bytes = checkpoint.file_bytes()? + lock(&self.accounting).sizes.appended_bytes;
         Ok(Reading::new(Store::Log, checkpoint.chain(records_of(replay)), bytes))

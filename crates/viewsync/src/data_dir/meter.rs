@@ -1,7 +1,9 @@
 //! What an operator is shown of a group's files.
 
+use std::io;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// One group's use of a server's disk.
@@ -50,11 +52,19 @@ pub(super) struct Meter {
     /// Why the latest append or checkpoint failed, until one succeeds.
     pub append_failure: Option<String>,
     pub checkpoint_failure: Option<String>,
+    /// Why the latest load failed, until one ends or the state is replaced.
+    pub read_failure: Option<String>,
     /// Why the log lacks its reserve of room.
     pub shortage: Option<String>,
 }
 
 impl Meter {
+    pub fn note_read(&mut self, read: &io::Result<Vec<Bytes>>) {
+        if read.as_ref().map_or(true, Vec::is_empty) {
+            self.read_failure = read.as_ref().err().map(|it| it.to_string());
+        }
+    }
+
     pub fn begin_sync(&mut self) {
         self.syncing_since = Some(Instant::now());
     }
@@ -78,7 +88,7 @@ impl Meter {
 
     pub fn problem(&self) -> Option<String> {
         let say = |what: &str, why: &Option<String>| why.as_ref().map(|it| format!("{what}: {it}"));
-        say("has no room for its log", &self.shortage)
+        say("cannot read its state, and is trying again", &self.read_failure).or_else(|| say("has no room for its log", &self.shortage))
             .or_else(|| say("cannot write its log", &self.append_failure))
             .or_else(|| say("cannot write a checkpoint", &self.checkpoint_failure))
     }

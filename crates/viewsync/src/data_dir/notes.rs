@@ -1,96 +1,130 @@
 //! Each group's note on disk: its identity, its last epoch, and its roster and settings.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use serde::de::DeserializeOwned;
 use tracing::{info, warn};
-use viewsync_proto::{BadRecord, Format, Name, Note, SavedNote};
-use viewsync_store::RealDir;
+use viewsync_proto::{Format, Name, Note, SavedNote};
+use viewsync_store::Dir;
 
-use super::lock;
+use super::{checked_json, lock};
 
 const EXTENSION: &str = "note";
 /// What earlier builds kept in place of a note. It shows only that the group has run.
 const OLD_EXTENSION: &str = "epoch";
-/// Several times what the longest roster takes.
-const MAX_FILE_BYTES: u64 = 128 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Notes {
-    dir: Arc<Path>,
-    unwritten: Mutex<BTreeMap<Name, Unwritten>>,
-    /// Held while the disk is written, so that an older note never lands on top of a newer one.
-    writing: Mutex<()>,
+    path: Arc<Path>,
+    dir: Arc<dyn Dir>,
+    /// Those that have been taken since the server started.
+    latest: Mutex<BTreeMap<Name, Latest>>,
+    /// A group's is held while its file is changed, so that an older note never lands on top of a newer one.
+    turns: Mutex<BTreeMap<Name, Arc<Mutex<()>>>>,
 }
 
-#[derive(Debug)]
-struct Unwritten {
+#[derive(Debug, Clone)]
+struct Latest {
     note: Note,
+    is_written: bool,
     /// Why the last attempt failed.
     problem: Option<String>,
 }
 
 impl Notes {
-    pub(super) fn new(dir: Arc<Path>) -> Notes {
-        Notes { dir, unwritten: Mutex::default(), writing: Mutex::default() }
+    pub(super) fn new(path: Arc<Path>, dir: Arc<dyn Dir>) -> Notes {
+        Notes { path, dir, latest: Mutex::default(), turns: Mutex::default() }
     }
 
     /// What the directory holds of each group that it has any file of.
     pub fn all(&self) -> io::Result<BTreeMap<Name, SavedNote>> {
-        let groups = self.files()?.into_iter().map(|(group, _)| group);
-        Ok(groups.map(|group| (group.clone(), self.recall(&group))).collect())
+        self.files()?.into_iter().map(|(it, _)| Ok((it.clone(), self.recall(&it)?))).collect()
     }
 
-    /// Whether this build has the format in a group's note, whatever else in that it can read.
-    pub fn check_format(&self, group: &Name) -> Result<(), BadRecord> {
-        let note = read_json::<serde_json::Value>(&self.path(group)).unwrap_or_default();
-        let format = note["configuration"]["format"].as_u64().and_then(|it| it.try_into().ok());
-        format.map(Format).map_or(Ok(()), BadRecord::check)
+    /// The format in a group's note, whatever else in that this build can read.
+    pub fn format(&self, group: &Name) -> io::Result<Option<Format>> {
+        let note = self.read::<serde_json::Value>(group)?.unwrap_or_default();
+        Ok(note["configuration"]["format"].as_u64().and_then(|it| it.try_into().ok()).map(Format))
     }
 
     /// The files that some build has written, by group. Any others are the operator's own.
-    fn files(&self) -> io::Result<Vec<(Name, PathBuf)>> {
-        let entries: Vec<_> = match std::fs::read_dir(&self.dir) {
-            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-                Vec::new()
-            }
-            listing => listing?.collect::<Result<_, _>>()?,
+    fn files(&self) -> io::Result<Vec<(Name, String)>> {
+        let owned = |name: String| match name.rsplit_once('.')? {
+            (group, EXTENSION | OLD_EXTENSION) => Some((group.parse().ok()?, name)),
+            _ => None,
         };
-        let counts = |path: &PathBuf| {
-            path.extension().is_some_and(|it| it == EXTENSION || it == OLD_EXTENSION)
-        };
-        let paths = entries.iter().map(|it| it.path()).filter(counts);
-        let owned = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
-        Ok(paths.filter_map(owned).collect())
+        Ok(self.dir.list()?.into_iter().filter_map(owned).collect())
     }
 
-    fn recall(&self, group: &Name) -> SavedNote {
-        let path = self.path(group);
-        read(&path).map(SavedNote::Legible).unwrap_or_else(|error| {
-            warn!(path = %path.display(), %error, "cannot read a note; the group's files show only that it has run");
+    /// `None` if there is provably no such note. After an error it may yet be read.
+    fn read<T: DeserializeOwned>(&self, group: &Name) -> io::Result<Option<T>> {
+        match checked_json::read(&*self.dir, &file_name(group)) {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => Ok(None),
+            Err(it) => Err(io::Error::new(it.kind(), format!("{}: {it}", file_name(group)))),
+            read => read,
+        }
+    }
+
+    fn recall(&self, group: &Name) -> io::Result<SavedNote> {
+        let note = self.read::<Note>(group)?.filter(|it| it.configuration.is_well_formed());
+        Ok(note.map(SavedNote::Legible).unwrap_or_else(|| {
+            warn!(path = %self.path(group).display(), "cannot read a note, which is empty or corrupt; the group's files show only that it has run");
             SavedNote::Illegible
-        })
+        }))
     }
 
     /// Makes this the note that [`Notes::write`] writes next.
     pub fn queue(&self, group: &Name, note: Note) {
-        let mut unwritten = lock(&self.unwritten);
-        let problem = unwritten.remove(group).and_then(|earlier| earlier.problem);
-        unwritten.insert(group.clone(), Unwritten { note, problem });
+        let mut latest = lock(&self.latest);
+        let problem = latest.remove(group).and_then(|earlier| earlier.problem);
+        latest.insert(group.clone(), Latest { note, is_written: false, problem });
+    }
+
+    fn latest(&self, group: &Name) -> Option<Latest> {
+        lock(&self.latest).get(group).cloned()
+    }
+
+    fn in_turn<T>(&self, group: &Name, change: impl FnOnce() -> T) -> T {
+        let turn = lock(&self.turns).entry(group.clone()).or_default().clone();
+        let _turn = lock(&turn);
+        change()
     }
 
     /// Blocks on the disk. Returns false if the group's latest note must be tried again.
     pub fn write(&self, group: &Name) -> bool {
-        let _writing = lock(&self.writing);
-        let Some(note) = lock(&self.unwritten).get(group).map(|it| it.note.clone()) else {
-            return true;
-        };
-        let (path, written) = (self.path(group), self.replace(group, &note));
-        let mut unwritten = lock(&self.unwritten);
-        let Some(entry) = unwritten.get_mut(group) else { return true };
+        self.in_turn(group, || {
+            self.latest(group).is_none_or(|it| it.is_written || self.replace(group, &it.note).is_ok())
+        })
+    }
+
+    /// Blocks until a restart would find the group's note, without which it sets a state aside. Call it before
+    /// a state gets its name.
+    ///
+    /// If the latest cannot be written, an earlier note of the same group will do, since the state knows more than
+    /// that. Otherwise a full disk would refuse the very checkpoint that makes room on it.
+    pub(super) fn secure(&self, group: &Name) -> io::Result<()> {
+        self.in_turn(group, || {
+            let Some(Latest { note, is_written, .. }) = self.latest(group) else { return Ok(()) };
+            let will_do = self.read::<Note>(group)?.is_some_and(|it| it.identity == note.identity);
+            if is_written && will_do {
+                return Ok(());
+            }
+            self.replace(group, &note).or_else(|it| if will_do { self.dir.sync() } else { Err(it) })
+        })
+    }
+
+    fn replace(&self, group: &Name, note: &Note) -> io::Result<()> {
+        let name = file_name(group);
+        let written = checked_json::replace(&*self.dir, &name, note);
+        // An empty file fits on a full disk, and says that the group has run.
+        if written.is_err() && self.dir.list().is_ok_and(|names| !names.contains(&name)) {
+            _ = self.dir.create(&name).and_then(|_| self.dir.sync());
+        }
+        let (mut latest, path) = (lock(&self.latest), self.path(group));
+        let Some(entry) = latest.get_mut(group) else { return written };
         let problem =
             written.as_ref().err().map(|it| format!("cannot write {}: {it}", path.display()));
         match (std::mem::replace(&mut entry.problem, problem), &entry.problem) {
@@ -98,101 +132,65 @@ impl Notes {
             (Some(_), None) => info!(%group, "the group's note has now been written"),
             _ => {}
         }
-        if written.is_ok() && entry.note == note {
-            unwritten.remove(group);
-        }
-        written.is_ok()
-    }
-
-    fn replace(&self, group: &Name, note: &Note) -> io::Result<()> {
-        let path = self.path(group);
-        let write = || {
-            RealDir::make(&self.dir)?;
-            let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-            file.write_all(encode(note).as_bytes())?;
-            // Named before it is synced: even an empty file says that the group has run.
-            file.persist(&path)?.sync_all()?;
-            File::open(&self.dir)?.sync_all()
-        };
-        // An empty file fits on a full disk, and is truer than no note or an old one.
-        write().inspect_err(|_| drop(File::create(&path)))
+        entry.is_written = written.is_ok() && entry.note == *note;
+        written
     }
 
     /// Blocks on the disk.
-    pub fn delete(&self, group: &Name) -> io::Result<()> {
-        self.delete_and_sync(group, |dir| File::open(dir)?.sync_all())
-    }
-
+    ///
     /// Unless the directory is synced, a loss of power can bring a removed group back. That is so even
     /// if the files are gone already, since an earlier attempt may have failed at the sync.
-    fn delete_and_sync(
-        &self,
-        group: &Name,
-        sync: impl FnOnce(&Path) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let _writing = lock(&self.writing);
-        lock(&self.unwritten).remove(group);
-        let mut files = self.files()?.into_iter().filter(|(owner, _)| owner == group);
-        files.try_for_each(|(_, path)| std::fs::remove_file(path))?;
-        if self.dir.is_dir() { sync(&self.dir) } else { Ok(()) }
+    pub fn delete(&self, group: &Name) -> io::Result<()> {
+        self.in_turn(group, || {
+            lock(&self.latest).remove(group);
+            let mut files = self.files()?.into_iter().filter(|(owner, _)| owner == group);
+            files.try_for_each(|(_, name)| self.dir.remove(&name))?;
+            self.dir.sync()
+        })
     }
 
     /// Whether the disk has this very note, and has synced it. Blocks on the disk.
     pub fn is_on_disk(&self, group: &Name, note: &Note) -> bool {
-        read(&self.path(group)).is_ok_and(|it| it == *note)
-            && !lock(&self.unwritten).contains_key(group)
+        self.read::<Note>(group).is_ok_and(|it| it.as_ref() == Some(note))
+            && self.latest(group).is_none_or(|it| it.is_written)
     }
 
     /// The groups whose latest note has yet to reach the disk.
     pub fn unwritten(&self) -> Vec<Name> {
-        lock(&self.unwritten).keys().cloned().collect()
+        let latest = lock(&self.latest);
+        latest.iter().filter(|(_, it)| !it.is_written).map(|(group, _)| group.clone()).collect()
     }
 
     /// For each group whose note has yet to reach the disk, why it has not.
     pub fn problems(&self) -> BTreeMap<Name, String> {
-        let unwritten = lock(&self.unwritten);
-        unwritten
-            .iter()
-            .filter_map(|(group, it)| Some((group.clone(), it.problem.clone()?)))
-            .collect()
+        let latest = lock(&self.latest);
+        latest.iter().filter_map(|(group, it)| Some((group.clone(), it.problem.clone()?))).collect()
     }
 
     fn path(&self, group: &Name) -> PathBuf {
-        self.dir.join(format!("{group}.{EXTENSION}"))
+        self.path.join(file_name(group))
     }
 }
 
-/// A line of JSON and a line with its checksum, so that damage cannot pass for another roster.
-fn encode(note: &Note) -> String {
-    with_checksum(&serde_json::to_string(note).expect("a note has no maps"))
-}
-
-fn with_checksum(json: &str) -> String {
-    format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()))
-}
-
-fn read(path: &Path) -> io::Result<Note> {
-    Some(read_json::<Note>(path)?)
-        .filter(|note| note.configuration.is_well_formed())
-        .ok_or_else(corrupt)
-}
-
-fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> io::Result<T> {
-    let mut text = String::new();
-    File::open(path)?.take(MAX_FILE_BYTES).read_to_string(&mut text)?;
-    let json = text.lines().next().filter(|json| with_checksum(json) == text);
-    json.and_then(|json| serde_json::from_str(json).ok()).ok_or_else(corrupt)
-}
-
-fn corrupt() -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, "the file is empty or corrupt")
+fn file_name(group: &Name) -> String {
+    format!("{group}.{EXTENSION}")
 }
 
 #[cfg(test)]
 mod tests {
     use viewsync_proto::Configuration;
+    use viewsync_store::{MemoryDir, RealDir};
 
+    use super::checked_json::with_checksum;
     use super::*;
+
+    fn notes_in(path: &Path) -> Notes {
+        Notes::new(path.into(), Arc::new(RealDir::new(path)))
+    }
+
+    fn notes_on(disk: &MemoryDir) -> Notes {
+        Notes::new(Path::new("").into(), Arc::new(disk.clone()))
+    }
 
     fn note(server: &str) -> Note {
         let configuration = Configuration::new([server.parse().unwrap()]).into();
@@ -204,37 +202,39 @@ mod tests {
     fn any_damage_to_a_note_leaves_it_illegible_but_still_there() {
         let temp = tempfile::tempdir().unwrap();
         let (notes, group) =
-            (Notes::new(temp.path().join("made/later").into()), "g.h".parse().unwrap());
+            (notes_in(&temp.path().join("made/later")), "g.h".parse().unwrap());
         assert!(notes.all().unwrap().is_empty());
 
         notes.queue(&group, note("a"));
         assert!(notes.write(&group));
-        assert_eq!(notes.recall(&group), SavedNote::Legible(note("a")));
+        assert_eq!(notes.recall(&group).unwrap(), SavedNote::Legible(note("a")));
         assert!(notes.all().unwrap().keys().eq([&group]));
 
-        let good = encode(&note("a")).into_bytes();
+        let good = std::fs::read(notes.path(&group)).unwrap();
         for at in 0..good.len() {
             let mut flipped = good.clone();
             flipped[at] ^= 1;
             for damaged in [&flipped[..], &good[..at]] {
                 std::fs::write(notes.path(&group), damaged).unwrap();
-                assert_eq!(notes.recall(&group), SavedNote::Illegible);
+                assert_eq!(notes.recall(&group).unwrap(), SavedNote::Illegible);
             }
         }
     }
 
     #[test]
     fn a_note_of_the_first_release_opens_whole_and_so_does_one_with_a_new_field() {
-        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.1.0/seats.note");
-        let (note, text) = (read(&sample).unwrap(), std::fs::read_to_string(sample).unwrap());
+        let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.1.0");
+        let read = |dir: &Path| notes_in(dir).recall(&"seats".parse().unwrap()).unwrap().legible().cloned();
+        let note = read(&samples).unwrap();
+        let text = std::fs::read_to_string(samples.join("seats.note")).unwrap();
         assert_eq!(note.configuration.roster, ["a", "b", "c"].map(|it| it.parse().unwrap()));
         assert_eq!(note.configuration.evict_after.as_millis(), 900);
         assert!(text.contains(&serde_json::to_string(&note.identity).unwrap()));
         assert!(String::from_utf8_lossy(&note.configuration.app).contains("seat:"));
 
-        let later = tempfile::NamedTempFile::new().unwrap();
+        let later = tempfile::tempdir().unwrap();
         let json = text.lines().next().unwrap().replacen('{', r#"{"new":1,"#, 1);
-        std::fs::write(&later, with_checksum(&json)).unwrap();
+        std::fs::write(later.path().join("seats.note"), with_checksum(&json)).unwrap();
         assert_eq!(read(later.path()).unwrap(), note);
     }
 
@@ -242,7 +242,7 @@ mod tests {
     fn an_earlier_builds_file_shows_that_it_has_run_until_the_group_is_removed() {
         let temp = tempfile::tempdir().unwrap();
         std::fs::write(temp.path().join("g.epoch"), "1").unwrap();
-        let (notes, group) = (Notes::new(temp.path().into()), "g".parse::<Name>().unwrap());
+        let (notes, group) = (notes_in(temp.path()), "g".parse::<Name>().unwrap());
         assert_eq!(notes.all().unwrap(), [(group.clone(), SavedNote::Illegible)].into());
 
         notes.delete(&group).unwrap();
@@ -251,18 +251,31 @@ mod tests {
 
     #[test]
     fn a_note_counts_as_deleted_only_once_its_directory_has_been_synced_without_it() {
-        let temp = tempfile::tempdir().unwrap();
-        let (notes, group) = (Notes::new(temp.path().into()), "g".parse::<Name>().unwrap());
+        let disk = MemoryDir::default();
+        let (notes, group) = (notes_on(&disk), "g".parse::<Name>().unwrap());
         notes.queue(&group, note("a"));
         assert!(notes.write(&group));
-        let failing_sync = |dir: &Path| {
-            assert!(dir == temp.path() && !notes.path(&group).exists());
-            Err(ErrorKind::StorageFull.into())
-        };
-        for _attempt in 0..2 {
-            assert!(notes.delete_and_sync(&group, failing_sync).is_err());
+        for sync in [1, 0] {
+            disk.fail_steps(sync..sync + 1);
+            assert!(notes.delete(&group).is_err() && disk.image().is_empty());
         }
         notes.delete(&group).unwrap();
+    }
+
+    #[test]
+    fn a_note_is_replaced_whole_or_not_at_all() {
+        for (step, seed) in (0..8).flat_map(|step| (0..40).map(move |seed| (step, seed))) {
+            let disk = MemoryDir::default();
+            let (notes, group) = (notes_on(&disk), "g".parse::<Name>().unwrap());
+            notes.queue(&group, note("a"));
+            assert!(notes.write(&group));
+            if seed % 2 == 0 { disk.kill_at(step) } else { disk.fail_steps(step..step + 1) }
+            notes.queue(&group, note("b"));
+            let is_written = notes.write(&group);
+            disk.cut_power(seed);
+            let found = notes.recall(&group).unwrap().legible().cloned();
+            assert!(found == Some(note("b")) || !is_written && found == Some(note("a")));
+        }
     }
 
     #[test]
@@ -270,7 +283,7 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let own = temp.path().join("seats.csv");
         std::fs::write(&own, "1A").unwrap();
-        let notes = Notes::new(temp.path().into());
+        let notes = notes_in(temp.path());
         assert!(notes.all().unwrap().is_empty());
 
         notes.delete(&"seats".parse().unwrap()).unwrap();
@@ -282,7 +295,7 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let obstacle = temp.path().join("data");
         std::fs::write(&obstacle, "a file where the directory should be").unwrap();
-        let (notes, group) = (Notes::new(obstacle.clone().into()), "g".parse().unwrap());
+        let (notes, group) = (notes_in(&obstacle), "g".parse().unwrap());
 
         notes.queue(&group, note("a"));
         assert!(!notes.write(&group));
@@ -291,7 +304,7 @@ mod tests {
 
         std::fs::remove_file(obstacle).unwrap();
         assert!(notes.write(&group));
-        assert_eq!(notes.recall(&group), SavedNote::Legible(note("b")));
+        assert_eq!(notes.recall(&group).unwrap(), SavedNote::Legible(note("b")));
         assert!(notes.problems().is_empty());
     }
 }

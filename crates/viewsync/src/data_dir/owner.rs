@@ -3,32 +3,27 @@
 //! Servers that shared one would overwrite each other's saved states, and one that started on another's
 //! disk would set that state aside.
 
-use std::io::{self, Write};
-use std::path::Path;
+use std::io::{self, ErrorKind};
 
 use viewsync_proto::Name;
-use viewsync_store::RealDir;
-
-use crate::error::Error;
+use viewsync_store::{Dir, small_file};
 
 const FILE: &str = "owner";
+const MAX_FILE_BYTES: u64 = 1 << 10;
 
-/// Takes the directory for this server, unless it is another's.
-pub(super) fn claim(dir: &Path, server: &Name) -> Result<(), Error> {
-    // It fails if there is an owner. A disk that takes no writes is reported with the first note.
-    _ = write_unless_present(dir, server);
-    let owner = std::fs::read_to_string(dir.join(FILE)).ok().and_then(|it| it.trim().parse().ok());
-    match owner {
-        Some(owner) if owner != *server => Err(Error::ForeignDataDir(dir.to_path_buf(), owner)),
-        _ => Ok(()),
+/// `None` if no file names one.
+pub(super) fn read(dir: &dyn Dir) -> io::Result<Option<Name>> {
+    match small_file::read(dir, FILE, MAX_FILE_BYTES) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => Ok(String::from_utf8_lossy(&bytes?).trim().parse().ok()),
     }
 }
 
-fn write_unless_present(dir: &Path, server: &Name) -> io::Result<()> {
-    RealDir::make(dir)?;
-    let mut file = tempfile::NamedTempFile::new_in(dir)?;
-    writeln!(file, "{server}")?;
-    file.as_file().sync_all()?;
-    file.persist_noclobber(dir.join(FILE))?;
-    Ok(())
+/// Takes the directory for this server, unless it is another's. Returns whose it is.
+pub(super) fn claim(dir: &dyn Dir, server: &Name) -> io::Result<Name> {
+    Ok(read(dir)?.unwrap_or_else(|| {
+        // A disk that takes no writes is reported with the first note.
+        _ = small_file::replace(dir, FILE, format!("{server}\n").as_bytes());
+        server.clone()
+    }))
 }

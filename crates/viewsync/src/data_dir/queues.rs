@@ -11,8 +11,7 @@ use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
-use viewsync_proto::{FileRequest, Name};
-use viewsync_store::SavedFile;
+use viewsync_proto::{FileError, FileRequest, Name};
 
 use super::log::GroupLog;
 use super::worker::{Outcome, Worker};
@@ -40,8 +39,7 @@ struct Lines {
 }
 
 impl Queues {
-    pub fn start(shared: Arc<Shared>, group: Name, file: SavedFile, log: Arc<GroupLog>) -> Queues {
-        let worker = Worker::new(group.clone(), file, log.clone());
+    pub fn start(shared: Arc<Shared>, group: Name, worker: Worker, log: Arc<GroupLog>) -> Queues {
         let lines = Arc::new(Lines { shared, group, log, needs_tending: Notify::new() });
         lines.needs_tending.notify_one();
         let (requests, requested) = mpsc::unbounded_channel();
@@ -103,7 +101,7 @@ impl Lines {
                 drop(waiter.send(outcome));
                 continue;
             }
-            let outcome = outcome.map_err(|error| error.to_string());
+            let outcome = outcome.map_err(FileError::from);
             self.tell_node(|state| {
                 if is_retried {
                     state.set_save_problem(&self.group, outcome.as_ref().err());

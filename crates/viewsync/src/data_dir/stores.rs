@@ -5,16 +5,19 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tracing::{error, warn};
 use viewsync_proto::{BadRecord, Name};
 use viewsync_store::log::Log;
-use viewsync_store::{Dir, Found, RealDir, SavedFile};
+use viewsync_store::{Dir, Found, SavedFile};
 
 use super::lock;
 use super::log::GroupLog;
 use super::meter::DiskStatus;
+use super::notes::Notes;
 use super::queues::Queues;
+use super::worker::Worker;
 use crate::error::Error;
 use crate::state::{DiskJob, Shared};
 
@@ -24,16 +27,17 @@ const NOT_STARTED: &str = "nothing stops a server before it has started";
 #[derive(Debug)]
 pub(crate) struct Stores {
     path: Arc<Path>,
-    dir: Arc<RealDir>,
+    dir: Arc<dyn Dir>,
+    notes: Arc<Notes>,
     logs: Mutex<BTreeMap<Name, Arc<GroupLog>>>,
     /// For each group, so that a large state holds up no other.
     queues: Mutex<BTreeMap<Name, Queues>>,
 }
 
 impl Stores {
-    pub(super) fn new(path: Arc<Path>) -> Stores {
+    pub(super) fn new(path: Arc<Path>, dir: Arc<dyn Dir>, notes: Arc<Notes>) -> Stores {
         let (logs, queues) = Default::default();
-        Stores { dir: Arc::new(RealDir::new(&*path)), path, logs, queues }
+        Stores { path, dir, notes, logs, queues }
     }
 
     /// Checks every file whole, and tells the node of it. Those of groups that are not `noted` are set aside.
@@ -120,7 +124,8 @@ impl Stores {
     fn with_queues<T>(&self, to: &Arc<Shared>, group: &Name, act: impl FnOnce(&Queues) -> T) -> T {
         act(lock(&self.queues).entry(group.clone()).or_insert_with(|| {
             let file = SavedFile::new(self.dir.clone(), group);
-            Queues::start(to.clone(), group.clone(), file, self.log(group))
+            let worker = Worker::new(group.clone(), file, self.log(group), self.notes.clone());
+            Queues::start(to.clone(), group.clone(), worker, self.log(group))
         }))
     }
 
@@ -139,9 +144,7 @@ impl Stores {
     /// Waits for every request so far.
     pub async fn finish(&self) {
         let queues = std::mem::take(&mut *lock(&self.queues));
-        for queues in queues.into_values() {
-            queues.finish().await;
-        }
+        join_all(queues.into_values().map(Queues::finish)).await;
     }
 
     /// Of the groups that have a log, or are loading.

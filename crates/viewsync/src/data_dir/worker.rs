@@ -10,6 +10,7 @@ use viewsync_store::{SavedFile, Saving};
 
 use super::lock;
 use super::log::GroupLog;
+use super::notes::Notes;
 use super::reading::Reading;
 use crate::state::Store;
 
@@ -20,13 +21,14 @@ pub(super) struct Worker {
     group: Name,
     file: SavedFile,
     log: Arc<GroupLog>,
+    notes: Arc<Notes>,
     saving: Option<Saving>,
     reading: Option<Reading>,
 }
 
 impl Worker {
-    pub fn new(group: Name, file: SavedFile, log: Arc<GroupLog>) -> Worker {
-        Worker { group, file, log, saving: None, reading: None }
+    pub fn new(group: Name, file: SavedFile, log: Arc<GroupLog>, notes: Arc<Notes>) -> Worker {
+        Worker { group, file, log, notes, saving: None, reading: None }
     }
 
     /// After a failure, the rest of that file's writes or reads fail too.
@@ -35,7 +37,9 @@ impl Worker {
         let outcome = match request {
             FileRequest::Read { is_first, bytes } => {
                 let reading = if is_first { self.open(store) } else { reading.ok_or_else(gap) };
-                reading.and_then(|mut it| it.next(bytes).inspect(|_| self.reading = Some(it)))
+                let read = reading.and_then(|mut it| it.next(bytes).inspect(|_| self.reading = Some(it)));
+                lock(&self.log.meter).note_read(&read);
+                read
             }
             request => {
                 self.reading = reading.filter(|it| !it.is_ended_by(store, &request));
@@ -56,6 +60,12 @@ impl Worker {
 
     fn change(&mut self, store: Store, request: FileRequest) -> io::Result<()> {
         let mut kept_as = None;
+        if matches!(request, FileRequest::Write { is_last: true, .. }) {
+            self.notes.secure(&self.group)?;
+        }
+        if !matches!(request, FileRequest::Spend | FileRequest::Cancel) {
+            lock(&self.log.meter).read_failure = None;
+        }
         match (store, request) {
             (Store::Saved, FileRequest::Write { is_first, records, is_last }) => {
                 self.save(is_first, &records, is_last)?

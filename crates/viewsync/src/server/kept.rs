@@ -1,8 +1,6 @@
 //! A list that a server keeps in its data directory, beside its notes.
 
-use std::fs::File;
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -10,11 +8,12 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
+use viewsync_store::{Dir, small_file};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Kept<T> {
-    dir: Option<PathBuf>,
+    dir: Option<Arc<dyn Dir>>,
     file_name: &'static str,
     list: Mutex<T>,
     /// The file could not be read, and is still there. It is not replaced, since it may know more.
@@ -26,9 +25,9 @@ pub(super) struct Kept<T> {
 }
 
 impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
-    pub fn open(dir: Option<&Path>, file_name: &'static str) -> Arc<Self> {
-        let read = |dir: &Path| -> io::Result<T> {
-            Ok(serde_json::from_slice(&std::fs::read(dir.join(file_name))?)?)
+    pub fn open(dir: Option<&Arc<dyn Dir>>, file_name: &'static str) -> Arc<Self> {
+        let read = |dir: &Arc<dyn Dir>| -> io::Result<T> {
+            Ok(serde_json::from_slice(&small_file::read(&**dir, file_name, u64::MAX)?)?)
         };
         let (list, error) = match dir.map(read) {
             Some(Ok(list)) => (list, None),
@@ -36,7 +35,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
             _ => (T::default(), None),
         };
         let kept = Arc::new(Kept {
-            dir: dir.map(Path::to_owned),
+            dir: dir.cloned(),
             file_name,
             list: Mutex::new(list),
             is_unread: AtomicBool::new(error.is_some()),
@@ -94,15 +93,12 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
     fn try_saving(&self) -> bool {
         let Some(dir) = &self.dir else { return true };
         let _writing = lock(&self.writing);
-        let is_deleted = || {
-            let found = std::fs::symlink_metadata(dir.join(self.file_name));
-            found.is_err_and(|it| it.kind() == ErrorKind::NotFound)
-        };
+        let is_deleted = || dir.list().is_ok_and(|all| !all.iter().any(|it| it == self.file_name));
         if self.is_unread() && !is_deleted() {
             return false;
         }
         self.is_unread.store(false, Ordering::Relaxed);
-        let saved = self.save(dir);
+        let saved = self.save(&**dir);
         match &saved {
             Ok(()) => *lock(&self.problem) = None,
             Err(error) => self.note_problem(error),
@@ -110,14 +106,9 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         saved.is_ok()
     }
 
-    fn save(&self, dir: &Path) -> io::Result<()> {
+    fn save(&self, dir: &dyn Dir) -> io::Result<()> {
         let json = serde_json::to_vec(&*self.list())?;
-        viewsync_store::RealDir::make(dir)?;
-        let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        file.write_all(&json)?;
-        file.as_file().sync_all()?;
-        file.persist(dir.join(self.file_name))?;
-        File::open(dir)?.sync_all()
+        small_file::replace(dir, self.file_name, &json)
     }
 }
 

@@ -4,6 +4,7 @@
 //! move, the restarted server still knows where the group may have gone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use viewsync_proto::{MAX_MEMBERS, Name, Note, SavedNote};
 use super::kept::lock;
 use crate::config::Fleet;
 use crate::data_dir::{DataDir, moving};
+use crate::error::Error;
 use crate::state::Hold;
 
 /// How soon to look again, after a write that failed or while there is something to forget.
@@ -39,12 +41,15 @@ struct Record {
 
 impl Moves {
     /// Reads the moves that were under way when the server last ran, and adds each to its group's note.
-    pub fn recall(me: &Name, dir: &DataDir, notes: &mut BTreeMap<Name, SavedNote>) -> Moves {
+    pub fn recall(me: &Name, dir: &DataDir, notes: &mut BTreeMap<Name, SavedNote>) -> Result<Moves, Error> {
         let mut records = BTreeMap::new();
         for (group, saved) in notes {
-            let asked = match moving::read(dir.path(), group) {
+            let asked = match moving::read(&*dir.files, group) {
                 Ok(asked) if asked.is_empty() => continue,
                 Ok(asked) => asked,
+                Err(error) if error.kind() != ErrorKind::InvalidData => {
+                    return Err(Error::UnlistedDataDir(moving::path(dir.path(), group), error));
+                }
                 Err(error) => {
                     warn!(%error, "cannot read {group}.moving, so the group's note counts as illegible");
                     *saved = SavedNote::Illegible;
@@ -61,7 +66,7 @@ impl Moves {
             }
             records.insert(group.clone(), Record { asked, is_dirty: true, ..Record::default() });
         }
-        Moves(Mutex::new(records))
+        Ok(Moves(Mutex::new(records)))
     }
 
     /// The newcomers that a group may ask for. Call it under the node's lock.
@@ -147,7 +152,7 @@ impl MoveWriter {
             let may_forget = note.is_none_or(|note| dir.notes.is_on_disk(&name, &note));
             let servers = if may_forget { at_stake } else { &at_stake | &record.asked };
             let written = match record.is_dirty || servers != record.asked {
-                true => moving::write(dir.path(), &name, servers.clone()),
+                true => moving::write(&*dir.files, &name, servers.clone()),
                 false => Ok(()),
             };
             if let Err(error) = written {

@@ -5,10 +5,10 @@
 //! that they are not forgotten with it.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use viewsync_proto::{AreRivals, Configuration, Name};
+use viewsync_store::Dir;
 
 use super::kept::{Kept, lock};
 use super::past_rosters::PastRosters;
@@ -37,7 +37,7 @@ pub(super) struct Summary {
 }
 
 impl PastFiles {
-    pub fn open(dir: Option<&Path>, are_rivals: AreRivals) -> PastFiles {
+    pub fn open(dir: Option<&Arc<dyn Dir>>, are_rivals: AreRivals) -> PastFiles {
         let known = Kept::open(dir, "known-groups.json");
         let rosters = Kept::open(dir, "known-rosters.json");
         PastFiles { are_rivals, known, rosters, summary: Mutex::default() }

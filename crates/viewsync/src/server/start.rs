@@ -67,7 +67,7 @@ impl ServerBuilder {
     /// what piles up behind its snapshot.
     ///
     /// [`start`](ServerBuilder::start) checks every saved state, and sets a damaged one aside. It fails if
-    /// the directory cannot be listed, or such a file cannot be read.
+    /// another server is running on the directory, if that cannot be listed, or if a note or a state cannot be read.
     pub fn data_dir(self, dir: impl Into<PathBuf>) -> Self {
         ServerBuilder { data_dir: Some(DataDir::new(dir.into())), ..self }
     }
@@ -103,8 +103,8 @@ impl ServerBuilder {
             let mut notes =
                 data_dir.as_ref().map(|dir| dir.open(&name)).transpose()?.unwrap_or_default();
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
-            let moves = Arc::new(moves.unwrap_or_default());
-            let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals);
+            let moves = Arc::new(moves.transpose()?.unwrap_or_default());
+            let past_files = PastFiles::open(data_dir.as_ref().map(|it| &it.files), are_rivals);
             Ok::<_, Error>((credentials, notes, moves, past_files))
         });
         let (credentials, notes, moves, past_files) = read.await.map_err(|_| Error::Stopped)??;
@@ -133,7 +133,6 @@ impl ServerBuilder {
         let config = Config { cluster, server: name.clone(), seed, wall_clock, settings };
         let shared = Arc::new(Shared::new(config));
         shared.lock().ok_or(Error::Stopped)?.node.set_rivals(are_rivals.clone());
-        // Only now that the port is ours, since the last server of this name may have been saving until then.
         if let Some(dir) = &data_dir {
             let noted = notes.keys().cloned().collect();
             dir.stores.clone().find_all(shared.clone(), name.clone(), noted).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use viewsync_proto::{
-    BarrierId, Event, GroupConfig, GroupId, Name, Outcome, Refusal, SavedNote, SendError, Ticket,
+    BarrierId, Event, FileError, GroupConfig, GroupId, Name, Outcome, Refusal, SavedNote, SendError, Ticket,
     Time, Unsaved, ViewId,
 };
 
@@ -119,7 +119,7 @@ impl State {
         }
     }
 
-    pub fn set_save_problem(&mut self, group: &Name, error: Option<&String>) {
+    pub fn set_save_problem(&mut self, group: &Name, error: Option<&FileError>) {
         for slot in self.groups.values_mut().filter(|slot| slot.name == *group) {
             let step = if slot.leaving { "stop" } else { "go on" };
             slot.save_problem =

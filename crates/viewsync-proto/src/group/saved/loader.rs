@@ -11,7 +11,7 @@ use crate::group::recovery::{Leftovers, Salvage};
 use crate::group::store::{Head, Record, StreamMarks, Votes};
 use crate::group::stream::Streams;
 use crate::ranks::Rank;
-use crate::storage::BadRecord;
+use crate::storage::FileError;
 use crate::view::View;
 
 /// What the protocol held beyond the application's state.
@@ -63,30 +63,28 @@ impl Loader {
         &mut self,
         cx: &mut Context,
         inbox: &mut Inbox,
-    ) -> Result<Option<(Head, Loaded)>, BadRecord> {
+    ) -> Result<Option<(Head, Loaded)>, FileError> {
         if self.is_reading
             && let Some(reply) = cx.file().take_reply()
         {
-            let records = reply.map_err(BadRecord::Useless)?;
+            let records = reply?;
             (self.is_reading, self.has_read_all) = (false, records.is_empty());
             for bytes in records {
-                let record = Record::parse(&bytes)?;
+                let record = Record::parse(&bytes).map_err(damage)?;
                 self.head.iter_mut().for_each(|head| head.follow(&record));
                 if let Record::Break = record {
                     self.has_read_all = true;
                     break;
                 }
                 let taken = self.take(cx, inbox, record);
-                taken.ok_or_else(|| {
-                    BadRecord::Useless("it does not fit those before it".to_owned())
-                })?;
+                taken.ok_or_else(|| damage("a record does not fit those before it"))?;
             }
         }
         let batch_bytes = cx.settings().file_batch_bytes();
         let file = cx.file();
         let is_written = self.reads > 0 || file.log.is_idle() || file.log.is_failing();
         if self.has_read_all && !(self.has_snapshot && self.head.is_some()) {
-            return Err(BadRecord::Useless("the snapshot has no end".to_owned()));
+            return Err(damage("the snapshot has no end"));
         } else if !self.has_read_all && inbox.bytes() <= batch_bytes && file.is_idle() && is_written
         {
             file.read(self.reads == 0, batch_bytes);
@@ -215,6 +213,10 @@ impl Loader {
         }
         Some(())
     }
+}
+
+fn damage(why: impl ToString) -> FileError {
+    FileError::Damaged(why.to_string())
 }
 
 /// The closed view's copy of the sender's next chunk. They shared it before the stop, and the budget

@@ -12,12 +12,12 @@ use super::log::{Log, Position};
 use super::record::{Head, Record};
 use crate::action::Action;
 use crate::name::Name;
-use crate::storage::FileRequest;
+use crate::storage::{FileError, FileRequest};
 use crate::time::Time;
 use crate::timing::FILE_RETRY_INTERVAL;
 use crate::wire::{Backed, Backings};
 
-type Reply = Result<Vec<Bytes>, String>;
+type Reply = Result<Vec<Bytes>, FileError>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -149,7 +149,7 @@ impl SavedFile {
 
     pub fn handle_reply(&mut self, now: Time, reply: Reply) {
         if let Err(error) = &reply {
-            error!(group = %self.group, error, "cannot use the file of its saved state");
+            error!(group = %self.group, %error, "cannot use the file of its saved state");
         }
         match self.unanswered.pop_front() {
             Some(Purpose::Replace(head)) if reply.is_ok() => self.know_saved(*head, false),

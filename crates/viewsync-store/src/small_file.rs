@@ -1,0 +1,29 @@
+//! A file that is read at one go, and replaced whole or not at all.
+
+use std::io::{self, Read};
+
+use crate::dir::{Cursor, Dir};
+
+/// The file's bytes, up to a limit.
+pub fn read(dir: &dyn Dir, name: &str, limit_bytes: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    Cursor::new(dir.open(name)?).take(limit_bytes).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Once this has succeeded, no power cut undoes it. Do one thing to a file at a time.
+pub fn replace(dir: &dyn Dir, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = format!("{name}-new");
+    let mut file = dir.create(&draft)?;
+    let written = file.write_at(bytes, 0).and_then(|()| file.sync());
+    written.and_then(|()| dir.rename(&draft, name)).inspect_err(|_| drop(dir.remove(&draft)))?;
+    dir.sync()
+}
+
+/// Likewise. It syncs even if there is no such file, since an earlier attempt may have failed at the sync.
+pub fn delete(dir: &dyn Dir, name: &str) -> io::Result<()> {
+    if dir.list()?.iter().any(|it| it == name) {
+        dir.remove(name)?;
+    }
+    dir.sync()
+}
