@@ -1,13 +1,15 @@
 //! The process's limit on open files, and how many clients it leaves room for.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use viewsync::Fleet;
+use viewsync::Server;
 
 /// Callers that have yet to authenticate at the peer and client ports (256 each), the operator port
 /// (128 in and 128 out), both ends of the 256 connections that a server may relay, and files.
 const FIXED_NEEDS: u64 = 256 + 256 + 256 + 512 + 32;
 /// A link and the dial that may replace it.
 const NEEDS_PER_SERVER: u64 = 2;
+/// A segment, a checkpoint and its draft, a load, a note, two spills, and a sync of the directory.
+const NEEDS_PER_GROUP: u64 = 8;
 
 /// The usual soft limit of 1,024 is there for programs that use `select`, and any process may raise it.
 pub(crate) fn raise_limit() {
@@ -17,11 +19,11 @@ pub(crate) fn raise_limit() {
     }
 }
 
-/// How many of the `wanted` clients can connect without taking descriptors that peers and operators
+/// How many of the `wanted` clients can connect without taking descriptors that peers, operators and files
 /// need. Logs a warning if that is not all of them.
-pub fn room_for_clients(fleet: &Fleet, wanted: usize) -> usize {
+pub fn room_for_clients(server: &Server, wanted: usize) -> usize {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let reserved = FIXED_NEEDS + NEEDS_PER_SERVER * fleet.servers().len() as u64;
+    let reserved = FIXED_NEEDS + NEEDS_PER_SERVER * server.fleet().servers().len() as u64 + NEEDS_PER_GROUP * server.groups().len() as u64;
     let needed = reserved + wanted as u64;
     if limit >= needed {
         return wanted;

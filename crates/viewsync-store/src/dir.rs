@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::io;
+use std::time::SystemTime;
 
 /// The most that a torn write damages around itself.
 pub(crate) const PAGE_BYTES: usize = 4 << 10;
@@ -48,7 +49,8 @@ pub trait File: Debug + Send {
     /// Reads some bytes, and says how many. That is none at the end.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
 
-    /// Writes all the bytes. If it fails, it may have written some.
+    /// Writes all the bytes. If it fails, it may have written some. If the process is killed meanwhile, the first
+    /// page has been written only if all have, so that a kill is never taken for damage.
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
     /// Lengthens it to this many bytes with zeros, and takes the room for them on the disk.
@@ -61,6 +63,11 @@ pub trait File: Debug + Send {
     /// kernel may have dropped the pages that it could not write.
     #[track_caller]
     fn sync(&mut self) -> io::Result<()>;
+
+    /// When it was made, if its file system says.
+    fn birth(&self) -> io::Result<Option<SystemTime>> {
+        Ok(None)
+    }
 
     /// Fails if it is known that the name by which it was opened no longer leads to it.
     fn check_name(&self) -> io::Result<()> {

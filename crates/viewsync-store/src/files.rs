@@ -1,10 +1,26 @@
 //! One group's files in a directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use crate::dir::Dir;
+
+const ASIDE: &str = "-aside-";
+
+/// For each group, the saved files and checkpoints that have been set aside, by name.
+pub fn states_set_aside(dir: &dyn Dir) -> io::Result<BTreeMap<String, Vec<String>>> {
+    let mut found = BTreeMap::<_, Vec<_>>::new();
+    for name in dir.list()? {
+        if let Some((group, kind)) = name.rsplit_once('.')
+            && let Some(("checkpoint" | "saved" | "spent", number)) = kind.split_once(ASIDE)
+            && number.parse::<u64>().is_ok()
+        {
+            found.entry(group.to_owned()).or_default().push(name);
+        }
+    }
+    Ok(found)
+}
 
 #[derive(Debug, Clone)]
 pub(crate) struct Files {
@@ -35,6 +51,14 @@ impl Files {
         Ok(self.kinds()?.iter().any(|it| it == kind))
     }
 
+    /// Makes an empty file, which says something by being there.
+    pub fn mark(&self, kind: &str) -> io::Result<()> {
+        if !self.has(kind)? {
+            self.dir.create(&self.name(kind))?;
+        }
+        self.dir.sync()
+    }
+
     #[track_caller]
     pub fn rename_and_sync(&self, from: &str, to: &str) -> io::Result<()> {
         self.dir.rename(&self.name(from), &self.name(to))?;
@@ -44,7 +68,7 @@ impl Files {
     /// Gives a file a name that nothing reads, replaces or deletes, and returns that name.
     pub fn set_aside(&self, kind: &str) -> io::Result<String> {
         let taken = self.kinds()?;
-        let mut asides = (1..).map(|number: u64| format!("{kind}-aside-{number}"));
+        let mut asides = (1..).map(|number: u64| format!("{kind}{ASIDE}{number}"));
         let aside = asides.find(|it| !taken.contains(it)).expect("a directory is finite");
         self.rename_and_sync(kind, &aside)?;
         Ok(self.name(&aside))

@@ -8,6 +8,7 @@
 //!
 //! Every file is called `GROUP.KIND`. A group's name may have dots, so a kind has none.
 
+mod copies;
 mod dir;
 mod files;
 pub mod log;
@@ -18,7 +19,9 @@ mod record_file;
 mod saved;
 pub mod small_file;
 
+pub use copies::mark_outdated;
 pub use dir::{Dir, File};
+pub use files::states_set_aside;
 pub use memory::{Image, MemoryDir};
 pub use real::RealDir;
 pub use record::{MAX_RECORD_BYTES, Run};

@@ -4,8 +4,9 @@ use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-use crate::dir::{Dir, File};
+use crate::dir::{Dir, File, PAGE_BYTES};
 
 /// A directory on a real disk. It is made along with its first file, and is empty until then.
 /// The files hold users' data, so only their owner can read them.
@@ -96,7 +97,9 @@ impl File for fs::File {
     }
 
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        let (first, rest) = bytes.split_at(bytes.len().min(PAGE_BYTES));
+        self.write_all_at(rest, offset + first.len() as u64)?;
+        self.write_all_at(first, offset)
     }
 
     fn allocate(&mut self, size: u64) -> io::Result<()> {
@@ -109,5 +112,9 @@ impl File for fs::File {
 
     fn sync(&mut self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn birth(&self) -> io::Result<Option<SystemTime>> {
+        Ok(self.metadata()?.created().ok())
     }
 }

@@ -4,6 +4,7 @@
 
 use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
 
+use crate::copies;
 use crate::dir::{Cursor, File};
 use crate::files::Files;
 use crate::record::{Run, damage};
@@ -60,6 +61,7 @@ impl Draft {
         self.writer.flush()?;
         let Cursor { file, offset } = self.writer.get_mut();
         file.truncate(*offset)?;
+        copies::stamp(&mut **file, *offset)?;
         file.sync()?;
         self.files.dir.rename(&self.files.name(self.kind), &self.files.name(kind))
     }

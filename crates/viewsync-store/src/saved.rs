@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use crate::copies::{self, OUTDATED};
 use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::is_damage;
@@ -54,7 +55,7 @@ impl SavedFile {
         Files::groups(dir, |kind| [DRAFT, SAVED, SPENT].contains(&kind))
     }
 
-    /// Reads and checks the whole file. Call it at a start, before anything else.
+    /// Reads and checks the whole file. Call it at a start, before anything else. A copy is spent first.
     ///
     /// After an error the server must not go on as if it had no file: the file may be readable at the
     /// next start, and would then pass for the last thing that the server knew.
@@ -63,6 +64,9 @@ impl SavedFile {
         let _ = self.0.dir.remove(&self.0.name(DRAFT));
         // The last process may have been killed between a rename and its sync.
         self.0.dir.sync()?;
+        if self.0.has(SAVED)? && (self.0.has(OUTDATED)? || copies::is_copy(&self.0, SAVED)?) {
+            self.spend()?;
+        }
         let Some(kind) = self.newest()? else { return Ok(Found::Nothing) };
         let checked = Records::open(&self.0, kind).and_then(|mut records| {
             let head = records.require()?;

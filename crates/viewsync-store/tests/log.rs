@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::panic::Location;
 use std::sync::Arc;
 
-use viewsync_store::log::{Log, Opened, Position, Room, Upkeep, Writer};
+use viewsync_store::log::{Doubt, Log, Opened, Position, Room, Upkeep, Writer};
 use viewsync_store::{Dir, Image, MemoryDir, RealDir};
 
 const PAGE: usize = 4 << 10;
@@ -206,7 +206,7 @@ fn a_power_cut_at_any_step_loses_no_commit_and_is_not_taken_for_damage() {
 fn leaving_out_any_one_sync_is_caught() {
     let dir = rehearsal();
     running(&log(&dir), 1).0.start(&log(&dir)).unwrap();
-    assert_eq!(dir.syncs().len(), 10);
+    assert_eq!(dir.syncs().len(), 12);
     for sync in dir.syncs() {
         assert!(interrupt_every_step(Some(sync)).is_err(), "the sync at {sync} is not needed");
     }
@@ -287,6 +287,49 @@ fn a_failed_sync_is_never_tried_again() {
     assert!(app.writer.append_vote(b"vote").is_err());
     assert!(app.upkeep.make_room(ROOM).is_err());
     assert_eq!(dir.steps(), steps);
+}
+
+#[test]
+fn a_batch_whose_sync_failed_as_its_process_died_leaves_no_hole() {
+    for seed in 0..20 {
+        let dir = MemoryDir::default();
+        let (mut promised, mut app) = running(&log(&dir), 1);
+        app.upkeep.make_room(ROOM).unwrap();
+        dir.fail_steps(1..u64::MAX);
+        assert!(promised.commit(&mut app, 1).is_err());
+        dir.fail_steps(0..0);
+
+        let mut app = promised.start(&log(&dir)).unwrap().unwrap();
+        promised.commit(&mut app, 1).unwrap();
+        dir.cut_power(seed);
+        promised.start(&log(&dir)).unwrap();
+    }
+}
+
+#[test]
+fn a_lost_last_batch_leaves_a_doubt_that_only_a_checkpoint_ends() {
+    for doubt in [Doubt::Torn, Doubt::Outdated] {
+        let dir = MemoryDir::default();
+        let (_, mut app) = running(&log(&dir), 0);
+        Promised::exactly(None).commit(&mut app, 1).unwrap();
+        // An end mark shows the loss even of a batch that has left no trace.
+        let lost = if doubt == Doubt::Torn { 20..30 } else { 0..PAGE };
+        if doubt == Doubt::Outdated {
+            app.upkeep.mark_end().unwrap();
+        }
+        let mut image = dir.image();
+        image.get_mut("g.log-0").unwrap()[lost].fill(0);
+        dir.restore(image);
+
+        let mut promised = Promised::exactly(Some((0, 0)));
+        for _start in 0..2 {
+            app = promised.start(&log(&dir)).unwrap().unwrap();
+            assert_eq!(app.upkeep.doubt(), Some(doubt));
+            promised.commit(&mut app, 1).unwrap();
+        }
+        promised.round(&mut app).unwrap();
+        assert_eq!(promised.start(&log(&dir)).unwrap().unwrap().upkeep.doubt(), None);
+    }
 }
 
 #[test]

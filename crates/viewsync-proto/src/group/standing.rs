@@ -2,6 +2,7 @@
 
 use super::flush::ClosedView;
 use super::membership::Membership;
+use super::store::Doubt;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
 use crate::status::{GroupStatus, Need, Phase, Wait, Why};
@@ -126,7 +127,17 @@ impl Group {
             _ => return self.tails.reach(state.view).or_else(|| self.recovery.salvage.reach()),
         };
         let is_reached = inbox.has_reached(view.id) || inbox.is_one_view_short_of(view.id);
-        Some(Reach { view: view.clone(), spans: streams.spans(), is_reached })
+        Some(Reach { view: view.clone(), spans: streams.spans(), is_reached, is_torn: None })
+    }
+
+    /// As much of that as proves anything, if its state is still the one that it loaded.
+    fn proven_reach(&self, cx: &Context) -> Option<Reach> {
+        let reach = self.reach(cx)?;
+        match self.restart.saved_at_ms.and(cx.saved_head()).and_then(|it| it.doubt) {
+            None => Some(reach),
+            Some(Doubt::Torn) => Some(Reach { is_torn: Some(true), ..reach }),
+            Some(Doubt::Outdated) => None,
+        }
     }
 
     pub fn standing(&self, cx: &Context) -> Standing {
@@ -156,7 +167,7 @@ impl Group {
             },
             held,
             reach: self
-                .reach(cx)
+                .proven_reach(cx)
                 .filter(|it| it.view.configuration.durable || cx.has_logged_state()),
             // One that is going will neither found an epoch nor be a member of it.
             // One that is loading a whole snapshot can do neither yet, and is waited for.

@@ -73,7 +73,7 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
         server.name()
     );
     let mut limits = Limits::default();
-    limits.clients = viewsync_ops::room_for_clients(&server.fleet(), limits.clients);
+    limits.clients = viewsync_ops::room_for_clients(&server, limits.clients);
     let secrets = service.operations().watch_secrets();
     let mut listener = Listener::new(limits.clone(), security(&server, &secrets.borrow())?);
     service.operations().watch_clients(limits.clients, listener.head_count());

@@ -9,7 +9,7 @@
 //! a torn write leaves the copy before. The longer copy counts, and the batch ends where that one does.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 
 use crate::dir::{File, PAGE_BYTES};
@@ -48,6 +48,14 @@ pub(super) fn segments(files: &Files) -> io::Result<BTreeSet<u64>> {
     Ok(files.kinds()?.iter().filter_map(|kind| segment_number(kind)).collect())
 }
 
+/// The room for the next checkpoint, which is made if there is none.
+pub(super) fn draft(files: &Files) -> io::Result<Box<dyn File>> {
+    match files.dir.edit(&files.name(DRAFT)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => files.dir.create(&files.name(DRAFT)),
+        file => file,
+    }
+}
+
 /// Segments are named many at a time, so a power cut can leave some beyond a gap. Those were never written.
 pub(super) fn first_gap(segments: &BTreeSet<u64>, start: Start) -> u64 {
     let mut numbers = start.layout.segment_of(start.from)..;
@@ -64,6 +72,11 @@ pub(super) struct Layout {
 impl Layout {
     pub fn new(salt: u64, segment_bytes: u32) -> Layout {
         Layout { salt, segment_bytes: Position(0).after(segment_bytes.max(1) as usize).0 }
+    }
+
+    /// Tells it from other logs. The other half of the salt is enough to keep the checksums secret.
+    pub fn tag(self) -> u32 {
+        self.salt as u32
     }
 
     pub fn run_at(self, at: Position) -> Run {

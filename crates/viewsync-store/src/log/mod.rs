@@ -6,11 +6,15 @@
 //! | `GROUP.checkpointing` | the room for the next checkpoint, and then its draft |
 //! | `GROUP.log-N` | a segment. All have one size, and are written over, since that halves the time of a sync |
 //! | `GROUP.log-new` | a segment that is being filled with zeros |
+//! | `GROUP.end-LOG-N` | says that the log was synced up to byte N |
+//! | `GROUP.torn`, `GROUP.outdated` | say that the log is in [`Doubt`] |
 //! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
 //!
 //! An open log has two halves, for two threads: a [`Writer`], whose commits answers wait for, and an
 //! [`Upkeep`], which does all that is slow.
 
+mod doubt;
+mod last_batch;
 mod layout;
 mod replay;
 mod upkeep;
@@ -21,6 +25,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+pub use doubt::Doubt;
 pub use layout::Position;
 pub use replay::{Batch, Replay};
 pub use upkeep::{Room, Upkeep};
@@ -30,6 +35,7 @@ use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::{damage, is_damage};
 use crate::record_file::Records;
+use last_batch::LastBatch;
 use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number};
 
 /// A group's log, which need not exist. Call nothing here while it is open.
@@ -41,7 +47,8 @@ pub struct Log(Files);
 pub enum Opened {
     /// There is no log.
     Nothing,
-    /// It has every record whose commit succeeded, and perhaps the first of those that came next.
+    /// It has every record whose commit succeeded, and perhaps the first of those that came next, unless
+    /// there is a [doubt](Upkeep::doubt).
     Whole(Box<(Writer, Upkeep)>),
     /// It was damaged, so its files have been set aside, and now there is none.
     Damaged {
@@ -131,7 +138,7 @@ impl Log {
         kinds.iter().filter(|it| holds_records(it)).map(|it| self.0.set_aside(it)).collect()
     }
 
-    /// Reads and checks the whole log. A torn last batch is dropped, since its commit never succeeded.
+    /// Reads and checks the whole log. A torn last batch is dropped.
     ///
     /// After an error the server must not go on as if it had no log, which may be readable at the next start.
     pub fn open(&self) -> io::Result<Opened> {
@@ -155,14 +162,17 @@ impl Log {
             return Ok(Opened::Nothing);
         }
         match self.verify(scan) {
-            Ok((start, end)) => {
-                // Or it may have been killed between a batch and its sync.
-                for segment in start.layout.segments_around(end) {
-                    if segment >= start.layout.segment_of(start.from) {
-                        self.0.dir.edit(&self.0.name(&layout::segment_kind(segment)))?.sync()?;
-                    }
+            Ok((start, replay)) => {
+                let (end, layout) = (replay.end(), start.layout);
+                let marked_end = doubt::marked_end(&self.0, layout)?;
+                let doubt = doubt::establish(&self.0, replay.doubt())?;
+                if end > start.committed && end != marked_end {
+                    let last = LastBatch::read(&self.0, layout, replay.last_copy(), end)?;
+                    last.write_again(&self.0, layout)?;
                 }
-                Ok(Opened::Whole(Box::new(self.halves(start, end)?)))
+                let (writer, mut upkeep) = self.halves(start, end)?;
+                (upkeep.marked_end, upkeep.doubt) = (marked_end, doubt);
+                Ok(Opened::Whole(Box::new((writer, upkeep))))
             }
             Err(error) if is_damage(&error) => {
                 Ok(Opened::Damaged { why: error.to_string(), kept_as: self.set_aside()? })
@@ -171,17 +181,18 @@ impl Log {
         }
     }
 
-    /// Returns where the log starts and ends.
+    /// Returns where the log starts, and a replay that has reached its end.
     fn verify(
         &self,
         scan: impl FnOnce(Records, Appended) -> io::Result<()>,
-    ) -> io::Result<(Start, Position)> {
+    ) -> io::Result<(Start, Replay)> {
         if !self.0.has(CHECKPOINT)? {
             return Err(damage("its checkpoint is missing"));
         }
         let (start, checkpoint) = Start::read(&self.0)?;
+        LastBatch::mend(&self.0, start.layout)?;
         let segments_end = layout::first_gap(&layout::segments(&self.0)?, start);
-        let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end));
+        let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end)).expecting(doubt::marked_end(&self.0, start.layout)?);
         let mut replayed = Ok(());
         let batches = replay.by_ref().map_while(|it| it.map_err(|it| replayed = Err(it)).ok());
         scan(checkpoint, &mut batches.flat_map(|batch| batch.records))?;
@@ -192,7 +203,7 @@ impl Log {
         if *start.layout.segments_around(end).end() >= segments_end {
             return Err(damage("its end is missing"));
         }
-        Ok((start, end))
+        Ok((start, replay))
     }
 
     fn halves(&self, start: Start, end: Position) -> io::Result<(Writer, Upkeep)> {
@@ -226,7 +237,7 @@ impl Log {
 }
 
 fn is_ours(kind: &str) -> bool {
-    holds_records(kind) || [DRAFT, NEW_SEGMENT].contains(&kind)
+    holds_records(kind) || [DRAFT, NEW_SEGMENT].contains(&kind) || doubt::is_mark(kind)
 }
 
 fn holds_records(kind: &str) -> bool {

@@ -1,7 +1,9 @@
 //! Reading a log's batches.
 
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 
+use super::doubt::Doubt;
 use super::layout::{Layout, Position, Start, segment_kind};
 use crate::dir::{Cursor, PAGE_BYTES};
 use crate::files::Files;
@@ -33,6 +35,12 @@ pub struct Replay {
     committed: Position,
     /// The number and the bytes of the segment that was last read.
     segment: Option<(u64, Vec<u8>)>,
+    /// Where the latest copy of the last good batch begins.
+    last_copy: Position,
+    /// Whether something was written after that copy, and cannot be read.
+    is_torn: bool,
+    /// Where a batch is known to have ended, until one does.
+    awaited_end: Option<Position>,
 }
 
 impl Replay {
@@ -46,26 +54,50 @@ impl Replay {
             limit,
             committed,
             segment: None,
+            last_copy: from,
+            is_torn: false,
+            awaited_end: None,
         }
+    }
+
+    pub(super) fn expecting(self, marked_end: Position) -> Replay {
+        Replay { awaited_end: Some(marked_end).filter(|&it| it > self.end), ..self }
+    }
+
+    pub(super) fn last_copy(&self) -> Position {
+        self.last_copy
+    }
+
+    /// Call it at the end.
+    pub(super) fn doubt(&self) -> Option<Doubt> {
+        self.awaited_end.map(|_| Doubt::Outdated).or(self.is_torn.then_some(Doubt::Torn))
     }
 
     pub(super) fn end(&self) -> Position {
         self.end
     }
 
-    /// A batch is written only once the last is synced. So what cannot be read was torn if no batch
+    /// A batch is written only once the last is synced. So what cannot be read may have been torn if no batch
     /// follows it, and has been damaged if one does.
     fn find_next(&mut self) -> io::Result<Option<Batch>> {
         while self.at < self.limit {
             let (layout, at) = (self.layout, self.at);
-            let Some((batch, bytes)) = latest_copy(layout, at, self.rest_of_segment()?) else {
+            let (end, rest) = (self.end, self.rest_of_segment()?);
+            let places = [rest, &rest[PAGE_BYTES..]];
+            let copies = places.map(|it| parse(layout, at, it));
+            let has_bad_copy = (places.iter().zip(&copies))
+                .any(|(bytes, copy)| copy.is_none() && begins_like_a_batch(layout, at, end, bytes));
+            let Some((batch, bytes)) = latest_copy(copies) else {
+                self.is_torn |= has_bad_copy;
                 self.at = at.after(PAGE_BYTES);
                 continue;
             };
             if batch.from != self.end {
                 return Err(self.bad_batch());
             }
-            self.end = at.after(bytes);
+            (self.last_copy, self.end) = (at.after(bytes.start), at.after(bytes.end));
+            self.is_torn = has_bad_copy;
+            self.awaited_end.take_if(|it| *it == self.end);
             self.at = self.end;
             return Ok(Some(batch));
         }
@@ -101,11 +133,18 @@ impl Replay {
     }
 }
 
-/// The batch whose place these bytes begin at, and how many of them it takes.
-fn latest_copy(layout: Layout, at: Position, bytes: &[u8]) -> Option<(Batch, usize)> {
-    let first = parse(layout, at, bytes);
-    let second = parse(layout, at, &bytes[PAGE_BYTES..]).map(|(it, _)| (it, 2 * PAGE_BYTES));
+/// Of those at a batch's own page and at the next, with the bytes that it takes.
+fn latest_copy([first, second]: [Option<(Batch, usize)>; 2]) -> Option<(Batch, Range<usize>)> {
+    let first = first.map(|(it, bytes)| (it, 0..bytes));
+    let second = second.map(|(it, _)| (it, PAGE_BYTES..2 * PAGE_BYTES));
     first.into_iter().chain(second).max_by_key(|(batch, _)| batch.records.len())
+}
+
+/// Whether they begin with the first record of a batch that follows `end`, but for one byte at most.
+fn begins_like_a_batch(layout: Layout, at: Position, end: Position, bytes: &[u8]) -> bool {
+    let mut first = Vec::new();
+    layout.run_at(at).write(&mut first, &end.0.to_le_bytes()).expect("a vector takes any write");
+    first.iter().zip(bytes).filter(|(expected, found)| expected == found).count() + 1 >= first.len()
 }
 
 /// The batch that these bytes begin with, and its length.

@@ -5,10 +5,11 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Start, segment_kind};
+use super::doubt::{self, Doubt};
+use super::layout::{self, CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Start, segment_kind};
 use super::writer::SPARED_BY_SENDS;
 use super::{Replay, Shared};
-use crate::dir::File;
+use crate::copies;
 use crate::files::Files;
 use crate::record_file::{Draft, Records};
 
@@ -31,11 +32,30 @@ pub struct Upkeep {
     /// Those before the start's are spare.
     segments: BTreeSet<u64>,
     checkpoint: Option<(Start, Draft)>,
+    pub(super) marked_end: Position,
+    pub(super) doubt: Option<Doubt>,
 }
 
 impl Upkeep {
     pub(super) fn new(shared: Arc<Shared>, start: Start, segments: BTreeSet<u64>) -> Upkeep {
-        Upkeep { shared, start, segments, checkpoint: None }
+        Upkeep { shared, start, segments, checkpoint: None, marked_end: Position(0), doubt: None }
+    }
+
+    /// Why the log may lack records whose commit succeeded, if it may.
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    /// Records how far the log is [committed](super::Writer::commit), so that damage to its last batch cannot pass
+    /// for a torn write. Call it when the log is idle, and at a stop.
+    pub fn mark_end(&mut self) -> io::Result<()> {
+        self.shared.check()?;
+        let end = self.shared.committed();
+        if end != self.marked_end {
+            doubt::mark_end(&self.shared.files, self.shared.layout, end)?;
+            self.marked_end = end;
+        }
+        Ok(())
     }
 
     /// The checkpoint's records, and the batches that have been committed from its position on.
@@ -123,7 +143,7 @@ impl Upkeep {
         }
         self.cancel_checkpoint();
         let start = Start { from, committed, ..self.start };
-        self.checkpoint = Some((start, start.begin_checkpoint(self.draft()?, &self.shared.files)?));
+        self.checkpoint = Some((start, start.begin_checkpoint(layout::draft(&self.shared.files)?, &self.shared.files)?));
         Ok(())
     }
 
@@ -153,6 +173,10 @@ impl Upkeep {
         self.start = start;
         // After a failure, closing it frees the rest.
         let _ = old.map(|file| free_by_steps(file?));
+        if self.doubt.is_some() {
+            self.shared.or_fail(|| doubt::dispel(&self.shared.files, self.shared.layout))?;
+            (self.doubt, self.marked_end) = (None, Position(0));
+        }
         Ok(())
     }
 
@@ -161,18 +185,8 @@ impl Upkeep {
         self.checkpoint.take().ok_or_else(|| io::Error::other("no checkpoint is being written"))
     }
 
-    fn draft(&self) -> io::Result<Box<dyn File>> {
-        let files = &self.shared.files;
-        match files.dir.edit(&files.name(DRAFT)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                files.dir.create(&files.name(DRAFT))
-            }
-            file => file,
-        }
-    }
-
     fn reserve(&self, bytes: u64) -> io::Result<()> {
-        let mut file = self.draft()?;
+        let mut file = layout::draft(&self.shared.files)?;
         let size = file.size()?;
         if size >= bytes {
             return Ok(());
@@ -199,7 +213,7 @@ impl Upkeep {
         let (spare, Shared { files, layout, .. }) = (self.take_spare(), &*self.shared);
         // A start does not check the spares.
         let kind = match spare {
-            Some(it) if files.dir.open(&files.name(&it))?.size()? == layout.segment_bytes => it,
+            Some(it) if prepare_spare(files, &it, *layout)? => it,
             _ => fill_segment(files, *layout).map(|()| NEW_SEGMENT.into())?,
         };
         self.shared
@@ -207,6 +221,17 @@ impl Upkeep {
         self.segments.insert(number);
         Ok(())
     }
+}
+
+/// Returns whether it is fit for use.
+fn prepare_spare(files: &Files, kind: &str, layout: Layout) -> io::Result<bool> {
+    let mut file = files.dir.edit(&files.name(kind))?;
+    let size = file.size()?;
+    if size == layout.segment_bytes {
+        // On a full disk it must serve without one.
+        _ = copies::stamp(&mut *file, size);
+    }
+    Ok(size >= layout.segment_bytes)
 }
 
 /// To free a gibibyte at once holds up every sync on that disk.
@@ -220,6 +245,6 @@ pub(super) fn fill_segment(files: &Files, layout: Layout) -> io::Result<()> {
     let name = files.name(NEW_SEGMENT);
     let mut file = files.dir.create(&name)?;
     let filled =
-        file.write_at(&vec![0; layout.segment_bytes as usize], 0).and_then(|()| file.sync());
+        file.write_at(&vec![0; layout.segment_bytes as usize], 0).and_then(|()| copies::stamp(&mut *file, layout.segment_bytes)).and_then(|()| file.sync());
     filled.inspect_err(|_| drop(files.dir.remove(&name)))
 }

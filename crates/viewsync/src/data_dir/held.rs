@@ -6,7 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use viewsync_store::{Dir, File, RealDir};
 
@@ -208,6 +208,10 @@ impl File for HeldFile {
 
     fn sync(&mut self) -> io::Result<()> {
         self.change(|it| it.sync())
+    }
+
+    fn birth(&self) -> io::Result<Option<SystemTime>> {
+        self.file.birth()
     }
 
     fn check_name(&self) -> io::Result<()> {

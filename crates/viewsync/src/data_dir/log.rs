@@ -6,9 +6,9 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use tracing::{error, info};
+use tracing::{debug, error, info, warn};
 use viewsync_proto::{BadRecord, LogSummary, Name};
-use viewsync_store::log::{Log, Opened, Position, Replay, Room, Upkeep, Writer};
+use viewsync_store::log::{Doubt, Log, Opened, Position, Replay, Room, Upkeep, Writer};
 use viewsync_store::Dir;
 
 use super::lock;
@@ -78,7 +78,19 @@ impl GroupLog {
             return Ok(None);
         }
         lock(&self.accounting).sizes.appended_bytes = bytes;
-        Ok(summary)
+        let (group, doubt) = (&self.group, self.with_upkeep(|it| Ok(it.doubt()))?);
+        let qualify = |summary: LogSummary| match doubt {
+            None => summary,
+            Some(Doubt::Torn) => {
+                warn!(%group, "the log's last write cannot be read: it was torn, or has been damaged");
+                summary.torn()
+            }
+            Some(Doubt::Outdated) => {
+                error!(%group, "the log is a copy or lacks its end, so it has no vote, and cannot show that nothing was lost");
+                summary.outdated()
+            }
+        };
+        Ok(summary.map(|it| it.map(qualify)))
     }
 
     /// Returns whether there is a log.
@@ -158,6 +170,14 @@ impl GroupLog {
         accounting.sizes.appended_bytes += bytes_in(&all[..synced]);
         accounting.mark = mark.map(|it| (it, accounting.sizes.appended_bytes)).or(accounting.mark);
         Ok(Appended { only, needs_tending: writer.room_bytes() < accounting.sizes.ahead_bytes() })
+    }
+
+    /// Records how far the log is synced. It holds up no append. After a failure, the next call tries again.
+    pub fn mark_end(&self) {
+        let Some(Ok(_)) = lock(&self.writer).as_mut().map(Writer::commit) else { return };
+        if let Err(error) = self.with_upkeep(Upkeep::mark_end) {
+            debug!(group = %self.group, %error, "cannot mark the end of the log");
+        }
     }
 
     /// Takes the room that the log will soon need.

@@ -155,6 +155,11 @@ impl Notes {
             && self.latest(group).is_none_or(|it| it.is_written)
     }
 
+    /// The groups of which a note has been taken since the server started.
+    pub(super) fn taken(&self) -> Vec<Name> {
+        lock(&self.latest).keys().cloned().collect()
+    }
+
     /// The groups whose latest note has yet to reach the disk.
     pub fn unwritten(&self) -> Vec<Name> {
         let latest = lock(&self.latest);

@@ -96,6 +96,9 @@ pub struct ServerStatus {
     /// For each group that has a log here, or is loading its state.
     #[serde(default)]
     pub disks: BTreeMap<Name, DiskStatus>,
+    /// For each group, the files of its data directory that hold a state which has been set aside.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub set_aside: BTreeMap<Name, Vec<String>>,
     /// The groups whose latest note has yet to reach the disk or, if they are durable, whose latest view and its state have.
     #[serde(default)]
     pub unwritten_notes: BTreeSet<Name>,
@@ -283,6 +286,9 @@ impl Server {
         disk_problems.extend(self.0.moves.problems());
         disk_problems.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()));
         disk_problems.extend(self.0.data_dir.iter().flat_map(|dir| dir.stores.problems()));
+        if let Some(problem) = self.0.data_dir.as_ref().and_then(DataDir::problem) {
+            disk_problems.extend(groups.iter().map(|it| (it.group.clone(), problem.clone())));
+        }
         let mut disks = self.0.data_dir.as_ref().map(|it| it.stores.statuses()).unwrap_or_default();
         // A load is given up without a word to the disk if a primary turns up.
         for status in groups.iter().filter(|it| it.phase != Phase::Seeking) {
@@ -305,6 +311,7 @@ impl Server {
             app_states,
             disk_problems,
             disks,
+            set_aside: self.0.data_dir.as_ref().map(DataDir::set_aside).unwrap_or_default(),
             unwritten_notes,
             notes,
             turned_away: self.turned_away(),

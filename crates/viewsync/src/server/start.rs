@@ -136,11 +136,13 @@ impl ServerBuilder {
         if let Some(dir) = &data_dir {
             let noted = notes.keys().cloned().collect();
             dir.stores.clone().find_all(shared.clone(), name.clone(), noted).await?;
+            dir.look(&name).await;
         }
         let (published, fleet) = (watch::Sender::new(fleet.clone()), watch::Sender::new(fleet));
         let network = Arc::new(Network::new(shared.clone(), fleet.subscribe(), credentials));
         let stopped = Answer::new();
         let driver = Driver {
+            server: name.clone(),
             shared: shared.clone(),
             network: network.clone(),
             data_dir: data_dir.clone(),

@@ -19,7 +19,7 @@ impl<'a> Answers<'a> {
             return Vec::new();
         };
         let in_last = reaches.filter(|(_, it)| it.view.id == last.id);
-        let is_proved = self.is_all_on_these_disks(last, note);
+        let is_proved = self.is_all_on_these_disks(last, note) && !self.may_lack_a_write(last, note);
         let able = in_last.filter(|(_, it)| is_proved && it.is_reached && self.can_fetch_all(it));
         able.map(|(standing, _)| standing).collect()
     }
@@ -50,6 +50,13 @@ impl<'a> Answers<'a> {
             && answers.filter(|it| reach_of(it, note).is_none()).count()
                 <= usize::from(keepers.len() > 1)
             && self.iter().all(|it| it.split.is_none() && !may_hide_more(it))
+    }
+
+    /// Whether a write that one disk can no longer read may have had its other copy on a disk with no state.
+    fn may_lack_a_write(&self, last: &View, note: &Note) -> bool {
+        let keepers = self.keepers(last, note).unwrap_or_default();
+        let reaches = keepers.iter().map(|it| reach_of(self.of(it)?, note));
+        reaches.clone().any(|it| it.is_none()) && reaches.flatten().any(|it| it.is_torn == Some(true))
     }
 
     /// Otherwise the note's epoch began without these states, or they are old copies.

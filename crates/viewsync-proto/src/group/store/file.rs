@@ -91,7 +91,9 @@ impl SavedFile {
 
     pub fn know_log(&mut self, head: Head) {
         (self.backings, self.spending) = (head.backings.clone(), Some(Spending::Record));
+        let is_in_doubt = head.doubt.is_some();
         self.take_up_log(head);
+        self.log.wants_checkpoint = is_in_doubt;
     }
 
     /// No file is saved beside a log, so any that is there is older.

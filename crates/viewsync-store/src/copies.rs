@@ -1,0 +1,45 @@
+//! Telling the file that a server wrote from an older one.
+//!
+//! A copy may lack what its server did afterwards, so it is a state, and never a vote or a proof. To give itself
+//! away, each file of records ends with a **stamp**: the time of its own birth, which no copy inherits. Device and
+//! inode numbers would not do, since some file systems change them at a mount, and others reuse them at once.
+//!
+//! ```text
+//! stamp = nanoseconds:u128 "was born"
+//! ```
+//!
+//! It lies beyond the records, where no reader of those looks. A file without one is taken for the original.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use crate::dir::{Cursor, Dir, File};
+use crate::files::Files;
+
+/// An empty file, which says that the group's other files may lack what their server did later.
+pub(crate) const OUTDATED: &str = "outdated";
+const SUFFIX: &[u8] = b"was born";
+
+/// Has the group's saved file and log count as copies do. Once this has succeeded, no power cut undoes it.
+pub fn mark_outdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<()> {
+    Files { dir, group: group.into() }.mark(OUTDATED)
+}
+
+fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
+    let age = file.birth()?.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Ok(age.map(|it| [&it.as_nanos().to_le_bytes(), SUFFIX].concat()))
+}
+
+/// Stamps a file whose records end here. The caller syncs it.
+pub(crate) fn stamp(file: &mut dyn File, end: u64) -> io::Result<()> {
+    stamp_of(file)?.map_or(Ok(()), |stamp| file.write_at(&stamp, end))
+}
+
+pub(crate) fn is_copy(files: &Files, kind: &str) -> io::Result<bool> {
+    let file = files.dir.open(&files.name(kind))?;
+    let Some(own) = stamp_of(&*file)? else { return Ok(false) };
+    let (offset, mut found) = (file.size()?.saturating_sub(own.len() as u64), Vec::new());
+    Cursor { file, offset }.read_to_end(&mut found)?;
+    Ok(found.ends_with(SUFFIX) && found != own)
+}

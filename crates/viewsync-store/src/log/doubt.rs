@@ -1,0 +1,75 @@
+//! Whether a log that can be read has all that was ever committed to it.
+//!
+//! Its batches alone cannot show that the last of them is missing. So the name of an empty file, the **end mark**,
+//! says how far it was synced when it was last idle. A name changes whole or not at all, takes no room, and is
+//! left as it is when older files are copied over the log.
+
+use std::io;
+
+use super::layout::{self, CHECKPOINT, Layout, Position, segment_kind};
+use crate::copies::{self, OUTDATED};
+use crate::files::Files;
+
+/// An empty file, which stands for a torn batch once that has been written over.
+const TORN: &str = "torn";
+const END_MARK: &str = "end-";
+
+/// Why a log may lack records whose commit succeeded. It lasts until the next checkpoint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Doubt {
+    /// Its last batch cannot be read. A power cut may have torn that, or it was committed and has been damaged.
+    Torn,
+    /// It is a copy, or it is known to have been longer.
+    Outdated,
+}
+
+pub(super) fn is_mark(kind: &str) -> bool {
+    [TORN, OUTDATED].contains(&kind) || kind.starts_with(END_MARK)
+}
+
+/// Adds what a replay has `found`, of which the next append would destroy the evidence, to what the files say.
+pub(super) fn establish(files: &Files, found: Option<Doubt>) -> io::Result<Option<Doubt>> {
+    match found {
+        Some(Doubt::Torn) => files.mark(TORN)?,
+        Some(Doubt::Outdated) => files.mark(OUTDATED)?,
+        None => {}
+    }
+    let mut is_outdated = files.has(OUTDATED)? || copies::is_copy(files, CHECKPOINT)?;
+    for segment in layout::segments(files)? {
+        is_outdated = is_outdated || copies::is_copy(files, &segment_kind(segment))?;
+    }
+    Ok(if is_outdated { Some(Doubt::Outdated) } else { files.has(TORN)?.then_some(Doubt::Torn) })
+}
+
+/// Call it once a new checkpoint stands for all that was in doubt.
+pub(super) fn dispel(files: &Files, layout: Layout) -> io::Result<()> {
+    for kind in layout::segments(files)?.into_iter().map(segment_kind) {
+        if copies::is_copy(files, &kind)? {
+            let mut file = files.dir.edit(&files.name(&kind))?;
+            copies::stamp(&mut *file, layout.segment_bytes)?;
+            file.sync()?;
+        }
+    }
+    let mut marks = files.kinds()?.into_iter().filter(|it| is_mark(it));
+    marks.try_for_each(|it| files.dir.remove(&files.name(&it)))?;
+    files.dir.sync()
+}
+
+/// A mark names its log, since a build that knows of no marks may have made another log beside it.
+fn end_mark_prefix(layout: Layout) -> String {
+    format!("{END_MARK}{:08x}-", layout.tag())
+}
+
+pub(super) fn marked_end(files: &Files, layout: Layout) -> io::Result<Position> {
+    let (kinds, prefix) = (files.kinds()?, end_mark_prefix(layout));
+    let ends = kinds.iter().filter_map(|it| it.strip_prefix(&prefix)?.parse().ok());
+    Ok(Position(ends.max().unwrap_or(0)))
+}
+
+pub(super) fn mark_end(files: &Files, layout: Layout, end: Position) -> io::Result<()> {
+    let mark = format!("{}{}", end_mark_prefix(layout), end.0);
+    match files.kinds()?.iter().find(|it| it.starts_with(END_MARK)) {
+        Some(earlier) => files.rename_and_sync(earlier, &mark),
+        None => files.mark(&mark),
+    }
+}
