@@ -23,7 +23,9 @@ pub(crate) fn raise_limit() {
 /// need. Logs a warning if that is not all of them.
 pub fn room_for_clients(server: &Server, wanted: usize) -> usize {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let reserved = FIXED_NEEDS + NEEDS_PER_SERVER * server.fleet().servers().len() as u64 + NEEDS_PER_GROUP * server.groups().len() as u64;
+    let reserved = FIXED_NEEDS
+        + NEEDS_PER_SERVER * server.fleet().servers().len() as u64
+        + NEEDS_PER_GROUP * server.groups().len() as u64;
     let needed = reserved + wanted as u64;
     if limit >= needed {
         return wanted;

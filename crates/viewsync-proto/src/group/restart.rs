@@ -128,7 +128,10 @@ impl Group {
     }
 
     fn step_load(&mut self, cx: &mut Context) -> bool {
-        if self.restart.loader.is_none() && self.recovery.survey.has_found_no_primary() && cx.has_come(self.restart.load_at) {
+        if self.restart.loader.is_none()
+            && self.recovery.survey.has_found_no_primary()
+            && cx.has_come(self.restart.load_at)
+        {
             info!(group = %cx.group(), "has found no primary, and loads its saved state");
             self.forget_retained_log(cx);
             self.restart.loader = Some(Box::default());

@@ -124,7 +124,7 @@ impl Group {
             server: own.server,
             backings: Default::default(),
             is_broken_off: false,
-doubt: None,
+            doubt: None,
         };
         Save::Writing(Box::new(Saver::new(cx.now, head, records)))
     }

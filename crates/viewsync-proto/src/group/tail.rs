@@ -261,7 +261,12 @@ impl Tails {
     pub fn reach(&self, state: ViewId) -> Option<Reach> {
         let tail = self.views.iter().find(|it| self.is_applied && it.view.id == state)?;
         let is_reached = self.views.back()?.view.id == state;
-        Some(Reach { view: tail.view.clone(), spans: tail.spans().collect(), is_reached, is_torn: None })
+        Some(Reach {
+            view: tail.view.clone(),
+            spans: tail.spans().collect(),
+            is_reached,
+            is_torn: None,
+        })
     }
 
     /// How far the feed has come in its view.

@@ -29,6 +29,22 @@ pub fn check_names(
     Ok(())
 }
 
+/// No plan counts them, although one may be whole, and the only copy.
+fn say_states_set_aside(group: &Name, survey: &Survey) {
+    let places = Vec::from_iter(survey.answers.iter().filter_map(|(server, status)| {
+        Some(format!("{} at {server}", few(status.set_aside.get(group)?, 4)))
+    }));
+    if !places.is_empty() {
+        say(format_args!(
+            "  Set aside:    {}. This plan uses none of that. Unless the server's log says that it is \
+             damaged, you can use it instead: stop the server, take `-aside-N` off that name and off \
+             those of the logs that were set aside with it, make an empty {group}.note if there is \
+             none, and start the server.",
+            places.join("; ")
+        ));
+    }
+}
+
 pub fn say_plan(group: &Name, plan: &Plan, survey: &Survey) {
     let answers = survey.participants(group);
     let participants = plan.participants.iter().map(|(it, process)| format!("{it} ({process:x})"));
@@ -43,6 +59,7 @@ pub fn say_plan(group: &Name, plan: &Plan, survey: &Survey) {
         }
     }
     say(format_args!("  State:        {}", explain_loss(plan, &answers)));
+    say_states_set_aside(group, survey);
     let disks = explain_disks(group, plan, survey);
     if !disks.is_empty() {
         say(format_args!("  Disks:        {disks}"));

@@ -39,7 +39,8 @@ impl LastBatch {
     /// right however old the spare is.
     pub fn mend(files: &Files, layout: Layout) -> io::Result<()> {
         let mended = LastBatch::spare(files, layout).and_then(|spare| {
-            let found = LastBatch::read(files, layout, spare.at, spare.at.after(spare.bytes.len()))?;
+            let found =
+                LastBatch::read(files, layout, spare.at, spare.at.after(spare.bytes.len()))?;
             if found == spare { Ok(()) } else { spare.write(files, layout) }
         });
         match mended {

@@ -192,7 +192,8 @@ impl Log {
         let (start, checkpoint) = Start::read(&self.0)?;
         LastBatch::mend(&self.0, start.layout)?;
         let segments_end = layout::first_gap(&layout::segments(&self.0)?, start);
-        let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end)).expecting(doubt::marked_end(&self.0, start.layout)?);
+        let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end))
+            .expecting(doubt::marked_end(&self.0, start.layout)?);
         let mut replayed = Ok(());
         let batches = replay.by_ref().map_while(|it| it.map_err(|it| replayed = Err(it)).ok());
         scan(checkpoint, &mut batches.flat_map(|batch| batch.records))?;

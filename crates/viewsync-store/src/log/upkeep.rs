@@ -10,6 +10,7 @@ use super::layout::{self, CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Star
 use super::writer::SPARED_BY_SENDS;
 use super::{Replay, Shared};
 use crate::copies;
+use crate::dir::File;
 use crate::files::Files;
 use crate::record_file::{Draft, Records};
 
@@ -143,7 +144,10 @@ impl Upkeep {
         }
         self.cancel_checkpoint();
         let start = Start { from, committed, ..self.start };
-        self.checkpoint = Some((start, start.begin_checkpoint(layout::draft(&self.shared.files)?, &self.shared.files)?));
+        self.checkpoint = Some((
+            start,
+            start.begin_checkpoint(layout::draft(&self.shared.files)?, &self.shared.files)?,
+        ));
         Ok(())
     }
 
@@ -244,7 +248,9 @@ fn free_by_steps(mut file: Box<dyn File>) -> io::Result<()> {
 pub(super) fn fill_segment(files: &Files, layout: Layout) -> io::Result<()> {
     let name = files.name(NEW_SEGMENT);
     let mut file = files.dir.create(&name)?;
-    let filled =
-        file.write_at(&vec![0; layout.segment_bytes as usize], 0).and_then(|()| copies::stamp(&mut *file, layout.segment_bytes)).and_then(|()| file.sync());
+    let filled = file
+        .write_at(&vec![0; layout.segment_bytes as usize], 0)
+        .and_then(|()| copies::stamp(&mut *file, layout.segment_bytes))
+        .and_then(|()| file.sync());
     filled.inspect_err(|_| drop(files.dir.remove(&name)))
 }

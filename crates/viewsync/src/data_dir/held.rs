@@ -142,7 +142,11 @@ impl Dir for HeldDir {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        if self.is_unmade()? { Err(ErrorKind::NotFound.into()) } else { self.file(name, RealDir::open) }
+        if self.is_unmade()? {
+            Err(ErrorKind::NotFound.into())
+        } else {
+            self.file(name, RealDir::open)
+        }
     }
 
     fn read_ahead(&self, name: &str) {
@@ -218,6 +222,9 @@ impl File for HeldFile {
         if self.inode.is_some() && Inode::at(&self.path)? == self.inode {
             return Ok(());
         }
-        Err(io::Error::other(format!("{} has been deleted, replaced or hidden", self.path.display())))
+        Err(io::Error::other(format!(
+            "{} has been deleted, replaced or hidden",
+            self.path.display()
+        )))
     }
 }

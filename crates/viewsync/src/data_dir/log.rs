@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tracing::{debug, error, info, warn};
 use viewsync_proto::{BadRecord, LogSummary, Name};
-use viewsync_store::log::{Doubt, Log, Opened, Position, Replay, Room, Upkeep, Writer};
 use viewsync_store::Dir;
+use viewsync_store::log::{Doubt, Log, Opened, Position, Replay, Room, Upkeep, Writer};
 
 use super::lock;
 use super::meter::Meter;
@@ -236,7 +236,9 @@ impl GroupLog {
     pub fn wants_a_checkpoint(&self, snapshot_bytes: u64) -> bool {
         let Accounting { sizes, checkpoint, is_tight, has_failed, .. } = &*lock(&self.accounting);
         checkpoint.is_none()
-            && (*has_failed || sizes.is_checkpoint_due(snapshot_bytes) || *is_tight && sizes.has_slack())
+            && (*has_failed
+                || sizes.is_checkpoint_due(snapshot_bytes)
+                || *is_tight && sizes.has_slack())
     }
 
     pub fn write(&self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {

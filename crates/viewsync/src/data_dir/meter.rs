@@ -88,7 +88,8 @@ impl Meter {
 
     pub fn problem(&self) -> Option<String> {
         let say = |what: &str, why: &Option<String>| why.as_ref().map(|it| format!("{what}: {it}"));
-        say("cannot read its state, and is trying again", &self.read_failure).or_else(|| say("has no room for its log", &self.shortage))
+        say("cannot read its state, and is trying again", &self.read_failure)
+            .or_else(|| say("has no room for its log", &self.shortage))
             .or_else(|| say("cannot write its log", &self.append_failure))
             .or_else(|| say("cannot write a checkpoint", &self.checkpoint_failure))
     }

@@ -62,7 +62,9 @@ impl Notes {
     /// `None` if there is provably no such note. After an error it may yet be read.
     fn read<T: DeserializeOwned>(&self, group: &Name) -> io::Result<Option<T>> {
         match checked_json::read(&*self.dir, &file_name(group)) {
-            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => Ok(None),
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => {
+                Ok(None)
+            }
             Err(it) => Err(io::Error::new(it.kind(), format!("{}: {it}", file_name(group)))),
             read => read,
         }
@@ -96,7 +98,8 @@ impl Notes {
     /// Blocks on the disk. Returns false if the group's latest note must be tried again.
     pub fn write(&self, group: &Name) -> bool {
         self.in_turn(group, || {
-            self.latest(group).is_none_or(|it| it.is_written || self.replace(group, &it.note).is_ok())
+            self.latest(group)
+                .is_none_or(|it| it.is_written || self.replace(group, &it.note).is_ok())
         })
     }
 
@@ -206,8 +209,7 @@ mod tests {
     #[test]
     fn any_damage_to_a_note_leaves_it_illegible_but_still_there() {
         let temp = tempfile::tempdir().unwrap();
-        let (notes, group) =
-            (notes_in(&temp.path().join("made/later")), "g.h".parse().unwrap());
+        let (notes, group) = (notes_in(&temp.path().join("made/later")), "g.h".parse().unwrap());
         assert!(notes.all().unwrap().is_empty());
 
         notes.queue(&group, note("a"));
@@ -229,7 +231,9 @@ mod tests {
     #[test]
     fn a_note_of_the_first_release_opens_whole_and_so_does_one_with_a_new_field() {
         let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.1.0");
-        let read = |dir: &Path| notes_in(dir).recall(&"seats".parse().unwrap()).unwrap().legible().cloned();
+        let read = |dir: &Path| {
+            notes_in(dir).recall(&"seats".parse().unwrap()).unwrap().legible().cloned()
+        };
         let note = read(&samples).unwrap();
         let text = std::fs::read_to_string(samples.join("seats.note")).unwrap();
         assert_eq!(note.configuration.roster, ["a", "b", "c"].map(|it| it.parse().unwrap()));
@@ -274,7 +278,11 @@ mod tests {
             let (notes, group) = (notes_on(&disk), "g".parse::<Name>().unwrap());
             notes.queue(&group, note("a"));
             assert!(notes.write(&group));
-            if seed % 2 == 0 { disk.kill_at(step) } else { disk.fail_steps(step..step + 1) }
+            if seed % 2 == 0 {
+                disk.kill_at(step)
+            } else {
+                disk.fail_steps(step..step + 1)
+            }
             notes.queue(&group, note("b"));
             let is_written = notes.write(&group);
             disk.cut_power(seed);

@@ -44,7 +44,13 @@ struct Lines {
 
 impl Queues {
     pub fn start(shared: Arc<Shared>, group: Name, worker: Worker, log: Arc<GroupLog>) -> Queues {
-        let lines = Arc::new(Lines { shared, group, log: log.clone(), needs_tending: Notify::new(), is_idle: Notify::new() });
+        let lines = Arc::new(Lines {
+            shared,
+            group,
+            log: log.clone(),
+            needs_tending: Notify::new(),
+            is_idle: Notify::new(),
+        });
         lines.needs_tending.notify_one();
         let (requests, requested) = mpsc::unbounded_channel();
         let (appends, to_append) = mpsc::unbounded_channel();

@@ -40,7 +40,8 @@ impl DataDir {
     fn look_now(&self, server: &Name) -> io::Result<()> {
         if !self.held.is_replaced()? {
             let found = states_set_aside(&*self.files)?.into_iter();
-            let set_aside = found.filter_map(|(it, files)| Some((it.parse().ok()?, files))).collect();
+            let set_aside =
+                found.filter_map(|(it, files)| Some((it.parse().ok()?, files))).collect();
             *lock(&self.seen) = Seen { set_aside, ..Seen::default() };
             return Ok(());
         }

@@ -37,7 +37,8 @@ impl Worker {
         let outcome = match request {
             FileRequest::Read { is_first, bytes } => {
                 let reading = if is_first { self.open(store) } else { reading.ok_or_else(gap) };
-                let read = reading.and_then(|mut it| it.next(bytes).inspect(|_| self.reading = Some(it)));
+                let read =
+                    reading.and_then(|mut it| it.next(bytes).inspect(|_| self.reading = Some(it)));
                 lock(&self.log.meter).note_read(&read);
                 read
             }

@@ -41,7 +41,11 @@ struct Record {
 
 impl Moves {
     /// Reads the moves that were under way when the server last ran, and adds each to its group's note.
-    pub fn recall(me: &Name, dir: &DataDir, notes: &mut BTreeMap<Name, SavedNote>) -> Result<Moves, Error> {
+    pub fn recall(
+        me: &Name,
+        dir: &DataDir,
+        notes: &mut BTreeMap<Name, SavedNote>,
+    ) -> Result<Moves, Error> {
         let mut records = BTreeMap::new();
         for (group, saved) in notes {
             let asked = match moving::read(&*dir.files, group) {

@@ -148,7 +148,11 @@ async fn damage_to_the_last_write_is_reported_after_a_stop_or_a_crash() {
     for is_stopped in [true, false] {
         let (mut cluster, a) = running(Cluster::of(&["a"])).await;
         a.send_stable(10..11, 64).await;
-        if is_stopped { stop(&mut cluster).await } else { cluster.crash("a") }
+        if is_stopped {
+            stop(&mut cluster).await
+        } else {
+            cluster.crash("a")
+        }
         let (path, last) = (cluster.path("a/g.log-0"), numbered(10, 64));
         let mut bytes = fs::read(&path).unwrap();
         while let Some(at) = bytes.windows(last.len()).position(|it| it == last) {

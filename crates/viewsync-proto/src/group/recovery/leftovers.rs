@@ -123,7 +123,12 @@ impl Salvage {
     pub fn reach(&self) -> Option<Reach> {
         let Leftovers { view, streams, is_reached, .. } =
             self.views.iter().max_by_key(|it| it.view.id)?;
-        Some(Reach { view: view.clone(), spans: streams.spans(), is_reached: *is_reached, is_torn: None })
+        Some(Reach {
+            view: view.clone(),
+            spans: streams.spans(),
+            is_reached: *is_reached,
+            is_torn: None,
+        })
     }
 
     pub fn unread_bytes(&self) -> usize {

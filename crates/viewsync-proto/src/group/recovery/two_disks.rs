@@ -19,7 +19,8 @@ impl<'a> Answers<'a> {
             return Vec::new();
         };
         let in_last = reaches.filter(|(_, it)| it.view.id == last.id);
-        let is_proved = self.is_all_on_these_disks(last, note) && !self.may_lack_a_write(last, note);
+        let is_proved =
+            self.is_all_on_these_disks(last, note) && !self.may_lack_a_write(last, note);
         let able = in_last.filter(|(_, it)| is_proved && it.is_reached && self.can_fetch_all(it));
         able.map(|(standing, _)| standing).collect()
     }
@@ -56,7 +57,8 @@ impl<'a> Answers<'a> {
     fn may_lack_a_write(&self, last: &View, note: &Note) -> bool {
         let keepers = self.keepers(last, note).unwrap_or_default();
         let reaches = keepers.iter().map(|it| reach_of(self.of(it)?, note));
-        reaches.clone().any(|it| it.is_none()) && reaches.flatten().any(|it| it.is_torn == Some(true))
+        reaches.clone().any(|it| it.is_none())
+            && reaches.flatten().any(|it| it.is_torn == Some(true))
     }
 
     /// Otherwise the note's epoch began without these states, or they are old copies.

@@ -37,7 +37,7 @@ fn head() -> Head {
         server: name(A),
         backings: Default::default(),
         is_broken_off: false,
-doubt: None,
+        doubt: None,
     }
 }
 
