@@ -38,7 +38,7 @@ class Disks:
         return self.data_dir(server) / f"{group}.note"
 
     def noteless(self, servers: Iterable[str], group: str) -> list[str]:
-        """A server that cannot write a new note empties the old one."""
+        """A server that cannot write its first note leaves an empty one."""
         notes = {server: self.note(server, group) for server in servers}
         return [server for server, note in notes.items() if not note.exists() or not note.stat().st_size]
 

@@ -55,7 +55,7 @@ impl SavedFile {
         Files::groups(dir, |kind| [DRAFT, SAVED, SPENT].contains(&kind))
     }
 
-    /// Reads and checks the whole file. Call it at a start, before anything else. A copy is spent first.
+    /// Reads and checks the whole file. Call it at a start, before anything else. A copy counts as spent.
     ///
     /// After an error the server must not go on as if it had no file: the file may be readable at the
     /// next start, and would then pass for the last thing that the server knew.
@@ -64,13 +64,14 @@ impl SavedFile {
         let _ = self.0.dir.remove(&self.0.name(DRAFT));
         // The last process may have been killed between a rename and its sync.
         self.0.dir.sync()?;
-        if self.0.has(SAVED)? && (self.0.has(OUTDATED)? || copies::is_copy(&self.0, SAVED)?) {
+        if self.0.has(SAVED)? && self.0.has(OUTDATED)? {
             self.spend()?;
         }
         let Some(kind) = self.newest()? else { return Ok(Found::Nothing) };
         let checked = Records::open(&self.0, kind).and_then(|mut records| {
             let head = records.require()?;
-            records.verify().map(|()| Found::Whole { head, is_spent: kind == SPENT })
+            let is_spent = kind == SPENT || copies::is_copy(&self.0, kind)?;
+            records.verify().map(|()| Found::Whole { head, is_spent })
         });
         match checked {
             Err(error) if is_damage(&error) => {

@@ -170,10 +170,10 @@ fn running(log: &Log, rounds: usize) -> (Promised, App) {
 }
 
 /// Stops the story at each step: by a power cut, a kill, or one failure. The log then starts again, and
-/// loses power some way into its next round.
+/// loses power some way into its next round. With the later seeds, it loses power during a start too.
 fn interrupt_every_step(skipped_sync: Option<&'static Location>) -> Result<(), String> {
     let steps = rehearsal().steps();
-    for (seed, step) in (0..240).flat_map(|seed| (0..=steps).map(move |step| (seed, step))) {
+    for (seed, step) in (0..480).flat_map(|seed| (0..=steps).map(move |step| (seed, step))) {
         let (dir, fault, steps_between) = (MemoryDir::default(), seed % 3, seed / 3 % 40_u64);
         let located = |why| format!("step {step}, seed {seed}: {why}");
         skipped_sync.inspect(|place| dir.skip_sync(place));
@@ -184,6 +184,11 @@ fn interrupt_every_step(skipped_sync: Option<&'static Location>) -> Result<(), S
         let mut promised = play(&dir);
         if fault == 1 {
             dir.cut_power(seed);
+        }
+        if seed >= 240 {
+            dir.kill_at(steps_between % 8);
+            let _ = log(&dir).open();
+            dir.cut_power(seed + step);
         }
         dir.fail_steps(0..0);
         let app = promised.start(&log(&dir)).map_err(located)?;

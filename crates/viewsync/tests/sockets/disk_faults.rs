@@ -42,9 +42,12 @@ async fn assert_reports_a_loss(cluster: &mut Cluster, kept: u64) {
     assert_eq!(a.view_of(&["a"]).await.origin, Origin::MayHaveLost);
     a.story().assert_has("a", kept);
 
+    let epoch = a.story().view.unwrap().id.epoch;
     a.send_stable(kept..kept + 1, 64).await;
     cluster.crash("a");
-    assert_restarts_with(cluster, kept + 1).await;
+    let [again] = cluster.form().await;
+    assert_eq!(again.story().view.unwrap().id.epoch, epoch);
+    again.story().assert_has("a", kept + 1);
 }
 
 fn paths_in(dir: &Path) -> Vec<PathBuf> {

@@ -1,0 +1,13 @@
+# W18: one failed read discarded good logs
+
+**Found by** a model tester, on real processes of 106a1f9c.
+
+**How it showed.** One EIO, or a lack of descriptors, during a load had all three logs set aside.
+
+**Cause.** The node was given each error as text, and took any for damage.
+
+**Fix.** `FileError` tells damage from other errors. After any other the load begins again, and `status` says why. A note, a move or an owner that cannot be read stops the start, where it used to count as corrupt or absent. Eight descriptors are reserved for each group. The plan of an order names the states that were set aside, and says how to use them.
+
+**Tests.** `a_read_that_fails_during_a_load_is_shown_and_tried_again` in `crates/viewsync/tests/sockets/disk_faults.rs`, and the tester's two scripts.
+
+**Cost, and what is left.** A group may wait for a server whose file never reads, until an operator moves that file away. A snapshot that the application refuses is still set aside. The places for callers that have yet to authenticate still do not shrink with the limit on open files.

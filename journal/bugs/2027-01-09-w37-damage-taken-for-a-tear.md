@@ -1,0 +1,13 @@
+# W37: damage to the last confirmed write counted as a torn write
+
+**Found by** a model tester, on real processes of 106a1f9c.
+
+**How it showed.** One bit was flipped in the last sale of a roster of one. The seat was sold again, with no halt.
+
+**Cause.** A last batch that could not be read was always dropped in silence.
+
+**Fix.** The name of an empty file marks how far the log is synced, at a stop and after 200 ms without an append. A log that falls short of it is a state, and no vote or proof. A last batch that begins well and cannot be read is a doubt: no proof on a roster of one, nor beside a disk with no state. Either lasts, in a file, until the next checkpoint. The first page of a write now goes last, so that a kill leaves no such batch.
+
+**Tests.** `damage_to_the_last_write_is_reported_after_a_stop_or_a_crash` in `crates/viewsync/tests/sockets/disk_faults.rs`, `a_lost_last_batch_leaves_a_doubt_that_only_a_checkpoint_ends` in the store, and the tester's script.
+
+**Cost, and what is left.** One sync of the directory whenever a log goes idle. A write that a power cut really tore now needs `force` on a roster of one, or beside an empty disk. A write whose first 16 bytes are destroyed, after a crash that came before its end mark, leaves no trace.

@@ -1,0 +1,15 @@
+# W39: a directory that was restored from a copy voted
+
+**Found by** a model tester, on real processes of 106a1f9c.
+
+**How it showed.** A lone server was restored with `tar` or `cp`, said `ok`, and sold 100 seats again.
+
+**Cause.** A copy had the same bytes as its original.
+
+**Fix.** Each checkpoint, segment and saved file ends with its own birth time, where 0.2.0 does not look. One that differs makes the state no vote and no proof, until the next checkpoint. Inode numbers were rejected on paper: ext4 reuses them at once, and some network volumes change them. A copy over the same files is caught by the end mark that it leaves in place.
+
+**Tests.** `a_restored_log_is_a_state_and_proves_nothing` in `crates/viewsync/tests/sockets/disk_faults.rs`, and the tester's two scripts.
+
+**Cost, and what is left.** A lone server whose directory is moved needs `force`. Each segment takes one more block. Snapshots of whole disks, files of 0.2.0, and file systems without birth times cannot be told.
+
+**Failed runs.** A copied saved file was first renamed to `.spent`, which `another_servers_file_is_set_aside` noticed. It now keeps its name. The new test first demanded another origin after a later restart, but a resumed epoch keeps its origin.
