@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use viewsync_proto::{
-    BarrierId, Event, FileError, GroupConfig, GroupId, Name, Outcome, Refusal, SavedNote, SendError, Ticket,
-    Time, Unsaved, ViewId,
+    BarrierId, Event, FileError, GroupConfig, GroupId, Name, Outcome, Refusal, SavedNote,
+    SendError, Ticket, Time, Unsaved, ViewId,
 };
 
 use super::{State, Task};
