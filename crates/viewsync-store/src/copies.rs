@@ -14,8 +14,9 @@ use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use crate::dir::{Cursor, Dir, File};
+use crate::dir::{Cursor, Dir, File, PAGE_BYTES};
 use crate::files::Files;
+use crate::record::damage;
 
 /// An empty file, which says that the group's other files may lack what their server did later.
 pub(crate) const OUTDATED: &str = "outdated";
@@ -34,6 +35,14 @@ fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
 /// Stamps a file whose records end here. The caller syncs it.
 pub(crate) fn stamp(file: &mut dyn File, end: u64) -> io::Result<()> {
     stamp_of(file)?.map_or(Ok(()), |stamp| file.write_at(&stamp, end))
+}
+
+/// Checks that what follows a file's records is a whole stamp, or nothing.
+pub(crate) fn check_stamp(rest: impl Read) -> io::Result<()> {
+    let mut found = Vec::new();
+    rest.take(PAGE_BYTES as u64).read_to_end(&mut found)?;
+    let is_whole = found.is_empty() || found.get(size_of::<u128>()..) == Some(SUFFIX);
+    if is_whole { Ok(()) } else { Err(damage("its end is cut short or garbled")) }
 }
 
 pub(crate) fn is_copy(files: &Files, kind: &str) -> io::Result<bool> {

@@ -111,9 +111,10 @@ impl Records {
         self.next().unwrap_or_else(|| Err(damage("it has too few records")))
     }
 
-    /// Checks the rest.
+    /// Checks the rest of the file.
     pub(crate) fn verify(mut self) -> io::Result<()> {
-        self.try_for_each(|record| record.map(drop))
+        self.try_for_each(|record| record.map(drop))?;
+        copies::check_stamp(self.reader)
     }
 }
 
