@@ -11,3 +11,5 @@
 **Tests.** `a_read_that_fails_during_a_load_is_shown_and_tried_again` in `crates/viewsync/tests/sockets/disk_faults.rs`, and the tester's two scripts.
 
 **Cost, and what is left.** A group may wait for a server whose file never reads, until an operator moves that file away. A snapshot that the application refuses is still set aside. The places for callers that have yet to authenticate still do not shrink with the limit on open files.
+
+**A failed run.** `a_server_that_cannot_spend_its_file_is_named_and_votes_once_its_disk_works` found that a server which was trying a load again did not name its own disk among those that the group waits for. It now does.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** A lone server whose directory is moved needs `force`. Each segment takes one more block. Snapshots of whole disks, files of 0.2.0, and file systems without birth times cannot be told.
 
-**Failed runs.** A copied saved file was first renamed to `.spent`, which `another_servers_file_is_set_aside` noticed. It now keeps its name. The new test first demanded another origin after a later restart, but a resumed epoch keeps its origin.
+**Failed runs.** A copied saved file was first renamed to `.spent`, which `another_servers_file_is_set_aside` noticed. It now keeps its name. The new test first demanded another origin after a later restart, but a resumed epoch keeps its origin. A test that cuts the last byte off a saved file now cut only the stamp, which went unnoticed. A broken stamp now counts as damage to a saved file.

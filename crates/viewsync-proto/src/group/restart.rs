@@ -28,7 +28,7 @@ use crate::wire::{Saved, Stage, Standing};
 pub(super) struct Restart {
     loader: Option<Box<Loader>>,
     /// When to begin again, if the disk has failed during a load.
-    load_at: Time,
+    load_at: Option<Time>,
     /// When the application's state was saved, if it is from the file and has entered no view since.
     pub saved_at_ms: Option<u64>,
     /// Whether the file has all that this server holds and has said.
@@ -94,6 +94,10 @@ impl Group {
             && cx.saved_head().is_some()
     }
 
+    pub(super) fn has_failed_to_load(&self, cx: &Context) -> bool {
+        self.restart.load_at.is_some() && self.has_yet_to_load(cx)
+    }
+
     /// What a standing says of a state that the application has loaded.
     pub(super) fn loaded_state(&self) -> Option<Saved> {
         let stage = match &self.restart.name {
@@ -130,7 +134,7 @@ impl Group {
     fn step_load(&mut self, cx: &mut Context) -> bool {
         if self.restart.loader.is_none()
             && self.recovery.survey.has_found_no_primary()
-            && cx.has_come(self.restart.load_at)
+            && self.restart.load_at.is_none_or(|at| cx.has_come(at))
         {
             info!(group = %cx.group(), "has found no primary, and loads its saved state");
             self.forget_retained_log(cx);
@@ -143,7 +147,7 @@ impl Group {
             Err(FileError::Damaged(why)) => _ = self.fail_load(cx, &why),
             Err(FileError::Failed(_)) => {
                 self.stop_loading(cx);
-                self.restart.load_at = cx.now + FILE_RETRY_INTERVAL;
+                self.restart.load_at = Some(cx.now + FILE_RETRY_INTERVAL);
             }
         }
         true

@@ -212,7 +212,7 @@ impl Group {
             let (mut more, need) = self.recovery.obstacles(&own);
             let asked = self.restart.clearance.iter().flat_map(|it| it.waiting_for());
             waiting_for.extend(asked.filter(|it| more.iter().all(|wait| wait.server != it.server)));
-            if cx.is_disk_failing() {
+            if cx.is_disk_failing() || self.has_failed_to_load(cx) {
                 waiting_for.push(Wait { server: cx.server().clone(), why: Why::BrokenDisk });
             }
             is_missed = self.recovery.is_on_agreed_roster(&own) == Some(true);
