@@ -19,7 +19,7 @@ const READ_BYTES: usize = 64 << 10;
 ///
 /// Unlike a [`Session`](crate::Session), it parses its own commands and bounds its own memory.
 pub trait Conversation: Send + 'static {
-    /// Takes one read. `is_behind` says that more was waiting in the socket.
+    /// Takes one read. `is_behind` says that more may be waiting in the socket. If none was, an empty read follows.
     fn receive(&mut self, input: &[u8], is_behind: bool);
 
     /// The client has closed its side, and may still want its replies.
@@ -49,6 +49,8 @@ struct Pump<S, C> {
     output: Bytes,
     written: usize,
     has_input: bool,
+    /// The last read filled the buffer.
+    is_behind: bool,
 }
 
 enum Event {
@@ -62,7 +64,7 @@ pub(crate) async fn run(
     line: &Line,
     admission: &Admission,
 ) -> io::Result<()> {
-    let mut pump = Pump { socket, conversation, output: Bytes::new(), written: 0, has_input: true };
+    let mut pump = Pump::new(socket, conversation);
     let first = poll_fn(|cx| pump.poll(cx)).await?;
     let rest = async {
         if let Event::InputEnded = first {
@@ -84,6 +86,17 @@ pub(crate) async fn close(mut socket: impl Socket) -> io::Result<()> {
 }
 
 impl<S: Socket, C: Conversation> Pump<S, C> {
+    fn new(socket: S, conversation: C) -> Self {
+        Pump {
+            socket,
+            conversation,
+            output: Bytes::new(),
+            written: 0,
+            has_input: true,
+            is_behind: false,
+        }
+    }
+
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
         let mut has_read = false;
         loop {
@@ -129,18 +142,49 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
             let before = buffer.remaining();
             match Pin::new(&mut self.socket).poll_read(cx, &mut buffer) {
                 Poll::Ready(read) => self.has_input = read.is_ok() && buffer.remaining() < before,
-                Poll::Pending if buffer.filled().is_empty() => return Poll::Pending,
+                Poll::Pending if buffer.filled().is_empty() && !self.is_behind => {
+                    return Poll::Pending;
+                }
                 Poll::Pending => break,
             }
         }
-        let is_behind = buffer.remaining() == 0;
-        self.conversation.receive(buffer.filled(), is_behind);
-        if is_behind {
+        self.is_behind = buffer.remaining() == 0;
+        self.conversation.receive(buffer.filled(), self.is_behind);
+        if self.is_behind {
             // Unlike a plain wake, this lets the runtime look at its sockets and timers first.
             let _ = pin!(tokio::task::yield_now()).poll(cx);
         } else if !self.has_input {
             self.conversation.end_input();
         }
         Poll::Ready(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Reads(Vec<(usize, bool)>);
+
+    impl Conversation for Reads {
+        fn receive(&mut self, input: &[u8], is_behind: bool) {
+            self.0.push((input.len(), is_behind));
+        }
+
+        fn end_input(&mut self) {}
+
+        fn poll_flow(&mut self, _: &mut Context<'_>, _: usize, _: &mut Bytes) -> Flow {
+            Flow::Read
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_conversation_is_told_if_nothing_follows_a_full_read() {
+        let (mut client, socket) = tokio::io::duplex(READ_BYTES);
+        client.write_all(&[0; READ_BYTES]).await.unwrap();
+        let mut pump = Pump::new(socket, Reads(Vec::new()));
+        let idle = std::time::Duration::from_secs(1);
+        assert!(tokio::time::timeout(idle, poll_fn(|cx| pump.poll(cx))).await.is_err());
+        assert_eq!(pump.conversation.0, [(READ_BYTES, true), (0, false)]);
     }
 }

@@ -138,10 +138,25 @@ impl Handshake {
         self.is_operator
     }
 
-    /// Whether this is the operator's token. `None` if the operator has none of its own.
-    pub fn is_operator_token(&self, offered: &[u8]) -> Option<bool> {
-        let gate = &self.admission.gate;
-        gate.has_operator_token().then(|| gate.rights_of(b"operator", offered).is_some())
+    /// Whether the operator has a token of its own.
+    pub fn has_operator_token(&self) -> bool {
+        self.admission.gate.has_operator_token()
+    }
+
+    /// Whether this is that token. A wrong one counts as it does in `AUTH`.
+    pub fn offer_operator_token(&mut self, offered: &[u8]) -> bool {
+        self.offer(b"operator", offered).is_some()
+    }
+
+    /// Whether it has offered so many wrong tokens that it must be closed.
+    pub fn is_out_of_guesses(&self) -> bool {
+        self.wrong_tokens >= MAX_WRONG_TOKENS
+    }
+
+    fn offer(&mut self, user: &[u8], token: &[u8]) -> Option<Rights> {
+        let rights = self.admission.gate.rights_of(user, token);
+        self.wrong_tokens += u32::from(rights.is_none());
+        rights
     }
 
     /// The largest command that it may send now, if an admitted client's may be this large.
@@ -218,19 +233,18 @@ impl Handshake {
     }
 
     fn authenticate(&mut self, user: &[u8], token: &[u8]) -> Result<(), Step> {
-        if let Some(rights) = self.admission.gate.rights_of(user, token) {
+        if let Some(rights) = self.offer(user, token) {
             self.is_operator = rights != Rights::Client;
             if rights == Rights::Operator {
                 self.admit_trusted();
             }
             return self.admit().map_err(Step::AnswerAndClose);
         }
-        self.wrong_tokens += 1;
         let error = Value::error("WRONGPASS invalid username-password pair or user is disabled.");
-        Err(if self.wrong_tokens < MAX_WRONG_TOKENS {
-            Step::Answer(error)
-        } else {
+        Err(if self.is_out_of_guesses() {
             Step::AnswerAndClose(error)
+        } else {
+            Step::Answer(error)
         })
     }
 

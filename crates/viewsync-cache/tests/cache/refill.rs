@@ -304,6 +304,25 @@ fn a_tool_that_has_reconnected_neither_writes_nor_resumes_whoever_owns_the_keys(
     assert_eq!(fleet.sell(0, "bob"), ["nil"]);
 }
 
+#[test]
+fn a_wrong_token_in_an_order_counts_as_one_in_auth_does() {
+    let fleet = Fleet::start(3, FLEET);
+    fleet.until(0..3, "members=3");
+    let mut client = fleet.client(0);
+    (0..10).for_each(|_| client.transcript("RESUME g => NOPERM..."));
+    client.transcript(
+        "
+        RESUME g one => NOPERM...
+        HALT g two => NOPERM...
+        AUTH operator three => WRONGPASS...
+        RESUME g four EPOCH 1-1 => NOPERM...
+        PING => PONG
+        RESUME g five => NOPERM...
+        ",
+    );
+    assert!(redis::cmd("PING").exec(&mut client.0).is_err());
+}
+
 const UNNAMED: &str = "ERR group g was not named...";
 
 #[test]

@@ -5,7 +5,7 @@ mod connection;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use connection::memory::{Memory, PASS_LASTS, Usage};
+use connection::memory::{Memory, Usage};
 pub use connection::own::specs;
 pub use connection::sentinel::switch_master;
 use connection::{Connection, Context, Stage};
@@ -53,7 +53,7 @@ impl Clients {
         if let Some(mut connection) = self.connections.remove(&id) {
             self.memory.recount(&mut connection.counted, Usage::default());
         }
-        self.memory.pass.take_if(|it| *it == id);
+        self.memory.forget(id);
         self.blocked.remove(&id);
         self.paused.remove(&id);
         self.needs_poll = true;
@@ -106,7 +106,7 @@ impl Clients {
         connection.is_woken = false;
         match connection.stage {
             Stage::Open if !self.blocked.contains(&id) && self.memory.may_read(connection) => {
-                self.needs_poll |= self.memory.pass == Some(id);
+                self.needs_poll |= self.memory.holder_of_pass() == Some(id);
                 Flow::Read
             }
             Stage::Finishing
@@ -236,10 +236,11 @@ impl Clients {
         if is_tick {
             self.next_tick = net.clock.running + TICK;
             self.close_those_in_the_way(net);
+            self.refuse_slow_senders(net, feeds);
         }
         self.release(net);
         if !self.blocked.is_empty()
-            || self.memory.pass.is_some()
+            || self.memory.holder_of_pass().is_some()
             || self.memory.timeout_for_readers().is_some()
         {
             net.clock.has_reached(self.next_tick);
@@ -269,7 +270,7 @@ impl Clients {
         }
         let usage = connection.usage();
         self.memory.recount(&mut connection.counted, usage);
-        self.memory.pass.take_if(|it| *it == id && usage.requests < crate::limits::SPARE_BYTES);
+        self.memory.note_progress(connection, net.clock.running);
         if connection.outbox.has_output() || connection.stage == Stage::Finishing {
             wake(net, connection);
         }
@@ -316,14 +317,17 @@ impl Clients {
             );
             self.abort(net, id);
         }
-        let holder = self.memory.pass.and_then(|id| self.connections.get(&id));
-        if let Some(idler) =
-            holder.filter(|it| it.outbox.is_settled() && now - it.read_at >= PASS_LASTS)
-        {
-            tracing::warn!(
-                "memory for commands is short: closing a client that has left a large one unfinished"
-            );
-            self.abort(net, idler.id());
+    }
+
+    fn refuse_slow_senders(&mut self, net: &mut Net, feeds: &mut Feeds) {
+        for id in self.memory.slow_senders(net.clock.running) {
+            if let Some(slow) = self.connections.get_mut(&id).filter(|it| it.outbox.is_settled()) {
+                tracing::warn!(
+                    "memory for commands is short: closing a client that has left a large one unfinished"
+                );
+                slow.refuse_unfinished(&mut self.stats);
+                self.settle(net, feeds, id);
+            }
         }
     }
 

@@ -228,3 +228,52 @@ fn a_lookup_follows_no_more_referrals_than_a_correct_server_could_give() {
     assert_eq!(introduced.count(), 2 * MAX_MEMBERS);
     assert!(actions.iter().filter_map(ticket).count() <= 2, "it called them all at once");
 }
+
+/// Slow clients send `start` at once, and then `drip` every second. A later one sends a command of 500 KB.
+fn seconds_until_a_large_command_is_read(slow_clients: u64, start: &str, drip: &str) -> usize {
+    let mut it = Outsider::new();
+    let mut unsent = Vec::from_iter((0..slow_clients).map(|_| VecDeque::from_iter(start.bytes())));
+    for client in 2..=slow_clients + 2 {
+        it.router.open(it.now, Handshake::unguarded(client, Router::commands()));
+    }
+    for second in 0..60 {
+        unsent.iter_mut().take(slow_clients as usize).for_each(|it| it.extend(drip.bytes()));
+        if second == 1 {
+            unsent.push(large_set(500_000).bytes().collect());
+        }
+        for (client, unsent) in (2..).zip(&mut unsent) {
+            while !unsent.is_empty() && it.router.flow(client) == Flow::Read {
+                let read = Vec::from_iter(unsent.drain(..unsent.len().min(READ_BYTES)));
+                it.router.handle_input(it.now, client, &read, false);
+                it.poll();
+            }
+        }
+        it.wait(1000);
+        if !it.batches.is_empty() {
+            let refused = (2..slow_clients + 2).filter(|&client| {
+                let heard = Vec::from_iter(std::iter::from_fn(|| it.router.poll_output(client)));
+                let is_told = heard.concat().ends_with(b"and had no effect\r\n");
+                assert_eq!(it.router.flow(client) == Flow::Finish, is_told);
+                is_told
+            });
+            assert!(refused.count() > 0);
+            return second;
+        }
+    }
+    panic!("it is still waiting");
+}
+
+fn large_set(bytes: usize) -> String {
+    format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${bytes}\r\n{}\r\n", "v".repeat(bytes))
+}
+
+#[test]
+fn any_number_of_slow_senders_hold_up_a_large_command_only_for_seconds() {
+    for (clients, bytes) in [(6, 15_000_000), (100, 1_000_000)] {
+        let transaction = format!("MULTI\n{}", large_set(1_000_000).repeat(bytes / 1_000_000));
+        for (start, drip) in [(&large_set(bytes)[..bytes - 100], "v"), (&transaction, "GET k\n")] {
+            let seconds = seconds_until_a_large_command_is_read(clients, start, drip);
+            assert!((4..=7).contains(&seconds), "{seconds} s behind {clients}");
+        }
+    }
+}

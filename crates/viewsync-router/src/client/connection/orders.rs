@@ -11,7 +11,7 @@ use viewsync_replica::{Operator, halt_number, refusal, request};
 use viewsync_resp::{Handshake, Value};
 
 use super::backlog::Kind;
-use super::{Connection, Context, Outcome, Words, fail};
+use super::{Connection, Context, Outcome, Stage, Words, fail};
 use crate::net::{GroupId, Net};
 
 const NOT_THE_OPERATOR: &str = "NOPERM a refill is for the user `operator`, and redis-cli \
@@ -188,8 +188,14 @@ impl Connection {
         Ok(())
     }
 
-    fn check_right_to_order(&self, name: &str, offered: Option<&[u8]>) -> Outcome {
-        match (self.handshake.is_operator_token(offered.unwrap_or_default()), offered) {
+    fn check_right_to_order(&mut self, name: &str, offered: Option<&[u8]>) -> Outcome {
+        let has_token = self.handshake.has_operator_token();
+        let is_right =
+            has_token.then(|| offered.is_some_and(|it| self.handshake.offer_operator_token(it)));
+        if self.handshake.is_out_of_guesses() {
+            self.stage = Stage::Finishing;
+        }
+        match (is_right, offered) {
             (Some(true), _) | (None, None) => Ok(()),
             // A word that is not the token may be what is left of `EPOCH epoch`.
             (_, None) if self.handshake.is_operator() => Ok(()),
