@@ -112,7 +112,7 @@ pub struct Caller {
     /// Otherwise it speaks RESP2.
     #[n(0)]
     pub speaks_resp3: bool,
-    /// For the user `operator`, from [`KnownEra::operator`](crate::KnownEra::operator).
+    /// For the user `operator` and for any order, from [`KnownEra::operator`](crate::KnownEra::operator).
     #[n(1)]
     pub operator: Option<Operator>,
     /// Marks its changes, if it is not to be told of them.

@@ -16,7 +16,7 @@ use viewsync_proto::Time;
 use viewsync_replica::{Answer, Batch, LocalReplies, Replies};
 
 use crate::client::Clients;
-use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, TURN_BYTES};
+use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, STALE_CONFIRMATIONS, TURN_BYTES};
 use crate::net::{GroupId, Net};
 use crate::timing::{LAST_CHANCE, NEWS_LASTS, TICK};
 use crate::wire::Reply;
@@ -51,6 +51,7 @@ struct Trip {
     began: Time,
     /// For the attempt that is under way.
     ticket: Option<u64>,
+    stale_confirmations: u8,
 }
 
 impl Lane {
@@ -163,6 +164,7 @@ impl Lane {
             has_writes: false,
             began: net.clock.running,
             ticket: None,
+            stale_confirmations: 0,
         };
         let turn = (self.batch_bytes / clients_each).max(TURN_BYTES);
         while !session.needs_fence
@@ -192,7 +194,7 @@ impl Lane {
         clients: &mut Clients,
         ticket: u64,
         asked_at: Time,
-        reply: Reply,
+        mut reply: Reply,
     ) {
         let is_for = |trip: &mut Trip| trip.ticket == Some(ticket);
         let found = self.sessions.iter_mut().find_map(|it| Some((it.trip.take_if(is_for)?, it)));
@@ -200,8 +202,12 @@ impl Lane {
         // The group may since have lost these writes, been resumed, and sold the same seats. So it is asked again.
         if trip.has_writes && reply.confirms() && net.clock.has_paused_since(asked_at) {
             trip.batch.doubt();
-            (session.trip, self.stall) = (Some(Trip { ticket: None, ..trip }), None);
-            return;
+            (trip.stale_confirmations, self.stall) = (trip.stale_confirmations + 1, None);
+            if trip.stale_confirmations < STALE_CONFIRMATIONS {
+                session.trip = Some(Trip { ticket: None, ..trip });
+                return;
+            }
+            reply = Reply::Answer(Answer::Forgotten);
         }
         let lacked_only_a_pass = matches!(reply, Reply::ShowPass(_));
         let may_have_happened = match trip.with_local_replies(reply) {

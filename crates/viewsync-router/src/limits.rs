@@ -28,6 +28,8 @@ pub(crate) const TURN_BYTES: usize = 4 << 10;
 /// The batches that one server has under way for one group, and how many of them may be less than half full.
 pub(crate) const SESSIONS: usize = 8;
 pub(crate) const SMALL_BATCHES: usize = 2;
+/// A batch's writes are in doubt once so many confirmations of them have each waited out a pause of this server.
+pub(crate) const STALE_CONFIRMATIONS: u8 = 4;
 /// Other servers' batches that wait for one replica.
 pub(crate) const IN_HAND_BYTES: usize = 64 << 20;
 

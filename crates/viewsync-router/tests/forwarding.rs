@@ -29,6 +29,10 @@ fn placement_after(change: impl FnOnce(&mut View)) -> Placement {
     minicbor::decode(&[whole.slice(..1), encode(&view), rest].concat()).unwrap()
 }
 
+fn lead(route: Route) -> Reply {
+    Reply::Lead(Lead { group: "g".parse().unwrap(), route, servers: Vec::new() })
+}
+
 struct Outsider {
     router: Router,
     now: Time,
@@ -66,14 +70,8 @@ impl Outsider {
                 (Question::Locate { known, .. }, Some(it)) if known == Some(it.term()) => {
                     self.reply(ticket, Reply::SameTerm)
                 }
-                (_, Some(it)) => {
-                    let lead = Lead {
-                        group: "g".parse().unwrap(),
-                        route: if self.is_minority { Route::Minority } else { Route::Primary(it) },
-                        servers: Vec::new(),
-                    };
-                    self.reply(ticket, Reply::Lead(lead));
-                }
+                (_, Some(_)) if self.is_minority => self.reply(ticket, lead(Route::Minority)),
+                (_, Some(it)) => self.reply(ticket, lead(Route::Primary(it))),
                 (_, None) => {}
             }
         }
@@ -331,6 +329,61 @@ fn nor_does_a_relay_or_an_owner_pass_one_on() {
         let Some(Action::Reply(1, reply)) = router.poll_action() else { panic!("no reply") };
         assert_eq!(minicbor::decode::<Reply>(&reply).unwrap().confirms(), !is_paused);
     }
+}
+
+#[test]
+fn a_server_that_is_paused_in_every_round_trip_still_answers() {
+    let mut it = Outsider::new();
+    it.say("SET seat ann\n");
+    for _ in 0..10 {
+        it.now = it.now + Duration::from_millis(400);
+        if !it.batches.is_empty() {
+            it.serve();
+        }
+    }
+    assert!(it.heard().starts_with("-INDOUBT"));
+}
+
+#[test]
+fn a_relay_that_withholds_a_confirmation_is_not_used_for_the_next_attempt() {
+    let mut it = Outsider::new();
+    let servers = (0..40).map(|number| format!("s{number:02}").parse().unwrap());
+    let group = FiledGroup { roster: vec!["a".parse().unwrap()], ..FiledGroup::default() };
+    it.router.set_layout(Layout {
+        groups: [("g".parse().unwrap(), group)].into(),
+        servers: Box::new(std::collections::BTreeSet::from_iter(servers)),
+    });
+    it.router.handle_input(it.now, 1, b"SET seat ann\n", false);
+    let mut first_hops = Vec::new();
+    for _ in 0..50 {
+        it.now = it.now + Duration::from_millis(10);
+        it.router.poll(it.now);
+        while let Some(action) = it.router.poll_action() {
+            let Action::Ask(ticket, to, mut question) = action else { continue };
+            if let Ok(Question::Relay(_, inner)) = minicbor::decode(&question) {
+                question = inner;
+            }
+            let reply = match minicbor::decode(&question).unwrap() {
+                Question::Execute(..) => {
+                    first_hops.push(to);
+                    Reply::Answer(Answer::InDoubt)
+                }
+                Question::Locate { known: Some(_), .. } => Reply::SameTerm,
+                _ => lead(Route::Primary(PLACEMENT.clone())),
+            };
+            it.router.handle_reply(it.now, ticket, Ok(encode(&reply)));
+        }
+    }
+    assert_ne!(first_hops[0], first_hops[1]);
+}
+
+#[test]
+fn an_order_tells_its_connections_age_whoever_is_logged_in() {
+    let mut it = Outsider::new();
+    it.say("RESUME g EPOCH 1-1\nSET seat ann\n");
+    assert!(it.serve().runs[0].caller.operator.is_some());
+    it.wait(300);
+    assert!(it.serve().runs[0].caller.operator.is_none());
 }
 
 #[test]

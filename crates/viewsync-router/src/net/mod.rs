@@ -257,10 +257,12 @@ impl Net {
         let has_relay_failed =
             reply.is_err() && asked.first_hop != asked.to && !matches!(asked.way, Way::Through(_));
         match reply {
+            // A relay says so in place of a confirmation if it has been paused, which it may well be again.
+            Ok(Reply::Answer(Answer::InDoubt)) if asked.first_hop != asked.to => {
+                self.avoid(&asked.first_hop)
+            }
             Ok(_) => self.paths.note_answer(asked.first_hop.clone(), asked.at),
-            Err(_) => self.paths.note_failure(&asked.first_hop, self.clock.now, || {
-                self.allowance.spend(&self.clock, Expense::Detour)
-            }),
+            Err(_) => self.avoid(&asked.first_hop),
         }
         let reply = reply.unwrap_or_else(Reply::Failed);
         if let Reply::Answer(Answer::Replies(..) | Answer::Happened(..)) | Reply::News(_) = reply {
@@ -291,6 +293,11 @@ impl Net {
             self.follow_lead(lead, asked.at);
         }
         None
+    }
+
+    fn avoid(&mut self, server: &Name) {
+        let may_turn = || self.allowance.spend(&self.clock, Expense::Detour);
+        self.paths.note_failure(server, self.clock.now, may_turn);
     }
 
     /// The library goes around a dead path between two members, but not one from outside the group.

@@ -80,7 +80,10 @@ impl Connection {
         }
         backlog.sent = Some((0, count));
         let requests = Bytes::copy_from_slice(&backlog.encoded[..bytes]);
-        let operator = self.handshake.is_operator().then(|| self.orders.describe(net, id));
+        // An order is the operator's, whoever is logged in. It is always alone in its run.
+        let is_order = backlog.requests.front().is_some_and(|it| matches!(it.kind, Kind::Order));
+        let operator =
+            (is_order || self.handshake.is_operator()).then(|| self.orders.describe(net, id));
         let caller = Caller {
             speaks_resp3: self.handshake.protocol == Protocol::Resp3,
             operator,
