@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # The Python and Go clients, installed as a user would: their own tests, and the inventory through 50 faults.
-# needs: iproute2 nftables python3-venv util-linux
+# needs: iproute2 nftables python3-venv tzdata util-linux
 # parts: 2
-# minutes: 2.5
+# minutes: 3.5
 set -euo pipefail
 
 languages=(python go)

@@ -40,8 +40,14 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 		} else if sent.DespiteHalt {
 			sent.Repair = r.machine.repairSeen
 		}
+		loss, isRepair := r.loss, sent.DespiteHalt || sent.Review
+		r.acceptsLoss = r.acceptsLoss || loss != "" && isRepair && !sent.inspects()
 		r.lock.Unlock()
-		if obstacle != nil || ctx.Err() != nil {
+		if loss != "" && !isRepair && failure == ErrInDoubt {
+			return nil, fmt.Errorf("%w: %s", ErrInDoubt, loss)
+		} else if loss != "" && !isRepair {
+			return nil, fmt.Errorf("%w: %s", ErrHalted, loss)
+		} else if obstacle != nil || ctx.Err() != nil {
 			problem = cmp.Or(obstacle, problem, ctx.Err())
 		} else if isForgotten {
 			return nil, fmt.Errorf("%w: the group may have lost its record of this call", ErrInDoubt)
@@ -83,10 +89,15 @@ func (r *Replica[State, Command, Result]) begin(sent *message) {
 }
 
 func (r *Replica[State, Command, Result]) obstacle(sent message) error {
-	if r.problem == nil && r.machine.Ledger.Differs != "" && !sent.inspects() {
-		return errors.New(r.machine.Ledger.Differs)
+	switch l := r.machine.Ledger; {
+	case r.problem != nil || sent.inspects():
+		return r.problem
+	case l.Differs != "":
+		return errors.New(l.Differs)
+	case l.hasOldDoubts():
+		return errors.New("it is asking the other replicas whether its state was restored rightly")
 	}
-	return r.problem
+	return nil
 }
 
 // send ties the message to a view that is known to have total order, and to remember any earlier copy.
@@ -108,15 +119,19 @@ func (r *Replica[State, Command, Result]) send(ctx context.Context, sent message
 
 func (r *Replica[State, Command, Result]) hear(sent message, told *answer) {
 	l := r.machine.Ledger
+	if sent.Failed != nil {
+		r.loss = ""
+	}
+	isHalted := l.Halted || l.hasOldDoubts()
 	if sent.Client == r.client {
 		if _, isOpen := r.open[sent.Number]; isOpen {
 			r.open[sent.Number] = heard{told, l}
 		}
-		if sent.DespiteHalt && l.Halted {
+		if sent.DespiteHalt && isHalted {
 			r.repair = cmp.Or(r.repair, l.History)
 		}
 	}
-	if !l.Halted && r.problem == nil {
+	if !isHalted && r.problem == nil {
 		r.repair = ""
 	}
 }

@@ -1,20 +1,26 @@
 package viewsync
 
-// What replicas keep beside the application's state: answers, halts, repairs and rejections.
+// What replicas keep beside the application's state: answers, halts, repairs and failures.
 //
 // Messages and the ledger are JSON, and the Python client's are the same. A client of 0.2.0 ignores and drops the
 // fields that it lacks, so none of those may decide whether a command is applied.
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 const (
-	mostSessions   = 1024
-	mostRejections = 1024
+	mostSessions = 1024
+	mostFailures = 1024
+	unreadable   = "it cannot read a command that another replica sent"
+	deliberate   = "apply itself raised"
+	ownCopy      = " (only in copy "
 )
 
 // With neither a command nor an epoch to resume, a message only takes a place in the order, for a read or a review.
@@ -32,6 +38,10 @@ type message struct {
 	Repair string `json:"repair,omitempty"`
 	// It asks whether this halt has been repaired.
 	Review bool `json:"review,omitempty"`
+	// A note for the log: these commands failed at every member, with errors of these digests.
+	Failed map[uint64]string `json:"failed,omitempty"`
+	// They may have been answered before a recovery.
+	Halts bool `json:"halts,omitempty"`
 }
 
 // A read despite a halt shows whatever this copy holds.
@@ -61,11 +71,14 @@ type ledger struct {
 	History string `json:"history"`
 	// The history in which the repair of this halt began.
 	Repair string `json:"repair"`
-	// The positions of all rejections after RejectedSince. It is nil only as 0.2.0 wrote it.
-	Rejected      []uint64 `json:"rejected"`
-	RejectedSince uint64   `json:"rejected_since"`
-	// Why commands failed here that may not have failed elsewhere, by position.
+	// Why commands failed here that may not have failed elsewhere, by position. It is nil only as 0.2.0 wrote it.
 	Doubts map[uint64]string `json:"doubts"`
+	// Digests of the latest doubts that the group turned out to share.
+	Failures map[uint64]string `json:"failures"`
+	// The doubts that a note has named.
+	Noted []uint64 `json:"noted,omitempty"`
+	// How many commands this copy had when it last came into a view from outside.
+	Inherited uint64 `json:"inherited"`
 	// Why this copy is known to lack a command.
 	Differs string `json:"differs"`
 }
@@ -76,15 +89,19 @@ func (l *ledger) enter(epoch, origin string) {
 		l.History = epoch
 	}
 	if epoch != l.Epoch && origin == "may-have-lost" {
-		l.Halted = true
-		// What was lost, or its repair, may overrule any answer from before.
-		for _, session := range l.Sessions {
-			for number := range session.Answers {
-				session.Answers[number] = &answer{Halted: true}
-			}
-		}
+		l.halt()
 	}
 	l.Epoch = epoch
+}
+
+func (l *ledger) halt() {
+	l.Halted = true
+	// What was lost, or its repair, may overrule any answer from before.
+	for _, session := range l.Sessions {
+		for number := range session.Answers {
+			session.Answers[number] = &answer{Halted: true}
+		}
+	}
 }
 
 // admits follows a halt's repair, and says whether the message gets past the halt.
@@ -147,13 +164,74 @@ func (l *ledger) remembers(history string, position uint64, members int) bool {
 	return history == l.History && newer+members <= mostSessions
 }
 
-func (l *ledger) reject(why string) *answer {
-	if l.Rejected = append(l.Rejected, l.Commands); len(l.Rejected) > mostRejections {
-		l.RejectedSince, l.Rejected = l.Rejected[0], l.Rejected[1:]
+// trusted says how many commands come before the first doubt.
+func (l *ledger) trusted() uint64 {
+	count := l.Commands
+	for position := range l.Doubts {
+		count = min(count, position-1)
 	}
-	return &answer{Error: cmp.Or(why, "an error")}
+	return count
 }
 
-func (l *ledger) hasApplied(position uint64) bool {
-	return l.RejectedSince < position && position <= l.Commands && !slices.Contains(l.Rejected, position)
+func (l *ledger) hasOldDoubts() bool { return l.trusted() < l.Inherited }
+
+// mayBeLost says whether a command that fails at every member now may have succeeded when it was sent.
+func (l *ledger) mayBeLost(position uint64) bool {
+	return position <= l.Inherited && !slices.Contains(l.Noted, position) && !strings.HasPrefix(l.Doubts[position], deliberate)
+}
+
+// failure is the same at two copies only if the command left both in the same state.
+func (l *ledger) failure(position uint64) string {
+	if why, isOpen := l.Doubts[position]; isOpen {
+		return digest(why)
+	}
+	return l.Failures[position]
+}
+
+func (l *ledger) noteOf(positions []uint64, halts bool) message {
+	note := message{Client: "note", Failed: map[uint64]string{}, Halts: halts}
+	for _, position := range positions {
+		note.Failed[position] = l.errorAt(position)
+	}
+	return note
+}
+
+func (l *ledger) takeNote(note message) {
+	for position, failure := range note.Failed {
+		if l.Doubts[position] != "" && l.errorAt(position) == failure && !slices.Contains(l.Noted, position) {
+			l.Noted = append(l.Noted, position)
+		}
+	}
+	if note.Halts {
+		l.halt()
+	}
+}
+
+func (l *ledger) errorAt(position uint64) string {
+	why, _, _ := strings.Cut(l.Doubts[position], ownCopy)
+	return digest(why)
+}
+
+func (l *ledger) forgetNote(position uint64) {
+	l.Noted = slices.DeleteFunc(l.Noted, func(at uint64) bool { return at == position })
+}
+
+func (l *ledger) distrust(why error) {
+	l.Doubts[l.Commands] = strings.TrimSpace(fmt.Sprintf("a snapshot changed the state: %v %s", why, l.Doubts[l.Commands]))
+	l.forgetNote(l.Commands)
+}
+
+func (l *ledger) settle(position uint64) {
+	l.Failures[position] = l.failure(position)
+	delete(l.Doubts, position)
+	if l.forgetNote(position); len(l.Failures) > mostFailures {
+		delete(l.Failures, slices.Min(slices.Collect(maps.Keys(l.Failures))))
+	}
+}
+
+func digest(why string) string {
+	if strings.HasPrefix(why, unreadable) {
+		return "unread"
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(why)))
 }

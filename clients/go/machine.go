@@ -9,50 +9,119 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 )
 
-// A snapshot has the first format, which a client of 0.2.0 reads, unless it has numbers that JSON lacks.
+// A snapshot has the first format, which a client of 0.2.0 reads, unless its JSON alone would mislead that client.
 const (
-	format            = 1
-	formatWithNumbers = 2
+	format       = 1
+	secondFormat = 2
 )
 
-type snapshot[State any] struct {
-	Ledger        *ledger         `json:"ledger"`
-	State         State           `json:"state"`
-	Patches       patches         `json:"go,omitzero"`
-	PythonPatches json.RawMessage `json:"python,omitempty"`
+// A source is what a copy was made from. With no snapshot, that is the initial state.
+type source struct {
+	Snapshot []byte `json:"snapshot,omitempty"`
+	Steps    []step `json:"steps,omitempty"`
+}
+
+// A step is a message, or else a view.
+type step struct {
+	Message []byte `json:"message,omitempty"`
+	Epoch   string `json:"epoch,omitempty"`
+	Origin  string `json:"origin,omitempty"`
+}
+
+type snapshot struct {
+	Ledger *ledger         `json:"ledger"`
+	State  json.RawMessage `json:"state"`
+	Patch  *patch          `json:"patch,omitempty"`
+	// It stands for all the rest, so that its reader runs the commands itself.
+	Source *source `json:"source,omitempty"`
 }
 
 type machine[State, Command, Result any] struct {
-	snapshot[State]
-	initial        []byte
-	initialPatches patches
-	apply          func(*State, Command) (Result, error)
+	Ledger  *ledger
+	State   State
+	initial snapshot
+	apply   func(*State, Command) (Result, error)
 	// The ledger's Repair, which this remembers for it through a loss.
 	repairSeen string
+	isInView   bool
+	// It is kept until the group goes on.
+	source *source
 }
 
-func (m *machine[State, Command, Result]) start(initial State) error {
-	m.Ledger, m.State = &ledger{}, initial
-	data, err := m.capture()()
-	if err != nil {
+// The initial state is what its JSON says, so a row that it has in three places is three rows.
+func (m *machine[State, Command, Result]) start(initial State) (err error) {
+	if m.initial, err = plainCopy(&initial); err != nil {
+		return err
+	} else if err = m.reset(); err != nil {
 		return err
 	}
-	var first snapshot[json.RawMessage]
-	err = json.Unmarshal(data, &first)
-	m.initial, m.initialPatches = first.State, first.Patches
-	return cmp.Or(err, m.reset())
-}
-
-func (m *machine[State, Command, Result]) reset() (err error) {
-	m.Ledger = &ledger{Format: format, Sessions: map[string]*session{}, Rejected: []uint64{}, Doubts: map[uint64]string{}}
-	m.State, err = decode[State](m.initial, m.initialPatches)
+	_, err = m.captureState()()
 	return err
 }
 
+// plainCopy keeps what JSON can say of a value, and the numbers that it cannot.
+func plainCopy(root any) (plain snapshot, err error) {
+	err = guarded(func() (err error) {
+		plain.Patch = outlineOf(root).numbers
+		plain.State, err = plain.Patch.encode(root)
+		return err
+	})
+	return plain, err
+}
+
+func (m *machine[State, Command, Result]) reset() (err error) {
+	m.Ledger, m.isInView, m.source = newLedger(format), false, &source{}
+	m.State, err = decode[State](m.initial.State, m.initial.Patch)
+	return err
+}
+
+func newLedger(format int) *ledger {
+	return &ledger{Format: format, Sessions: map[string]*session{}, Doubts: map[uint64]string{}, Failures: map[uint64]string{}}
+}
+
 // capture takes a snapshot. The function checks and returns it, and may run while the machine goes on.
+//
+// A copy that is in doubt, or that JSON would change, gives its source while it has that. Without one, the caller holds
+// the snapshot back until its doubts are settled, unless it is in no view, where nobody can be asked.
 func (m *machine[State, Command, Result]) capture() func() ([]byte, error) {
+	checked := m.captureState()
+	if m.source != nil {
+		from, isTrusted := *m.source, len(m.Ledger.Doubts) == 0
+		return func() ([]byte, error) {
+			if data, err := checked(); err == nil && isTrusted {
+				return data, nil
+			}
+			return encode(snapshot{Ledger: newLedger(secondFormat), Source: &from})
+		}
+	} else if m.isInView {
+		return checked
+	}
+	data, err := checked()
+	if errors.Is(err, errChanged) && m.becomePlain() == nil {
+		// The group may have no other copy. Any other will replace this one, and if there is none, it is halted.
+		slog.Error("viewsync: a group that starts from this snapshot will be halted", "error", err)
+		m.Ledger.distrust(err)
+		return m.captureState()
+	}
+	return func() ([]byte, error) { return data, err }
+}
+
+func (m *machine[State, Command, Result]) becomePlain() error {
+	plain, err := plainCopy(&m.State)
+	if err != nil {
+		return err
+	}
+	state, err := decode[State](plain.State, plain.Patch)
+	if err == nil {
+		m.State = state
+	}
+	return err
+}
+
+func (m *machine[State, Command, Result]) captureState() func() ([]byte, error) {
 	var live *outline
 	var state, data []byte
 	err := guarded(func() (err error) {
@@ -61,13 +130,11 @@ func (m *machine[State, Command, Result]) capture() func() ([]byte, error) {
 		}
 		live = outlineOf(&m.State)
 		written := *m.Ledger
-		if live.Numbers != nil {
-			written.Format = formatWithNumbers
-			live.clearNumbers(&m.State)
-			defer live.patches.apply(&m.State)
+		if live.numbers != nil || live.badText != "" || len(written.Doubts) > 0 {
+			written.Format = secondFormat
 		}
-		if state, err = encode(&m.State); err == nil {
-			data, err = encode(snapshot[json.RawMessage]{Ledger: &written, State: state, Patches: live.patches})
+		if state, err = live.patch.encode(&m.State); err == nil {
+			data, err = encode(snapshot{Ledger: &written, State: state, Patch: live.patch})
 		}
 		return err
 	})
@@ -80,27 +147,56 @@ func (m *machine[State, Command, Result]) capture() func() ([]byte, error) {
 }
 
 func (m *machine[State, Command, Result]) restore(data []byte) error {
-	read := snapshot[json.RawMessage]{Ledger: &ledger{Doubts: map[uint64]string{}}}
+	err := m.load(data)
+	m.source = &source{Snapshot: data}
+	return err
+}
+
+func (m *machine[State, Command, Result]) load(data []byte) error {
+	read := snapshot{Ledger: &ledger{Failures: map[uint64]string{}}}
 	l := read.Ledger
 	if err := json.Unmarshal(data, &read); err != nil {
 		return err
-	} else if l.Format != format && l.Format != formatWithNumbers {
+	} else if l.Format != format && l.Format != secondFormat {
 		return fmt.Errorf("a snapshot has format %d: upgrade this client", l.Format)
-	} else if read.PythonPatches != nil {
-		return errors.New("only Python can restore a Python replica's shared objects, NaN or infinity")
+	} else if read.Source != nil {
+		return m.replay(read.Source)
 	}
-	state, err := decode[State](read.State, read.Patches)
+	state, err := decode[State](read.State, read.Patch)
 	if err != nil {
 		return err
 	}
-	if l.Format = format; l.Rejected == nil {
-		l.History, l.Rejected, l.RejectedSince = l.Epoch, []uint64{}, l.Commands
+	if l.Format = format; l.Doubts == nil {
+		l.History, l.Doubts = l.Epoch, map[uint64]string{}
 	}
 	m.Ledger, m.State, m.repairSeen = l, state, cmp.Or(m.repairSeen, l.Repair)
 	return nil
 }
 
+func (m *machine[State, Command, Result]) replay(from *source) error {
+	err := m.reset()
+	if err == nil && len(from.Snapshot) > 0 {
+		err = m.load(from.Snapshot)
+	}
+	if err == nil {
+		for _, it := range from.Steps {
+			if it.Epoch != "" {
+				m.Ledger.enter(it.Epoch, it.Origin)
+			} else {
+				m.deliver(it.Message)
+			}
+		}
+	}
+	return err
+}
+
 func (m *machine[State, Command, Result]) enter(epoch, origin string) {
+	if !m.isInView {
+		m.isInView, m.Ledger.Inherited = true, m.Ledger.Commands
+	}
+	if m.source != nil && epoch != m.Ledger.Epoch {
+		m.source.Steps = append(m.source.Steps, step{Epoch: epoch, Origin: origin})
+	}
 	if m.Ledger.enter(epoch, origin); !m.Ledger.Halted {
 		m.repairSeen = ""
 	}
@@ -113,6 +209,13 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 		slog.Warn("viewsync ignored a message that is not a replica's")
 		return sent, nil
 	}
+	if m.isInView && (sent.Command != nil || len(m.Ledger.Doubts) == 0) {
+		m.source = nil
+	}
+	if m.source != nil && (sent.Command != nil || sent.Resume != "" || sent.Review || sent.Failed != nil) {
+		m.source.Steps = append(m.source.Steps, step{Message: payload})
+	}
+	m.Ledger.takeNote(sent)
 	isAdmitted := m.Ledger.admits(sent)
 	m.repairSeen = cmp.Or(m.repairSeen, m.Ledger.Repair)
 	if isAdmitted && sent.Resume != "" || !isAdmitted && sent.Review {
@@ -130,27 +233,31 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 
 func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 	l := m.Ledger
-	command, failure := decode[Command](sent.Command, patches{})
-	if failure == nil {
-		failure = guarded(func() error {
-			if result, err := m.apply(&m.State, command); err != nil {
-				told = l.reject(err.Error())
-			} else if encoded, err := encode(&result); err != nil {
-				told = l.reject("the command was applied, but JSON cannot carry its result: " + err.Error())
-			} else {
-				told = &answer{Result: encoded}
-			}
-			return nil
-		})
-	} else if sent.Readable {
-		l.Differs = cmp.Or(l.Differs, "it cannot read a command that another replica could: "+failure.Error())
-	}
+	command, failure := decode[Command](sent.Command, nil)
 	if failure != nil {
-		l.Doubts[l.Commands] = failure.Error()
-		return l.reject(failure.Error())
+		if l.Doubts[l.Commands] = unreadable + ": " + failure.Error(); sent.Readable {
+			l.Differs = cmp.Or(l.Differs, l.Doubts[l.Commands])
+		}
+		return rejection(failure.Error())
+	}
+	failure = guarded(func() error {
+		if result, err := m.apply(&m.State, command); err != nil {
+			told = rejection(err.Error())
+		} else if encoded, err := encodeText(&result); err != nil {
+			told = rejection("the command was applied, but JSON cannot carry its result: " + err.Error())
+		} else {
+			told = &answer{Result: encoded}
+		}
+		return nil
+	})
+	if failure != nil {
+		l.Doubts[l.Commands] = strings.ToValidUTF8(failure.Error(), "?")
+		return rejection(failure.Error())
 	}
 	return told
 }
+
+func rejection(why string) *answer { return &answer{Error: cmp.Or(why, "an error")} }
 
 // guarded turns a panic in the application's code into an error.
 func guarded(run func() error) (err error) {
@@ -171,10 +278,23 @@ func encode(value any) ([]byte, error) {
 	return bytes.TrimSpace(data.Bytes()), err
 }
 
-func decode[T any](data []byte, with patches) (value T, err error) {
+// encodeText is for a command or a result, which has no patch. It refuses a string that JSON would change.
+func encodeText(root any) ([]byte, error) {
+	data, err := encode(root)
+	if err == nil && (bytes.Contains(data, []byte(`\ufffd`)) || bytes.Contains(data, []byte("\ufffd"))) {
+		if text := outlineOf(root).badText; text != "" {
+			return nil, fmt.Errorf("viewsync: the string %.40q is not UTF-8: use a []byte", text)
+		}
+	}
+	return data, err
+}
+
+func decode[T any](data []byte, lost *patch) (value T, err error) {
 	err = guarded(func() error {
-		defer with.apply(&value)
-		return json.Unmarshal(data, &value)
+		if err := json.Unmarshal(data, &value); err != nil {
+			return err
+		}
+		return lost.apply(&value)
 	})
 	return value, err
 }

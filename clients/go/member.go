@@ -18,6 +18,7 @@ import (
 
 const (
 	maxPayloadBytes = 256 << 10
+	mayBeLost       = "restart the replicas if that can cure this, or else repair the state with DespiteHalt and call Resume: "
 	pollMillis      = 200
 	rejoinAfter     = 100 * time.Millisecond
 )
@@ -53,6 +54,7 @@ func (r *Replica[State, Command, Result]) run() {
 				slog.Warn("viewsync joins again", "group", r.group, "error", err)
 			}
 			r.view, r.problem, logged = "", err, err.Error()
+			r.loss, r.acceptsLoss = "", false
 		})
 		select {
 		case <-r.closing.Done():
@@ -99,8 +101,12 @@ func (r *Replica[State, Command, Result]) takePart() error {
 }
 
 func (r *Replica[State, Command, Result]) health(m *membership) []any {
+	r.lock.Lock()
+	defer r.lock.Unlock()
 	if failure := cmp.Or(r.machine.Ledger.Differs, m.refusal); failure != "" {
 		return []any{"FAILING", fmt.Sprintf("%.400s", strings.ToValidUTF8(failure, "?"))}
+	} else if r.loss != "" {
+		return []any{"HALTED", fmt.Sprintf("%.400s", r.loss)}
 	} else if r.machine.Ledger.Halted {
 		return []any{"HALTED", ErrHalted.Error()}
 	}
@@ -111,8 +117,8 @@ func (r *Replica[State, Command, Result]) health(m *membership) []any {
 func (r *Replica[State, Command, Result]) change(edit func()) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	awaited := func() [4]any {
-		return [4]any{r.view, r.problem == nil, len(r.machine.Ledger.Doubts) == 0, r.machine.Ledger.Differs}
+	awaited := func() [6]any {
+		return [6]any{r.view, r.loss, r.problem == nil, r.machine.isInView, len(r.machine.Ledger.Doubts), r.machine.Ledger.Differs}
 	}
 	before := awaited()
 	if edit(); awaited() != before {
@@ -129,7 +135,7 @@ func (r *Replica[State, Command, Result]) handleAll(ctx context.Context, m *memb
 		}
 	}
 	if m.replaceable == r.machine.Ledger {
-		return errors.New(r.machine.Ledger.Differs)
+		return errors.New(cmp.Or(r.machine.Ledger.Differs, "a command failed at each member in another way"))
 	} else if r.view != "" && len(r.machine.Ledger.Doubts) > 0 && !m.isSettling {
 		m.isSettling = true
 		go r.settleDoubts(ctx, m)
@@ -143,6 +149,7 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 		r.hear(r.machine.deliver([]byte(fields[1].(string))))
 	case "view":
 		r.view, r.viewSize, r.viewProblem, r.unsaved = fields[0].(string), len(fields[3].([]any)), nil, nil
+		r.me, r.loss = fields[1].(string), ""
 		r.machine.enter(epochOf(r.view), fields[2].(string))
 		if fields[4] != "total" {
 			r.viewProblem = fmt.Errorf(`the fleet file must say groups.%s.order = "total"`, r.group)
@@ -154,6 +161,7 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 		r.problem = errors.New("it cannot reach a majority")
 	case "excluded":
 		r.problem, r.unsaved, m.latest = errors.New("it has lost its place in the group"), nil, -1
+		r.machine.isInView = false
 	case "reset":
 		r.arriving, err = nil, r.machine.reset()
 	case "snapshot-part":
@@ -161,7 +169,7 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 	case "snapshot-end":
 		r.arriving, err = nil, r.machine.restore(r.arriving)
 	case "snapshot-wanted":
-		id, checked, given := fields[0].(int64), r.machine.capture(), make(chan error, 1)
+		id, checked, given := fields[0].(int64), r.capture(ctx), make(chan error, 1)
 		m.latest, m.given[id] = id, given
 		go func() { given <- r.give(ctx, m.giving, id, checked) }()
 	case "request":
@@ -172,6 +180,32 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 		err = errLeft
 	}
 	return err
+}
+
+// In a view, no snapshot leaves a copy that may have failed alone: its readers would seem to have failed too.
+func (r *Replica[State, Command, Result]) capture(ctx context.Context) func() ([]byte, error) {
+	checked := r.machine.capture()
+	l, position := r.machine.Ledger, r.machine.Ledger.Commands
+	if !r.machine.isInView || len(l.Doubts) == 0 || r.machine.source != nil {
+		return checked
+	}
+	return func() ([]byte, error) {
+		for {
+			r.lock.Lock()
+			isTrusted, changed := l.trusted() >= position || slices.Contains(l.Noted, l.trusted()+1), r.changed
+			isHopeless := l.Differs != "" || l != r.machine.Ledger || !r.machine.isInView
+			r.lock.Unlock()
+			if isTrusted {
+				return checked()
+			} else if isHopeless || ctx.Err() != nil {
+				return nil, errors.New("a command failed here, and may not have elsewhere")
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}
 }
 
 func (r *Replica[State, Command, Result]) give(ctx context.Context, client *redis.Client, id int64, checked func() ([]byte, error)) error {
@@ -210,28 +244,62 @@ func (r *Replica[State, Command, Result]) collectSnapshots(ctx context.Context, 
 }
 
 func (r *Replica[State, Command, Result]) settleDoubts(ctx context.Context, m *membership) {
-	for ctx.Err() == nil {
+	for members := 0; ctx.Err() == nil; {
 		r.lock.Lock()
 		l, view, asked := r.machine.Ledger, r.view, r.machine.Ledger.question()
-		m.isSettling = len(asked.FailedAt) > 0
+		m.isSettling, members = len(asked.FailedAt) > 0, max(members, r.viewSize)
 		r.lock.Unlock()
 		if len(asked.FailedAt) == 0 {
 			return
 		}
-		payload, _ := json.Marshal(asked)
-		remains := true
-		if outcomes, err := m.asking.Do(ctx, "CALL", r.group, payload, "VIEW", view).Slice(); err == nil {
-			r.change(func() {
-				if l.settle(asked, outcomes) {
-					m.replaceable = l
-				}
-				_, remains = l.Doubts[asked.FailedAt[0]]
-			})
-		}
-		if remains {
+		if !r.ask(ctx, m, l, asked, view, members) {
 			time.Sleep(retryAfter)
 		}
 	}
+}
+
+// ask returns whether it has settled anything.
+func (r *Replica[State, Command, Result]) ask(ctx context.Context, m *membership, l *ledger, asked question, view string, members int) bool {
+	payload, _ := json.Marshal(asked)
+	outcomes, err := m.asking.Do(ctx, "CALL", r.group, payload, "VIEW", view).Slice()
+	if err != nil {
+		return false
+	}
+	var note []byte
+	judged := map[uint64]string{}
+	r.change(func() {
+		heard := replies(outcomes)
+		found := l.judge(asked, heard, members)
+		loss := l.loss(found, heard)
+		if l.mayRejoin(found, r.me, heard, members) {
+			m.replaceable = l
+		}
+		if loss != "" && !r.acceptsLoss {
+			if r.view == view {
+				r.loss = mayBeLost + loss
+			}
+			return
+		} else if r.loss = ""; found.needsNote {
+			note, _ = encode(l.noteOf(found.shared, loss != ""))
+		}
+		for _, position := range found.shared {
+			if found.yielding == "" {
+				judged[position] = l.Doubts[position]
+			}
+		}
+	})
+	if note != nil && m.asking.Do(ctx, "SEND", r.group, note, "VIEW", view).Err() != nil {
+		return false
+	}
+	r.change(func() {
+		for position, why := range judged {
+			if why != "" && l.Doubts[position] == why {
+				l.settle(position)
+			}
+		}
+		r.acceptsLoss = r.acceptsLoss && l.hasOldDoubts()
+	})
+	return len(judged) > 0
 }
 
 func epochOf(view string) string {

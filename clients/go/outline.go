@@ -1,77 +1,68 @@
 package viewsync
 
-// What a value holds, in a form that later changes to it leave alone. It shows whether a copy is faithful.
+// What a value holds, in a form that later changes to it leave alone. It shows what a copy lacks.
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/fnv"
+	"hash/maphash"
 	"maps"
 	"math"
 	"reflect"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
+	"unicode/utf8"
 )
 
 // As deep as encoding/json reads.
 const mostDepth = 10_000
 
-// A place is a hash of the fields, keys and indexes that lead to a value. Snapshots store places, so it may never change.
-type place uint64
+var (
+	timeType = reflect.TypeFor[time.Time]()
+	hashSeed = maphash.MakeSeed()
+)
 
-func (p place) number(n uint64) place {
-	mixed := uint64(p)*0x100000001b3 + n + 1
-	for range 3 {
-		mixed = (mixed ^ mixed>>31) * 0x9e3779b97f4a7c15
-	}
-	return place(mixed)
+// A place is the way to a value from the root, which has no parent.
+type place struct {
+	parent *place
+	step   string
+	isKey  bool
+	hash   uint64
 }
 
-func (p place) text(s string) place {
-	hash := fnv.New64a()
-	hash.Write([]byte(s))
-	return p.number(hash.Sum64())
+func (p *place) part(step string, isKey bool) *place {
+	return &place{p, step, isKey, mix(mix(p.hash, step), isKey)}
 }
 
-// Patches put back what JSON loses.
-type patches struct {
-	// For each pointer, map or slice that is in several places, those places.
-	Links [][]place `json:"links,omitempty"`
-	// NaN and the infinities.
-	Numbers map[place]string `json:"numbers,omitempty"`
+func mix[T comparable](hash uint64, value T) uint64 {
+	return maphash.Comparable(hashSeed, [2]uint64{hash, maphash.Comparable(hashSeed, value)})
 }
 
-func (p patches) apply(root any) {
-	if p.Links == nil && p.Numbers == nil {
-		return
-	}
-	kept := map[place]*reflect.Value{}
-	for _, link := range p.Links {
-		first := new(reflect.Value)
-		for _, at := range link {
-			kept[at] = first
+// within finds the place's own patch in that of the whole value, and adds it if need be.
+func (p *place) within(whole **patch) *patch {
+	if p.parent == nil {
+		if *whole == nil {
+			*whole = &patch{}
 		}
+		return *whole
 	}
-	walker{edits: true, visit: func(v reflect.Value, at place) {
-		if text, has := p.Numbers[at]; has && v.CanFloat() {
-			number, _ := strconv.ParseFloat(text, 64)
-			v.SetFloat(number)
-		} else if first := kept[at]; first != nil && first.IsValid() {
-			v.Set(first.Convert(v.Type()))
-		} else if first != nil {
-			*first = reflect.ValueOf(v.Interface())
-		}
-	}}.walk(reflect.ValueOf(root), 0, 0)
-}
-
-func (p patches) clearNumbers(root any) {
-	zeros := maps.Clone(p.Numbers)
-	for at := range zeros {
-		zeros[at] = "0"
+	outer := p.parent.within(whole)
+	table := &outer.Parts
+	if p.isKey {
+		table = &outer.Keys
 	}
-	patches{Numbers: zeros}.apply(root)
+	if *table == nil {
+		*table = map[string]*patch{}
+	}
+	if (*table)[p.step] == nil {
+		(*table)[p.step] = &patch{}
+	}
+	return (*table)[p.step]
 }
 
 // The memory that a pointer, a map or a slice refers to.
@@ -81,52 +72,169 @@ type span struct {
 	of          reflect.Type
 }
 
+// The level counts the pointers that lead to a value within its place.
+type holder struct {
+	at    *place
+	level int
+}
+
 type outline struct {
-	patches
+	// All that JSON loses, and only NaN and the infinities.
+	patch, numbers *patch
+	// A string that is not UTF-8, if there is any.
+	badText string
 	// Of every value, with its place.
-	sum place
+	sum   uint64
+	spans map[span][]holder
 	// Memory that is shared in a way that no link restores.
 	overlap error
 }
 
+// outlineOf takes a pointer to the value.
 func outlineOf(root any) *outline {
-	o, spans := &outline{}, map[span][]place{}
-	walker{visit: func(v reflect.Value, at place) {
-		o.sum += content(v, at)
-		if v.CanFloat() && (math.IsNaN(v.Float()) || math.IsInf(v.Float(), 0)) {
-			if o.Numbers == nil {
-				o.Numbers = map[place]string{}
-			}
-			o.Numbers[at] = fmt.Sprint(v.Float())
-		} else if size := sizeBehind(v); size > 0 {
-			memory := span{v.Pointer(), size, v.Kind(), v.Type().Elem()}
-			spans[memory] = append(spans[memory], at)
-		}
-	}}.walk(reflect.ValueOf(root), 0, 0)
+	o := &outline{spans: map[span][]holder{}}
+	o.add(reflect.ValueOf(root).Elem(), &place{}, 0, 0)
 	var end uintptr
-	for _, memory := range slices.SortedFunc(maps.Keys(spans), func(a, b span) int { return cmp.Compare(a.start, b.start) }) {
+	links := 0
+	for _, memory := range slices.SortedFunc(maps.Keys(o.spans), func(a, b span) int { return cmp.Compare(a.start, b.start) }) {
 		if memory.start < end {
-			o.overlap = fmt.Errorf("viewsync: a %v of %v points into another value: keep an index or a copy", memory.kind, memory.of)
+			o.overlap = fmt.Errorf("a %v of %v points into another value: keep an index or a copy", memory.kind, memory.of)
 		}
-		if end = memory.start + memory.size; len(spans[memory]) > 1 {
-			o.Links = append(o.Links, spans[memory])
+		if end = memory.start + memory.size; len(o.spans[memory]) > 1 {
+			links++
+			for _, it := range o.spans[memory] {
+				p := it.at.within(&o.patch)
+				p.Links = append(p.Links, make([]int, max(0, it.level+1-len(p.Links)))...)
+				p.Links[it.level], p.Slice = links, memory.kind == reflect.Slice && it.level == 0
+			}
 		}
 	}
+	o.spans = nil
 	return o
 }
 
-var errChanged = errors.New("viewsync: JSON would change a value: look for text that is not UTF-8, " +
-	"a time in a zone with summer time, a pointer to nil, or a MarshalJSON that leaves something out")
+// A copy can be read, but is not the same as the value.
+var errChanged = errors.New("viewsync: JSON would change a value")
 
-// checkCopy makes sure that the data, with the outline's patches, gives back the value that was outlined.
+// checkCopy makes sure that the data, with the outline's patch, gives back the value that was outlined.
 func checkCopy[T any](live *outline, data []byte) error {
-	return cmp.Or(live.overlap, guarded(func() error {
-		copied, err := decode[T](data, live.patches)
-		if err == nil && outlineOf(&copied).sum != live.sum {
-			return errChanged
-		}
+	copied, err := decode[T](data, nil)
+	if err != nil {
 		return err
+	}
+	err = cmp.Or(live.overlap, guarded(func() error {
+		if err := live.patch.apply(&copied); err != nil || outlineOf(&copied).sum == live.sum {
+			return err
+		}
+		return errors.New("look for a key with a time that is not in UTC, a pointer to nil, or a MarshalJSON that leaves something out")
 	}))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errChanged, err)
+	}
+	return nil
+}
+
+func (o *outline) add(v reflect.Value, at *place, level, depth int) {
+	if depth > mostDepth {
+		panic("JSON cannot carry a value that contains itself")
+	}
+	o.note(v, at, level)
+	switch v.Kind() {
+	case reflect.Pointer:
+		if !v.IsNil() {
+			o.add(v.Elem(), at, level+1, depth+1)
+		}
+	case reflect.Array, reflect.Slice:
+		for i := 0; i < v.Len() && !isBytes(v.Type()); i++ {
+			o.add(v.Index(i), at.part(strconv.Itoa(i), false), 0, depth+1)
+		}
+	case reflect.Struct:
+		for _, field := range fieldsOf(v.Type()) {
+			part, within := v.Field(field.index), at.part(field.step, false)
+			if !field.isFlattened {
+				o.add(part, within, 0, depth+1)
+			} else if o.note(part, within, 0); reflect.Indirect(part).IsValid() {
+				o.add(reflect.Indirect(part), at, level, depth+1)
+			}
+			if field.omitsEmpty && part.Kind() == reflect.Slice && part.Len() == 0 && !part.IsNil() {
+				within.within(&o.patch).Empty = true
+			}
+		}
+	case reflect.Map:
+		isWritable := isKey(v.Type().Key()) // or else it is within a type that has its own JSON
+		for key, item := range v.Seq2() {
+			// A key must be found again, so it must come back equal by ==, which sees more than its parts do.
+			hash := mix(at.hash, key.Interface())
+			step := strconv.FormatUint(hash, 36)
+			if o.sum += hash; isWritable {
+				step = keyText(key)
+			}
+			o.add(key, at.part(step, true), 0, depth+1)
+			o.add(item, at.part(step, false), 0, depth+1)
+		}
+	}
+}
+
+// note takes in what a value holds apart from its parts.
+func (o *outline) note(v reflect.Value, at *place, level int) {
+	if size := sizeBehind(v); size > 0 {
+		memory := span{v.Pointer(), size, v.Kind(), v.Type().Elem()}
+		o.spans[memory] = append(o.spans[memory], holder{at, level})
+	}
+	switch kind := v.Kind(); {
+	case v.CanInt():
+		o.sum += mix(at.hash, v.Int())
+	case v.CanUint():
+		o.sum += mix(at.hash, v.Uint())
+	case v.CanFloat() && (math.IsNaN(v.Float()) || math.IsInf(v.Float(), 0)):
+		number := fmt.Sprint(v.Float())
+		at.within(&o.patch).Number, at.within(&o.numbers).Number = number, number
+		o.sum += mix(at.hash, number)
+	case v.CanFloat():
+		if o.sum += mix(at.hash, math.Float64bits(v.Float())); v.Float() == 0 && math.Signbit(v.Float()) {
+			at.within(&o.patch).Number = "-0" // which omitempty drops
+		}
+	case kind == reflect.Bool:
+		o.sum += mix(at.hash, v.Bool())
+	case kind == reflect.String:
+		if o.sum += mix(at.hash, v.String()); !utf8.ValidString(v.String()) {
+			o.badText, at.within(&o.patch).Text = v.String(), []byte(v.String())
+		}
+	case isBytes(v.Type()):
+		o.noteBytes(v, at)
+	case v.Type() == timeType:
+		o.noteTime(v.Interface().(time.Time), at)
+	case kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice:
+		o.sum += mix(at.hash, v.IsNil())
+	default:
+		o.sum += at.hash
+	}
+}
+
+func (o *outline) noteBytes(v reflect.Value, at *place) {
+	if o.sum += mix(mix(at.hash, v.IsNil()), string(v.Bytes())); !hasOwnJSON(v.Type()) {
+		return
+	}
+	if raw, is := reflect.TypeAssert[json.RawMessage](v); is {
+		if written, _ := encode(raw); bytes.Equal(written, raw) {
+			return
+		}
+	}
+	p := at.within(&o.patch)
+	p.Bytes, p.Nil, p.Empty = bytes.Clone(v.Bytes()), v.IsNil(), !v.IsNil() && v.Len() == 0
+}
+
+func (o *outline) noteTime(moment time.Time, at *place) {
+	name, offset := moment.Zone()
+	start, end := moment.ZoneBounds()
+	if zone := moment.Location(); zone == time.Local {
+		at.within(&o.patch).Zone = "Local"
+	} else if !start.IsZero() || !end.IsZero() {
+		at.within(&o.patch).Zone = zone.String()
+	} else if zone != time.UTC {
+		at.within(&o.patch).OffsetName = &name
+	}
+	o.sum += mix(mix(at.hash, name), [4]int64{moment.Unix(), int64(moment.Nanosecond()), int64(offset), end.Unix()})
 }
 
 func sizeBehind(v reflect.Value) uintptr {
@@ -141,74 +249,31 @@ func sizeBehind(v reflect.Value) uintptr {
 	return 0
 }
 
-// content hashes what a value holds apart from its parts.
-func content(v reflect.Value, at place) place {
-	switch {
-	case v.CanInt():
-		return at.number(uint64(v.Int()))
-	case v.CanUint():
-		return at.number(v.Uint())
-	case v.CanFloat() && v.Float() != 0 && !math.IsNaN(v.Float()):
-		return at.number(math.Float64bits(v.Float()))
-	case v.Kind() == reflect.String:
-		return at.text(v.String())
-	case v.Kind() == reflect.Bool && v.Bool():
-		return at.number(1)
-	case isBytes(v.Type()) && !hasOwnJSON(v.Type()):
-		return at.text(string(v.Bytes()))
-	case v.Type() == reflect.TypeFor[time.Time]():
-		moment := v.Interface().(time.Time)
-		_, offset := moment.Zone()
-		if _, end := moment.ZoneBounds(); !end.IsZero() && moment.Location() != time.Local {
-			at = at.text("its zone's offset changes")
-		}
-		return at.number(uint64(moment.Unix())).number(uint64(moment.Nanosecond())).number(uint64(offset))
-	}
-	return at
-}
-
 func isBytes(t reflect.Type) bool {
 	return t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8
 }
 
-// A walker visits a value, and then each of its parts.
-type walker struct {
-	visit func(reflect.Value, place)
-	// Whether visit sets values.
-	edits bool
+// A field that JSON carries.
+type field struct {
+	index                   int
+	step                    string
+	isFlattened, omitsEmpty bool
 }
 
-func (w walker) walk(v reflect.Value, at place, depth int) {
-	if depth > mostDepth {
-		panic("JSON cannot carry a value that contains itself")
+var knownFields sync.Map
+
+func fieldsOf(t reflect.Type) (fields []field) {
+	if known, has := knownFields.Load(t); has {
+		return known.([]field)
 	}
-	w.visit(v, at)
-	switch v.Kind() {
-	case reflect.Pointer:
-		if !v.IsNil() {
-			w.walk(v.Elem(), at.number(0), depth+1)
-		}
-	case reflect.Array, reflect.Slice:
-		for i := 0; i < v.Len() && !isBytes(v.Type()); i++ {
-			w.walk(v.Index(i), at.number(uint64(i)), depth+1)
-		}
-	case reflect.Struct:
-		for i := range v.NumField() {
-			if field := v.Type().Field(i); isCarried(field) {
-				w.walk(v.Field(i), at.text(field.Name), depth+1)
+	for it := range t.Fields() {
+		if step, inner := nameInJSON(it); isCarried(it) {
+			if inner != nil {
+				step = "," + step // No name in JSON has a comma.
 			}
-		}
-	case reflect.Map:
-		var within place
-		keys := walker{visit: func(v reflect.Value, at place) { within += content(v, at) }}
-		item := reflect.New(v.Type().Elem()).Elem()
-		for entry := v.MapRange(); entry.Next(); {
-			within = 0
-			keys.walk(entry.Key(), at, depth+1)
-			item.SetIterValue(entry)
-			if w.walk(item, within, depth+1); w.edits {
-				v.SetMapIndex(entry.Key(), item)
-			}
+			fields = append(fields, field{it.Index[0], step, inner != nil, omitsEmpty(it)})
 		}
 	}
+	knownFields.Store(t, fields)
+	return fields
 }

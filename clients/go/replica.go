@@ -54,10 +54,13 @@ type Replica[State, Command, Result any] struct {
 	machine machine[State, Command, Result]
 	// The snapshot so far.
 	arriving []byte
-	view     string
+	view, me string
 	viewSize int
 	// Why it cannot send, if it cannot.
 	problem, viewProblem error
+	// What no member could restore, and so halts the group; and whether the application has begun to repair that.
+	loss        string
+	acceptsLoss bool
 	// Closed and replaced when the view changes, or whether it can send or answer.
 	changed chan struct{}
 	// The calls that are waiting, by number. None is below `oldest`.
@@ -110,10 +113,10 @@ func (r *Replica[State, Command, Result]) connect() *redis.Client {
 
 // Execute has every member apply the command once, and returns its result when they all have.
 func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command Command) (result Result, err error) {
-	encoded, err := encode(&command)
+	encoded, err := encodeText(&command)
 	if err == nil {
-		// Every member applies a copy, so it does not matter what the command shares.
-		err = checkCopy[Command](&outline{sum: outlineOf(&command).sum}, encoded)
+		// Every member applies what the JSON says, as this one does, so it need only be readable.
+		_, err = decode[Command](encoded, nil)
 	}
 	if err != nil {
 		return result, err
@@ -124,7 +127,7 @@ func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command C
 	} else if answer.Error != "" {
 		return result, fmt.Errorf("%w: %s", ErrRejected, answer.Error)
 	}
-	return decode[Result](answer.Result, patches{})
+	return decode[Result](answer.Result, nil)
 }
 
 // Read looks at a state that has every command which was answered before this call, at any member.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,11 +29,14 @@ func isAdmitted() bool {
 	return client.Ping(context.Background()).Err() == nil
 }
 
+// It stands for a fault of the machine.
+var isBroken atomic.Bool
+
 func add(lines *[]string, line string) (int, error) {
 	if line == "" {
 		return 0, errors.New("an empty line")
 	}
-	if line == "panic" {
+	if line == "panic" || line == "fragile" && isBroken.Load() {
 		return len((*lines)[len(*lines)]), nil
 	}
 	*lines = append(*lines, line)
@@ -164,15 +168,39 @@ func TestAPanicIsARejectionAlsoWhenTheLogIsReplayed(t *testing.T) {
 	}
 }
 
+func TestAConfirmedCommandThatPanicsAtAReplayHaltsTheGroupAndStaysInItsLog(t *testing.T) {
+	ctx, replica, restart := start(t, "order = 'total'\ndurable = true")
+	defer isBroken.Store(false)
+	for _, isCured := range []bool{true, false} {
+		expect(t, errorOf(replica.Execute(ctx, "kept")), nil)
+		sold, err := replica.Execute(ctx, "fragile")
+		expect(t, err, nil)
+		isBroken.Store(true)
+		for _, signal := range []os.Signal{os.Kill, syscall.SIGTERM} {
+			restart(signal)
+			expect(t, replica.Read(DespiteHalt(ctx), func([]string) {}), nil)
+			expect(t, replica.Read(ctx, func([]string) {}), ErrHalted)
+		}
+		if isBroken.Store(!isCured); isCured {
+			restart(os.Kill)
+		} else {
+			expect(t, replica.Resume(ctx), nil)
+		}
+		if count, err := replica.Execute(ctx, "next"); err != nil || (count > sold) != isCured {
+			t.Fatal(isCured, count, err)
+		}
+	}
+}
+
 func TestNoAnswerOutlivesALoss(t *testing.T) {
-	m := machine[[]string, string, int]{initial: []byte("[]"), apply: add}
+	m := machine[[]string, string, int]{initial: snapshot{State: []byte("[]")}, apply: add}
 	expect(t, m.reset(), nil)
 	command := []byte(`{"client": "a", "number": 1, "command": "line"}`)
 	m.deliver(command)
 	m.Ledger.enter("2", "may-have-lost")
 	m.deliver([]byte(`{"client": "b", "resume": "2"}`))
 	if _, again := m.deliver(command); !again.Halted || m.Ledger.Halted || len(m.State) != 1 {
-		t.Fatal(again, m.snapshot)
+		t.Fatal(again, m.State)
 	}
 }
 
@@ -190,7 +218,7 @@ func TestAGroupWithoutTotalOrderIsSentNothing(t *testing.T) {
 }
 
 func TestARepeatGetsTheFirstAnswerEvenAfterASnapshotAndAStaleOneNone(t *testing.T) {
-	m := machine[[]string, string, int]{initial: []byte("[]"), apply: add}
+	m := machine[[]string, string, int]{initial: snapshot{State: []byte("[]")}, apply: add}
 	expect(t, m.reset(), nil)
 	deliver := func(client string, number, oldest uint64) string {
 		payload, _ := json.Marshal(message{Client: client, Number: number, Oldest: oldest, Command: []byte(`"line"`)})
@@ -200,7 +228,7 @@ func TestARepeatGetsTheFirstAnswerEvenAfterASnapshotAndAStaleOneNone(t *testing.
 		return "-"
 	}
 	told := deliver("a", 2, 1) + deliver("a", 1, 1) + deliver("idle", 1, 1) + deliver("a", 2, 1)
-	data, _ := json.Marshal(&m.snapshot)
+	data, _ := m.capture()()
 	expect(t, m.restore(data), nil)
 	told += deliver("a", 1, 1) + deliver("a", 4, 4) + deliver("a", 3, 1)
 	for client := range mostSessions - 1 {

@@ -33,7 +33,7 @@ func (c typeCheck) check(t reflect.Type) error {
 	}
 	switch t.Kind() {
 	case reflect.Map:
-		if key := reflect.Zero(t.Key()); !key.CanInt() && !key.CanUint() && key.Kind() != reflect.String && !isTextKey(t.Key()) {
+		if !isKey(t.Key()) {
 			return fmt.Errorf("viewsync: JSON cannot carry the keys of a %v: use strings or integers", t)
 		}
 		return c.check(t.Elem())
@@ -50,13 +50,8 @@ func (c typeCheck) check(t reflect.Type) error {
 // JSON puts the fields of an embedded struct beside those of the outer one, so they share `names`.
 func (c typeCheck) checkFields(t reflect.Type, names map[string]bool) (err error) {
 	for field := range t.Fields() {
-		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-		inner := field.Type
-		if inner.Kind() == reflect.Pointer {
-			inner = inner.Elem()
-		}
-		isFlattened := field.Anonymous && name == "" && inner.Kind() == reflect.Struct
-		if name = cmp.Or(name, field.Name); isFlattened {
+		name, inner := nameInJSON(field)
+		if inner != nil {
 			name = inner.String()
 		}
 		switch {
@@ -66,16 +61,33 @@ func (c typeCheck) checkFields(t reflect.Type, names map[string]bool) (err error
 			return fmt.Errorf(`viewsync: JSON would leave out %v.%s: export it, without json:"-"`, t, field.Name)
 		case names[name]:
 			return fmt.Errorf("viewsync: JSON would confuse %v.%s with another field of that name: give it a json tag", t, field.Name)
-		case c.isState && field.Type.Kind() == reflect.Map && strings.Contains(options, "omitempty"):
+		case c.isState && field.Type.Kind() == reflect.Map && omitsEmpty(field):
 			return fmt.Errorf("viewsync: JSON would turn an empty %v.%s into nil: take omitempty off it", t, field.Name)
 		}
-		if names[name] = true; isFlattened {
+		if names[name] = true; inner != nil {
 			err = cmp.Or(err, c.checkFields(inner, names))
 		} else {
 			err = cmp.Or(err, c.check(field.Type))
 		}
 	}
 	return err
+}
+
+// nameInJSON also gives the type of an embedded struct, if JSON has its fields in place of the name.
+func nameInJSON(field reflect.StructField) (name string, flattened reflect.Type) {
+	name, _, _ = strings.Cut(field.Tag.Get("json"), ",")
+	inner := field.Type
+	if inner.Kind() == reflect.Pointer {
+		inner = inner.Elem()
+	}
+	if field.Anonymous && name == "" && inner.Kind() == reflect.Struct {
+		flattened = inner
+	}
+	return cmp.Or(name, field.Name), flattened
+}
+
+func omitsEmpty(field reflect.StructField) bool {
+	return strings.Contains(field.Tag.Get("json"), ",omitempty")
 }
 
 func isCarried(field reflect.StructField) bool {
@@ -90,7 +102,10 @@ func hasOwnJSON(t reflect.Type) bool {
 	return (has[json.Marshaler](t) || has[encoding.TextMarshaler](t)) && (has[json.Unmarshaler](t) || has[encoding.TextUnmarshaler](t))
 }
 
-func isTextKey(t reflect.Type) bool {
+func isKey(t reflect.Type) bool {
+	if key := reflect.Zero(t); key.CanInt() || key.CanUint() || key.Kind() == reflect.String {
+		return true
+	}
 	return t.Implements(reflect.TypeFor[encoding.TextMarshaler]()) && has[encoding.TextUnmarshaler](t)
 }
 

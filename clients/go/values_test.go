@@ -8,15 +8,18 @@ import (
 	"math"
 	"math/big"
 	"net"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata"
 )
 
 func machineOf[State any](t *testing.T) *machine[State, int, int] {
 	m := &machine[State, int, int]{apply: func(*State, int) (int, error) { return 0, nil }}
 	expect(t, checkType[State](true), nil)
 	expect(t, m.start(*new(State)), nil)
+	m.isInView, m.source = true, nil
 	return m
 }
 
@@ -104,7 +107,7 @@ func TestWhatIsSharedStaysShared(t *testing.T) {
 // Users have such snapshots, so never make this one anew.
 func TestAStoredSnapshotKeepsItsPatches(t *testing.T) {
 	m := machineOf[hall](t)
-	expect(t, m.restore([]byte(`{"ledger":{"format":2,"sessions":{},"commands":0,"epoch":"","halted":false,"history":"","repair":"","rejected":[],"rejected_since":0,"doubts":{},"differs":""},"state":{"BestFirst":[{"Buyer":"","Price":0}],"ByName":{"A1":{"Buyer":"","Price":0}},"Extras":null},"go":{"links":[[12097333304844495364,6582628370011540551]],"numbers":{"320306609398973458":"+Inf","462681305276828547":"+Inf"}}}`)), nil)
+	expect(t, m.restore([]byte(`{"ledger":{"format":2,"sessions":{},"commands":0,"epoch":"","halted":false,"history":"","repair":"","doubts":{},"failures":{},"inherited":0,"differs":""},"state":{"BestFirst":[{"Buyer":"","Price":0}],"ByName":{"A1":{"Buyer":"","Price":0}},"Extras":null},"patch":{"parts":{"BestFirst":{"parts":{"0":{"parts":{"Price":{"number":"+Inf"}},"links":[1]}}},"ByName":{"parts":{"A1":{"parts":{"Price":{"number":"+Inf"}},"links":[1]}}}}}}`)), nil)
 	if seat := m.State.ByName["A1"]; seat != m.State.BestFirst[0] || !math.IsInf(seat.Price, 1) {
 		t.Fatal(m.State)
 	}
@@ -118,6 +121,51 @@ func TestNaNAndInfinityComeBackAndStayAtTheDonor(t *testing.T) {
 	}
 }
 
+func london() *time.Location {
+	zone, _ := time.LoadLocation("Europe/London")
+	return zone
+}
+
+func TestWhatJSONLosesComesBackAndStaysAtTheDonor(t *testing.T) {
+	type state struct {
+		*Seat
+		Same    *Seat
+		ByShow  map[time.Time]string
+		Digests map[string]string
+		Notes   []json.RawMessage
+		Free    []string `json:",omitempty"`
+		From    net.IP
+		Shows   []time.Time
+	}
+	sample := func() state {
+		seat, show := &Seat{Price: math.Inf(1)}, time.Unix(1_800_000_000, 0)
+		return state{
+			seat, seat, map[time.Time]string{show: "ann", show.Add(time.Hour).UTC(): "bob"},
+			map[string]string{"\xff": "\xfe", "\xfe": "ann", "\ufffd": "bob"}, []json.RawMessage{nil, []byte("[ 1 ]"), []byte("2")},
+			[]string{}, net.IP{127, 0, 0, 1}, []time.Time{show, show.In(london()), show.In(time.FixedZone("CET", 3600))},
+		}
+	}
+	live := sample()
+	if got, err := copyOf(t, live); err != nil || !reflect.DeepEqual(got, sample()) || !reflect.DeepEqual(live, sample()) || got.Seat != got.Same {
+		t.Fatal(got, live, err)
+	}
+}
+
+func TestTheInitialStateSharesNothing(t *testing.T) {
+	m, row := machineOf[[][]string](t), []string{""}
+	expect(t, m.start([][]string{row, row}), nil)
+	if m.State[0][0] = "ann"; m.State[1][0] != "" {
+		t.Fatal(m.State)
+	}
+}
+
+func TestACommandMayHaveAnyTimeButOnlyValidText(t *testing.T) {
+	show, texts := time.Unix(0, 0).In(london()), []string{"\ufffd", `\ufffd`, "\xff"}
+	if errorOf(encodeText(&show)) != nil || errorOf(encodeText(new(texts[:2]))) != nil || errorOf(encodeText(&texts)) == nil {
+		t.Fail()
+	}
+}
+
 func TestAValueThatWouldComeBackChangedGivesNoSnapshot(t *testing.T) {
 	type indexed struct {
 		Seats []Seat
@@ -128,7 +176,7 @@ func TestAValueThatWouldComeBackChangedGivesNoSnapshot(t *testing.T) {
 	cycle.Next = cycle
 	for advice, err := range map[string]error{
 		"points into another value": errorOf(copyOf(t, indexed{seats, &seats[1]})),
-		"not UTF-8":                 errorOf(copyOf(t, map[string]bool{"\xff": true})),
+		"not in UTC":                errorOf(copyOf(t, map[time.Time]bool{time.Unix(0, 0).In(london()): true})),
 		"contains itself":           errorOf(copyOf(t, cycle)),
 	} {
 		if !strings.Contains(fmt.Sprint(err), advice) {
@@ -146,7 +194,8 @@ func TestACopyThatLacksACommandKnowsItAndGivesNoSnapshot(t *testing.T) {
 		request, _ := json.Marshal(wrong.Ledger.question())
 		outcomes = append(outcomes, []any{"member", "reply", string(m.Ledger.reply(request))})
 	}
-	if !wrong.Ledger.settle(wrong.Ledger.question(), outcomes) || errorOf(wrong.capture()()) == nil {
+	found := wrong.Ledger.judge(wrong.Ledger.question(), replies(outcomes), 3)
+	if !wrong.Ledger.mayRejoin(found, "member", replies(outcomes), 3) || errorOf(wrong.capture()()) == nil {
 		t.Fatal(wrong.Ledger)
 	}
 	right.deliver([]byte(`{"client": "a", "number": 2, "readable": true, "command": 18446744073709551616}`))

@@ -7,8 +7,9 @@ import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from signal import SIGCONT, SIGHUP, SIGKILL, SIGSTOP, SIGTERM
+from typing import Any
 
 import msgspec
 import redis
@@ -18,6 +19,7 @@ from viewsync import Halted, InDoubt, Rejected, Replica, Unavailable
 from viewsync.machine import MOST_SESSIONS, Machine
 
 ORDERED = 'order = "total"\nevict_after_ms = 20000'
+DURABLE = ORDERED + "\ndurable = true"
 EVERYONE = [f"s{n}" for n in SERVERS]
 PATIENCE_S = 60
 
@@ -200,6 +202,67 @@ class WithSidecars(unittest.TestCase):
         replica, *_ = self.start(ORDERED, [failing(RecursionError()), append, append])
         self.assertEqual(replica.execute("fail", PATIENCE_S), 1)
         self.assertEqual(replica.read(dict, PATIENCE_S), {0: "fail"})
+
+    def test_members_that_fail_at_different_steps_end_with_one_state(self):
+        def failing_after(steps, error):
+            def apply(lines: dict[int, str], line: str) -> int:
+                for _ in range(steps):
+                    append(lines, line)
+                raise error
+
+            return apply
+
+        replicas = self.start(ORDERED, [failing_after(n, MemoryError()) for n in SERVERS])
+        self.assertRaises(Rejected, replicas[0].execute, "some", PATIENCE_S)
+        self.assertEqual(len({it.read(len, PATIENCE_S) for it in replicas}), 1)
+
+    def crash_and_return_with(self, replicas, apply):
+        self.fleet.signal(EVERYONE, SIGSTOP)
+        self.fleet.signal(EVERYONE, SIGKILL)
+        for replica in replicas:
+            with suppress(viewsync.NotSaved):
+                replica.close()
+        self.fleet.restart(EVERYONE, SIGKILL)
+        return [self.join(n, apply) for n in SERVERS]
+
+    def test_a_confirmed_command_that_fails_at_a_replay_halts_the_group_and_stays_in_its_log(self):
+        replicas = self.start(DURABLE)
+        replicas[0].execute("fail", PATIENCE_S)
+        replicas = self.crash_and_return_with(replicas, failing(ImportError("no rules")))
+        for replica in replicas:
+            self.assertRaisesRegex(Halted, "no rules", replica.execute, "refused", PATIENCE_S)
+            self.assertEqual(replica.read(len, PATIENCE_S, despite_halt=True), 0)
+        self.fleet.restart(EVERYONE, SIGTERM)
+        for replica in self.crash_and_return_with(replicas, append):
+            self.assertEqual(replica.read(dict, PATIENCE_S), {0: "fail"})
+
+    def test_a_rejected_command_is_rejected_at_a_replay_too(self):
+        replicas = self.start(DURABLE, [failing(MemoryError())] * 3)
+        replicas[0].execute("kept", PATIENCE_S)
+        self.assertRaises(Rejected, replicas[0].execute, "fail", PATIENCE_S)
+        for _ in range(2):
+            replicas = self.crash_and_return_with(replicas, failing(MemoryError()))
+            self.assertEqual([it.read(len, PATIENCE_S) for it in replicas], [1] * 3)
+
+    def test_a_state_that_json_would_change_outlives_a_stop_but_is_halted(self):
+        def keep(lines: dict[int, Any], line: str) -> int:
+            return append(lines, tuple(line))
+
+        replicas = self.start(ORDERED, [keep] * 3)
+        replicas[0].execute("a", PATIENCE_S)
+        self.fleet.restart(EVERYONE, SIGTERM)
+        for replica in replicas:
+            self.assertRaisesRegex(Halted, "JSON would change", replica.read, len, PATIENCE_S)
+        self.assertEqual(replicas[1].read(dict, PATIENCE_S, despite_halt=True), {0: ["a"]})
+        self.assertEqual(replicas[1].execute("b", PATIENCE_S, despite_halt=True), 2)
+        self.assertRaises(Halted, replicas[2].read, len, PATIENCE_S)
+        replicas[1].resume(PATIENCE_S)
+        self.assertEqual([it.read(len, PATIENCE_S) for it in replicas], [2] * 3)
+
+    def test_a_url_may_ask_for_decoded_responses(self):
+        self.start(ORDERED)[0].close()
+        replica = self.replicas.enter_context(Replica(url(0) + "?decode_responses=True", "seats", {}, append))
+        self.assertEqual(replica.execute("first", PATIENCE_S), 1)
 
     def test_members_that_cannot_read_a_command_stop_answering_and_say_why(self):
         def append_number(lines: dict[int, str], number: int) -> int:

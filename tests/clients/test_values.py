@@ -4,8 +4,11 @@ import math
 import unittest
 from collections import defaultdict
 from dataclasses import dataclass, field
-from datetime import UTC, datetime, timedelta, tzinfo
-from typing import Any
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from decimal import Decimal
+from enum import IntEnum, StrEnum
+from typing import Any, NamedTuple
+from zoneinfo import ZoneInfo
 
 import msgspec
 from viewsync.machine import MOST_SESSIONS, Machine
@@ -28,6 +31,22 @@ class Hall(msgspec.Struct, frozen=True):
     best: Seat | None = None
 
 
+class Status(StrEnum):
+    SOLD = "sold"
+
+
+class Tier(IntEnum):
+    STALLS = 1
+
+
+class Hold(NamedTuple):
+    buyer: str
+
+
+class Sale(msgspec.Struct, rename="camel"):
+    seat_status: str
+
+
 class SummerTime(tzinfo):
     def utcoffset(self, moment):
         return moment and timedelta(hours=3 < moment.month < 11)
@@ -38,7 +57,10 @@ def machine(state_type, initial, command_type=int):
         return None
 
     apply.__annotations__ = {"state": state_type, "command": command_type, "return": None}
-    return Machine(initial, apply)
+    made = Machine(initial, apply)
+    made.enter("", "first-start")
+    made.deliver(b'{"client": "a reader", "number": 1, "oldest": 1}')
+    return made
 
 
 def copy(annotation, value):
@@ -86,18 +108,47 @@ class Values(unittest.TestCase):
         self.assertEqual(repr(copy(dict[str, Seat], seats)), repr(seats))
         self.assertEqual(copy(list[float | None], [None, -math.inf, 1]), [None, -math.inf, 1])
 
+    def test_a_scalar_keeps_its_class_and_its_zone(self):
+        london = ZoneInfo("Europe/London")
+        repeated, skipped = datetime(2027, 10, 31, 1, 30, tzinfo=london), datetime(2027, 3, 28, 1, 30, tzinfo=london)
+        for annotation, value in [
+            (dict[str, str], {"A1": Status.SOLD, Status.SOLD: "sold"}),
+            (set[str], {Status.SOLD}),
+            (Sale, Sale(Status.SOLD)),
+            (tuple[int, float, float, Hold], (Tier.STALLS, 2**60 + 1, -0.0, Hold(Status.SOLD))),
+            (Any, {1: b"ann", 2: Decimal("1.10")}),
+            (tuple[float | None], (math.inf,)),
+            (list[datetime], [repeated, repeated.replace(fold=1), skipped]),
+            (dict[datetime, datetime], {repeated: datetime(2027, 1, 1, tzinfo=timezone(timedelta(hours=1), "CET"))}),
+        ]:
+            with self.subTest(value):
+                self.assertEqual(repr(copy(annotation, value)), repr(value))
+
+    def test_what_is_frozen_or_in_tuples_stays_one_object(self):
+        self.assertIs(*copy(list[Hold], [Hold("ann")] * 2))
+        shared = []
+        self.assertIs(*dict(copy(list[tuple[int, list[int]]], [(1, shared), (2, shared)])).values())
+
+    def test_the_initial_state_shares_nothing(self):
+        self.assertIsNot(*machine(list[list[str]], [[""]] * 2).state)
+
+    def test_a_slice_that_go_shared_is_never_changed_in_place(self):
+        first, second = machine(list[list[int]], []), machine(list[list[int]], [])
+        link = b'{"links": [1], "slice": true}'
+        first.restore(b'{"ledger": {"format": 1, "sessions": {}}, "state": [[7], [7]], "patch": {"parts": {"0": %s, "1": %s}}}' % (link, link))
+        second.restore(first.snapshot())
+        self.assertRaisesRegex(Exception, "several places", second.state[0].append, 8)
+        self.assertEqual(second.state, [[7], [7]])
+
     def test_a_value_that_would_come_back_changed_gives_no_snapshot(self):
-        marked, shared = Seat(), []
+        marked = Seat()
         marked.is_held = True
         for annotation, value in [
             (Seat, Box()),
             (Seat, marked),
-            (Any, {1: "ann"}),
             (Any, (1, 2)),
             (dict[str, int], defaultdict(int)),
             (datetime, datetime(2027, 1, 1, tzinfo=SummerTime())),
-            (tuple[float | None], (math.inf,)),
-            (list[tuple[int, list[int]]], [(1, shared), (2, shared)]),
         ]:
             with self.subTest(value):
                 self.assertRaisesRegex(ValueError, "JSON would", copy, annotation, value)

@@ -1,6 +1,7 @@
 """values.py SEED: Python and Go replicas share a group and restart, with types and values that the seed chooses.
 
 Each value must be refused by its sender, or be the same everywhere. A replica that cannot hold it must say so.
+The state also has what JSON loses: one object in several places, NaN, infinity, and times in a zone with summer time.
 """
 
 import json
@@ -10,11 +11,14 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from datetime import datetime, timedelta
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 from fleet import Fleet, until, url
 
-FIELDS, ROUNDS, COMMANDS_IN_A_ROUND = 12, 6, 15
+FIELDS, COMMANDS_IN_A_ROUND = 12, (2, 15, 28)
+RESTARTS = [(0, "go"), (0, "python"), (1, "python"), (2, "python"), (1, "python"), (2, "go"), (0, "go"), (2, "python")]
 # Python's type, Go's, and values as JSON has them.
 SCALARS = [
     ("int", "int64", [0, -1, 2**53 + 1, 2**63 - 1, -(2**63)]),
@@ -29,28 +33,70 @@ SCALARS = [
 ODD = [(1, "number", 2**64), (1, "moment", "2027-01-09T01:02:03"), (0, "moment", "2027-01-09T01:02:03.123456789Z")]
 
 PYTHON = """
-import sys, msgspec, viewsync
+import math, sys, msgspec, viewsync
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
 %s
-def apply(state: list[Value], command: Value) -> int:
-    state.append(command)
-    return len(state)
-replica = viewsync.Replica(sys.argv[1], "seats", [], apply)
+@dataclass
+class Sale:
+    value: Value
+    visits: int
+    limit: float | None
+    show: datetime
+@dataclass
+class State:
+    sales: list[Sale]
+    latest: dict[int, Sale]
+    values: dict[int, Value]
+def apply(state: State, command: Value) -> int:
+    count = len(state.sales)
+    show = datetime.fromtimestamp(1800000000, ZoneInfo("Europe/London"))
+    state.sales.append(Sale(command, 0, [math.inf, math.nan, 1.5][count %% 3], show))
+    state.latest[count %% 7], state.values[count %% 7] = state.sales[-1], command
+    for sale in state.latest.values():
+        sale.visits += 1
+        sale.show += timedelta(days=25)
+    return count + 1
+def look(state):
+    return [[it.value, it.visits, math.isinf(it.limit), math.isnan(it.limit), it.show] for it in state.sales]
+replica = viewsync.Replica(sys.argv[1], "seats", State([], {}, {}), apply)
 for line in sys.stdin:
     seconds, command = line.strip(" \\n").partition(" ")[::2]
     try:
-        found = replica.execute(msgspec.json.decode(command, type=Value), int(seconds)) if command else replica.read(list, int(seconds))
+        found = replica.execute(msgspec.json.decode(command, type=Value), int(seconds)) if command else replica.read(look, int(seconds))
     except Exception as error:
         found = repr(error)
     print(msgspec.json.encode(found).decode(), flush=True)
 """
 GO = """package main
-import ("bufio"; "context"; "encoding/json"; "os"; "slices"; "strings"; "time"; "viewsync")
+import ("bufio"; "context"; "encoding/json"; "math"; "os"; "strings"; "time"; "viewsync")
 %s
-func apply(state *[]Value, command Value) (int, error) { *state = append(*state, command); return len(*state), nil }
+type Sale struct {
+	Value Value `json:"value"`
+	Visits int `json:"visits"`
+	Limit *float64 `json:"limit"`
+	Show time.Time `json:"show"`
+}
+type State struct {
+	Sales []*Sale `json:"sales"`
+	Latest map[int]*Sale `json:"latest"`
+	Values map[int]Value `json:"values"`
+}
+var london, _ = time.LoadLocation("Europe/London")
+func apply(state *State, command Value) (int, error) {
+	count := len(state.Sales)
+	state.Sales = append(state.Sales, &Sale{command, 0, new([]float64{math.Inf(1), math.NaN(), 1.5}[count%%3]), time.Unix(1800000000, 0).In(london)})
+	state.Latest[count%%7], state.Values[count%%7] = state.Sales[count], command
+	for _, sale := range state.Latest { sale.Visits, sale.Show = sale.Visits+1, sale.Show.AddDate(0, 0, 25) }
+	return count + 1, nil
+}
+func look(state State) (found [][]any) {
+	for _, it := range state.Sales { found = append(found, []any{it.Value, it.Visits, math.IsInf(*it.Limit, 1), math.IsNaN(*it.Limit), it.Show}) }
+	return found
+}
 func main() {
-	replica, err := viewsync.Join(os.Args[1], "seats", nil, apply)
+	replica, err := viewsync.Join(os.Args[1], "seats", State{nil, map[int]*Sale{}, map[int]Value{}}, apply)
 	if err != nil { panic(err) }
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		seconds, text, hasCommand := strings.Cut(strings.TrimSpace(lines.Text()), " ")
@@ -59,7 +105,7 @@ func main() {
 		var found any
 		var command Value
 		if !hasCommand {
-			err = replica.Read(ctx, func(state []Value) { found = slices.Clone(state) })
+			err = replica.Read(ctx, func(state State) { found = look(state) })
 		} else if err = json.Unmarshal([]byte(text), &command); err == nil {
 			found, err = replica.Execute(ctx, command)
 		}
@@ -124,8 +170,8 @@ with tempfile.TemporaryDirectory() as name, Fleet('order = "total"\nevict_after_
     shutil.copy(client / "go.sum", folder)
     subprocess.run(["go", "build", "-buildvcs=false", "-o", "app"], cwd=folder, check=True)
 
-    def start(server):
-        program = [sys.executable, folder / "app.py"] if server else [folder / "app"]
+    def start(server, is_go):
+        program = [folder / "app"] if is_go else [sys.executable, folder / "app.py"]
         fleet.processes[f"app{server}"] = subprocess.Popen(
             [*program, url(server)],
             stdin=subprocess.PIPE,
@@ -140,22 +186,33 @@ with tempfile.TemporaryDirectory() as name, Fleet('order = "total"\nevict_after_
         app.stdin.flush()
         return json.loads(app.stdout.readline())
 
+    def check(server):
+        found = ask(server)
+        assert isinstance(found, list) and plain([it[0] for it in found]) == plain(sent), (server, found, sent)
+        for n, (_, *rest) in enumerate(found):
+            visits = min(7, len(sent) - n)
+            show = datetime.fromtimestamp(1800000000, ZoneInfo("Europe/London")) + timedelta(days=25 * visits)
+            assert rest == [visits, n % 3 == 0, n % 3 == 1, show.isoformat().replace("+00:00", "Z")], (server, n, rest)
+
+    # The group turns from Go to Python and back, so that each language must load from itself and from the other.
+    is_go, sent = [True] * 3, []
     for server in range(3):
-        start(server)
-    sent = []
-    for turn in range(ROUNDS):
-        for server in dice.choices(range(3), k=COMMANDS_IN_A_ROUND):
-            sent.append(make(nils=server == 0))
+        start(server, True)
+    for restarted, language in RESTARTS:
+        for server in dice.choices(range(3), k=dice.choice(COMMANDS_IN_A_ROUND)):
+            sent.append(make(nils=is_go[server]))
             assert (told := ask(server, sent[-1])) == len(sent), (told, sent[-1])
-        fleet.processes[f"app{turn % 3}"].kill()
-        start(turn % 3)
+        check(restarted)
+        fleet.processes[f"app{restarted}"].kill()
+        is_go[restarted] = language == "go"
+        start(restarted, is_go[restarted])
         for server in range(3):
-            assert plain(found := ask(server)) == plain(sent), (server, found, sent)
+            check(server)
 
     sender, field, value = ODD[int(sys.argv[1]) % len(ODD)]
     sent.append(make(nils=False) | {field: value})
     assert (told := ask(sender, sent[-1])) == len(sent), told
-    assert plain(ask(sender)) == plain(sent)
+    check(sender)
     assert isinstance(told := ask(1 - sender, seconds=1), str), told
     log = fleet.path / f"app{1 - sender}.log"
     until(lambda: "cannot read a command" in log.read_text())

@@ -1,13 +1,19 @@
-"""What replicas keep beside the application's state: answers, halts, repairs and rejections.
+"""What replicas keep beside the application's state: answers, halts, repairs and failures.
 
 Messages and the ledger are JSON, and the Go client's are the same. A client of 0.2.0 ignores and drops the fields
 that it lacks, so none of those may decide whether a command is applied.
 """
 
+import secrets
+from hashlib import sha256
+
 from msgspec import Raw, Struct
 
 MOST_SESSIONS = 1024
-MOST_REJECTIONS = 1024
+MOST_FAILURES = 1024
+UNREADABLE = "it cannot read a command that another replica sent"
+DELIBERATE = "apply itself raised"
+OWN_COPY = " (only in copy "
 NOTHING = Raw()
 
 
@@ -23,6 +29,8 @@ class Message(Struct, omit_defaults=True):
     readable: bool = False  # its sender could read the command
     repair: str = ""  # the history in which the repair began, as far as its sender knows
     review: bool = False  # asks whether this halt has been repaired
+    failed: dict[int, str] = {}  # a note for the log: these commands failed at every member, with errors of these digests
+    halts: bool = False  # they may have been answered before a recovery
 
 
 class Answer(Struct, omit_defaults=True):
@@ -47,9 +55,10 @@ class Ledger(Struct):
     halted: bool = False
     history: str = ""  # the epoch since which nothing has been lost
     repair: str = ""  # the history in which the repair of this halt began
-    rejected: list[int] = []  # the positions of all rejections after `rejected_since`
-    rejected_since: int = 0
     doubts: dict[int, str] = {}  # why commands failed here that may not have failed elsewhere, by position
+    failures: dict[int, str] = {}  # digests of the latest doubts that the group turned out to share
+    noted: set[int] = set()  # the doubts that a note has named
+    inherited: int = 0  # how many commands this copy had when it last came into a view from outside
     differs: str = ""  # why this copy is known to lack a command
 
     def enter(self, epoch: str, origin: str) -> None:
@@ -57,11 +66,14 @@ class Ledger(Struct):
         if epoch != self.epoch and origin != "nothing-lost":
             self.history = epoch
         if epoch != self.epoch and origin == "may-have-lost":
-            self.halted = True
-            # What was lost, or its repair, may overrule any answer from before.
-            for session in self.sessions.values():
-                session.answers = dict.fromkeys(session.answers, Answer(halted=True))
+            self._halt()
         self.epoch = epoch
+
+    def _halt(self) -> None:
+        self.halted = True
+        # What was lost, or its repair, may overrule any answer from before.
+        for session in self.sessions.values():
+            session.answers = dict.fromkeys(session.answers, Answer(halted=True))
 
     def admits(self, message: Message) -> bool:
         """Follows a halt's repair, and says whether the message gets past the halt."""
@@ -98,11 +110,50 @@ class Ledger(Struct):
         newer = sum(session.used_at > position for session in self.sessions.values())
         return history == self.history and newer + members <= MOST_SESSIONS
 
-    def reject(self, error: str) -> Answer:
-        self.rejected.append(self.commands)
-        if len(self.rejected) > MOST_REJECTIONS:
-            self.rejected_since = self.rejected.pop(0)
-        return Answer(error=error)
+    def trusted(self) -> int:
+        """How many commands come before the first doubt."""
+        return min(self.doubts, default=self.commands + 1) - 1
 
-    def has_applied(self, position: int) -> bool:
-        return self.rejected_since < position <= self.commands and position not in self.rejected
+    def has_old_doubts(self) -> bool:
+        return self.trusted() < self.inherited
+
+    def may_be_lost(self, position: int) -> bool:
+        """Whether a command that fails at every member now may have succeeded when it was sent."""
+        return position <= self.inherited and position not in self.noted and not self.doubts[position].startswith(DELIBERATE)
+
+    def fails_anew_each_time(self) -> bool:
+        """Whether the first doubt is one that all have had, and that would leave each reader of the log with its own state."""
+        return (first := self.trusted() + 1) in self.noted and OWN_COPY in self.doubts[first]
+
+    def failure(self, position: int) -> str | None:
+        """The same at two copies only if the command left both in the same state."""
+        return _digest(self.doubts[position]) if position in self.doubts else self.failures.get(position)
+
+    def note_of(self, positions: list[int], *, halts: bool) -> Message:
+        return Message("note", 0, 0, failed={at: self._error(at) for at in positions}, halts=halts)
+
+    def take_note(self, message: Message) -> None:
+        self.noted.update(at for at, error in message.failed.items() if at in self.doubts and self._error(at) == error)
+        if message.halts:
+            self._halt()
+
+    def _error(self, position: int) -> str:
+        return _digest(self.doubts[position].partition(OWN_COPY)[0])
+
+    def distrust(self, why: str) -> None:
+        self.doubts[self.commands] = f"a snapshot changed the state: {why} {self.doubts.get(self.commands, '')}".strip()
+        self.noted.discard(self.commands)
+
+    def settle(self, position: int) -> None:
+        self.failures[position] = _digest(self.doubts.pop(position))
+        self.noted.discard(position)
+        if len(self.failures) > MOST_FAILURES:
+            del self.failures[min(self.failures)]
+
+
+def unlike_any_other(why: str) -> str:
+    return f"{why}{OWN_COPY}{secrets.token_hex(8)})"
+
+
+def _digest(why: str) -> str:
+    return "unread" if why.startswith(UNREADABLE) else sha256(why.encode()).hexdigest()[:16]

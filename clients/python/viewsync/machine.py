@@ -9,28 +9,44 @@ from typing import Generic, TypeVar, get_type_hints
 from msgspec import DecodeError, Raw, Struct, json, structs
 
 from .codec import Codec
-from .ledger import NOTHING, Answer, Ledger, Message
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
-from .outline import Outline, Patches
+from .ledger import DELIBERATE, UNREADABLE, Answer, Ledger, Message, unlike_any_other
+from .outline import Changed, Outline
+from .patch import Patch, SharedSliceError, patched
 
 State = TypeVar("State")
 Command = TypeVar("Command")
 Result = TypeVar("Result")
 
-# A snapshot has the first format, which a client of 0.2.0 reads, unless it has numbers that JSON lacks.
-FORMAT, FORMAT_WITH_NUMBERS = 1, 2
+# A snapshot has the first format, which a client of 0.2.0 reads, unless its JSON alone would mislead that client.
+FORMAT, SECOND_FORMAT = 1, 2
 
 # These can come from the process or its machine, however deterministic `apply` is.
-MAY_BE_LOCAL = MemoryError, OSError, RecursionError, ImportError, SystemError, SystemExit, KeyboardInterrupt
+MAY_BE_LOCAL = MemoryError, OSError, RecursionError, ImportError, SystemError, SystemExit, KeyboardInterrupt, SharedSliceError
 
 log = logging.getLogger("viewsync")
+
+
+class Step(Struct, omit_defaults=True):
+    """A message, or else a view."""
+
+    message: bytes = b""
+    epoch: str = ""
+    origin: str = ""
+
+
+class Source(Struct):
+    """What a copy was made from. With no snapshot, that is the initial state."""
+
+    snapshot: bytes = b""
+    steps: list[Step] = []
 
 
 class Snapshot(Struct, omit_defaults=True):
     ledger: Raw
     state: Raw
-    python: Patches | None = None
-    go: Raw = NOTHING  # its patches
+    patch: Patch | None = None
+    source: Source | None = None  # stands for all the rest, so that its reader runs the commands itself
 
 
 class Machine(Generic[State, Command, Result]):
@@ -39,25 +55,65 @@ class Machine(Generic[State, Command, Result]):
         if len(names) != 3 or hints.keys() != set(names):
             raise TypeError("annotate apply(state, command) and its result: the types say how to read JSON")
         self._states, self.commands, self.results = (Codec(hints[it], is_state=it == names[0]) for it in names)
-        self._initial, self._apply = (Raw(json.encode(initial)), Outline("state", initial).patches()), apply
+        # The initial state is what its JSON says, so `[[""] * 2] * 3` is three rows.
+        self._initial = Raw(json.encode(initial)), Outline("state", initial).patch_of_numbers()
+        self._apply, self.is_in_view = apply, False
         self.repair_seen = ""  # the ledger's `repair`, which this remembers for it through a loss
         self.reset()
-        self.snapshot()
+        self._capture_state()()
 
     def reset(self) -> None:
         self.state = self._read_state(*self._initial)
-        self.ledger = Ledger(FORMAT, {})
+        self.ledger, self.is_in_view = Ledger(FORMAT, {}), False
+        self.source: Source | None = Source()  # kept until the group goes on
 
     def capture(self) -> Callable[[], bytes]:
-        """Takes a snapshot. The function checks and returns it, and may run while the machine goes on."""
+        """Takes a snapshot. The function checks and returns it, and may run while the machine goes on.
+
+        A copy that is in doubt, or that JSON would change, gives its source while it has that. Without one, the caller
+        holds the snapshot back until its doubts are settled, unless it is in no view, where nobody can be asked.
+        """
+        if self.source:
+            return self._state_or(Source(self.source.snapshot, self.source.steps.copy()))
+        if self.is_in_view:
+            return self._capture_state()
+        try:
+            data = self._capture_state()()
+        except Changed as error:
+            # The group may have no other copy. Any other will replace this one, and if there is none, it is halted.
+            log.error("a group that starts from this snapshot will be halted: %s", error)
+            self.state = self._read_state(Raw(json.encode(self.state)), Outline("state", self.state).patch_of_numbers())
+            self.ledger.distrust(str(error))
+            return self._capture_state()
+        return lambda: data
+
+    def _state_or(self, source: Source) -> Callable[[], bytes]:
+        def written() -> bytes:
+            return json.encode(Snapshot(Raw(json.encode(Ledger(SECOND_FORMAT, {}))), Raw(b"null"), source=source))
+
+        first = written
+        with suppress(Exception):
+            first = written if self.ledger.doubts and not self.ledger.fails_anew_each_time() else self._capture_state()
+
+        def either() -> bytes:
+            with suppress(Exception):
+                return first()
+            return written()
+
+        return either
+
+    def _capture_state(self) -> Callable[[], bytes]:
         if self.ledger.differs:
             raise ValueError(self.ledger.differs)
         state, live = Raw(json.encode(self.state)), Outline("state", self.state)
-        ledger = Raw(json.encode(structs.replace(self.ledger, format=FORMAT_WITH_NUMBERS if live.numbers else FORMAT)))
+        written = SECOND_FORMAT if live.numbers or self.ledger.doubts else FORMAT
+        ledger = Raw(json.encode(structs.replace(self.ledger, format=written)))
 
         def checked() -> bytes:
-            live.check_copy(Outline("state", self._read_state(state, live.patches())))
-            return json.encode(Snapshot(ledger, state, live.patches()))
+            copy = self._states.decode(state, lacks_numbers=bool(live.numbers))
+            if patch := live.patch_for(Outline("state", copy)):
+                live.check_copy(Outline("state", patched(copy, patch, {})))
+            return json.encode(Snapshot(ledger, state, patch))
 
         return checked
 
@@ -65,25 +121,39 @@ class Machine(Generic[State, Command, Result]):
         return self.capture()()
 
     def restore(self, data: bytes) -> None:
+        self._load(data)
+        self.source = Source(data)
+
+    def _load(self, data: bytes) -> None:
         snapshot = json.decode(data, type=Snapshot)
         # From a copy, since its answers would otherwise keep all of `data` alive.
         ledger = json.decode(snapshot.ledger.copy(), type=Ledger)
-        if ledger.format not in (FORMAT, FORMAT_WITH_NUMBERS):
+        if ledger.format not in (FORMAT, SECOND_FORMAT):
             raise DecodeError(f"a snapshot has format {ledger.format}: upgrade this client")
-        if snapshot.go:
-            raise DecodeError("only Go can restore a Go replica's shared objects, NaN or infinity")
+        if snapshot.source:
+            self.reset()
+            if snapshot.source.snapshot:
+                self._load(snapshot.source.snapshot)
+            for step in snapshot.source.steps:
+                if step.epoch:
+                    self.ledger.enter(step.epoch, step.origin)
+                else:
+                    self.deliver(step.message)
+            return
         if "history" not in json.decode(snapshot.ledger, type=dict[str, Raw]):  # as 0.2.0 wrote it
-            ledger.history, ledger.rejected_since = ledger.epoch, ledger.commands
-        self.state, self.ledger = self._read_state(snapshot.state, snapshot.python), ledger
+            ledger.history = ledger.epoch
+        self.state, self.ledger = self._read_state(snapshot.state, snapshot.patch), ledger
         self.repair_seen = self.repair_seen or ledger.repair
 
-    def _read_state(self, data: Raw, patches: Patches | None) -> State:
-        state: State = self._states.decode(data, lacks_numbers=bool(patches and patches.numbers))
-        if patches:
-            Outline("state", state).patch(patches)
+    def _read_state(self, data: Raw, patch: Patch | None) -> State:
+        state: State = patched(self._states.decode(data, lacks_numbers=bool(patch)), patch, {})
         return state
 
     def enter(self, epoch: str, origin: str) -> None:
+        if not self.is_in_view:
+            self.is_in_view, self.ledger.inherited = True, self.ledger.commands
+        if self.source and epoch != self.ledger.epoch:
+            self.source.steps.append(Step(epoch=epoch, origin=origin))
         self.ledger.enter(epoch, origin)
         if not self.ledger.halted:
             self.repair_seen = ""
@@ -94,6 +164,12 @@ class Machine(Generic[State, Command, Result]):
         except (DecodeError, UnicodeError, RecursionError):
             log.warning("ignored a message that is not a replica's")
             return None
+        if self.is_in_view and (message.command or not self.ledger.doubts):
+            self.source = None
+        if self.source and (message.command or message.resume or message.review or message.failed):
+            self.source.steps.append(Step(payload))
+        if message.failed:
+            self.ledger.take_note(message)
         is_admitted = self.ledger.admits(message)
         ends_repair = message.resume if is_admitted else message.review
         self.repair_seen = "" if ends_repair else self.repair_seen or self.ledger.repair
@@ -111,19 +187,23 @@ class Machine(Generic[State, Command, Result]):
         try:
             command = self.commands.decode(message.command)
         except BaseException as error:
-            ledger.doubts[ledger.commands] = describe(error)
-            if message.readable and not ledger.differs:
-                ledger.differs = f"it cannot read a command that another replica could: {describe(error)}"
-            return ledger.reject(describe(error))
+            why = ledger.doubts[ledger.commands] = f"{UNREADABLE}: {describe(error)}"
+            if message.readable:
+                ledger.differs = ledger.differs or why
+            return Answer(error=describe(error))
         stage = ""
         try:
             result = self._apply(self.state, command)
             stage = "the command was applied, but JSON cannot carry its result: "
             return Answer(encode("result", result))
         except BaseException as error:
-            if isinstance(error, MAY_BE_LOCAL):
+            if isinstance(error, MemoryError):  # which can strike each member at another step
+                ledger.doubts[ledger.commands] = unlike_any_other(describe(error))
+            elif type(error) is PermissionError and error.errno is None:  # which the system would have set
+                ledger.doubts[ledger.commands] = f"{DELIBERATE} {describe(error)}"
+            elif isinstance(error, MAY_BE_LOCAL):
                 ledger.doubts[ledger.commands] = describe(error)
-            return ledger.reject(stage + describe(error))
+            return Answer(error=stage + describe(error))
 
 
 def encode(name: str, value: object) -> Raw:

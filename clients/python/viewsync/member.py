@@ -19,6 +19,7 @@ POLL_MS = 200
 REJOIN_AFTER_S = 0.1
 RETRY_AFTER_S = 0.05
 HALTED = "commands may have been lost: repair the state with despite_halt=True, and call resume"
+MAY_BE_LOST = "restart the replicas if that can cure this, or else repair the state with despite_halt=True and call resume"
 
 
 class Member:
@@ -36,12 +37,14 @@ class Member:
         self.view = b""
         self.size = 0  # of the view
         self.problem = "it has not joined yet"  # why it cannot send, if it cannot
-        self._view_problem = ""
+        self._me, self._view_problem = b"", ""
         self._parts: list[bytes] = []
         self._giving: dict[int, Future[None]] = {}  # by the snapshot's id
         self._latest: int | None = None  # the snapshot that would be the saved one, if it left now
         self._refusal = ""  # why the latest snapshot could not be made
         self._replaceable: Ledger | None = None
+        self.loss = ""  # what no member could restore, and so halts the group
+        self.accepts_loss = False  # the application has begun to repair that
         self._settler: threading.Thread | None = None
         self.unsaved: BaseException | None = None  # why the sidecar lacks the state that this member last had
         self.closing = threading.Event()
@@ -62,6 +65,7 @@ class Member:
                 log.warning("joins %s again: %s", self._group, problem)
             with self.changed:
                 self.view, self.problem, logged, self._giving, self._refusal = b"", problem, problem, {}, ""
+                self._machine.is_in_view = False
                 self.changed.notify_all()
             self.closing.wait(REJOIN_AFTER_S)
         for sidecar in self._sidecar, self._asking:
@@ -85,7 +89,7 @@ class Member:
                     self._handle(connection, kind, fields)
                 self.changed.notify_all()
                 if self.view and self._replaceable is self._machine.ledger:
-                    raise ValueError(self._machine.ledger.differs)
+                    raise ValueError(self._machine.ledger.differs or "a command failed at each member in another way")
                 if self.view and self._machine.ledger.doubts and not self._settler:
                     self._settler = threading.Thread(target=self._settle_doubts, daemon=True)
                     self._settler.start()
@@ -101,15 +105,16 @@ class Member:
     def _health(self) -> list[str]:
         if failure := self._machine.ledger.differs or self._refusal:
             return ["FAILING", failure[:400]]
-        return ["HALTED", HALTED] if self._machine.ledger.halted else ["SERVING"]
+        return ["HALTED", self.loss[:400] or HALTED] if self.loss or self._machine.ledger.halted else ["SERVING"]
 
     def _handle(self, connection: Any, kind: bytes, fields: list[Any]) -> None:
         match kind:
             case b"message" | b"replay":
                 if answered := self._machine.deliver(fields[1]):
                     self._on_answer(*answered)
+                    self.loss = "" if answered[0].failed else self.loss
             case b"view":
-                self.view, _me, origin, members, order, *_ = fields
+                self.view, self._me, origin, members, order, *_ = fields
                 self.size, self.unsaved = len(members), None
                 self._machine.enter(self.view.decode().partition("#")[0], origin.decode())
                 unordered = f'the fleet file must say groups.{self._group}.order = "total"'
@@ -121,6 +126,7 @@ class Member:
             case b"excluded":
                 self.problem = "it has lost its place in the group"
                 self.unsaved = self._latest = None
+                self._machine.is_in_view = False
             case b"reset":
                 self._parts = []
                 self._machine.reset()
@@ -134,7 +140,7 @@ class Member:
                 self._latest, self._giving[fields[0]] = fields[0], given
                 try:
                     # From another thread, so that this member does not fall behind.
-                    giving = fields[0], self._machine.capture(), given
+                    giving = fields[0], self._capture(), given
                     threading.Thread(target=self._give, args=giving, daemon=True).start()
                 except BaseException as error:
                     given.set_exception(error)
@@ -142,6 +148,21 @@ class Member:
                 if reply := doubts.reply(self._machine.ledger, fields[2]):
                     with suppress(redis.ResponseError):
                         call(connection, "REPLY", self._group, fields[0], reply)
+
+    def _capture(self) -> Callable[[], bytes]:
+        """In a view, no snapshot leaves a copy that may have failed alone: its readers would seem to have failed too."""
+        machine, checked = self._machine, self._machine.capture()
+        ledger, position = machine.ledger, machine.ledger.commands
+
+        def once_trusted() -> bytes:
+            with self.changed:
+                while ledger.trusted() < position and ledger.trusted() + 1 not in ledger.noted:
+                    if ledger.differs or ledger is not machine.ledger or not machine.is_in_view:
+                        raise ValueError("a command failed here, and may not have elsewhere")
+                    self.changed.wait()
+            return checked()
+
+        return once_trusted if machine.is_in_view and ledger.doubts and not machine.source else checked
 
     def _give(self, snapshot: int, checked: Callable[[], bytes], given: Future[None]) -> None:
         try:
@@ -168,18 +189,35 @@ class Member:
                     call(connection, "SNAPSHOT", self._group, snapshot, "ABORT")
 
     def _settle_doubts(self) -> None:
+        members = 0
         while True:
             with self.changed:
                 ledger, view = self._machine.ledger, self.view
                 if not (ledger.doubts and view):
-                    self._settler = None
-                    return
-                asked = doubts.question(ledger)
-            with suppress(redis.RedisError, DecodeError):
-                outcomes = self._asking.call("CALL", self._group, json.encode(asked), "VIEW", view)
-                with self.changed:
-                    if doubts.settle(ledger, asked, outcomes):
-                        self._replaceable = ledger
+                    self._settler, self.loss, self.accepts_loss = None, "", False
                     self.changed.notify_all()
+                    return
+                asked, members = doubts.question(ledger), max(members, self.size)
+            with suppress(redis.RedisError, DecodeError):
+                self._ask(ledger, asked, view, members)
             if asked.failed_at[0] in ledger.doubts:
                 time.sleep(RETRY_AFTER_S)
+
+    def _ask(self, ledger: Ledger, asked: doubts.Question, view: bytes, members: int) -> None:
+        heard = doubts.replies(self._asking.call("CALL", self._group, json.encode(asked), "VIEW", view))
+        with self.changed:
+            shared, needs_note, yielding = verdict = doubts.judge(ledger, asked, heard, members)
+            if doubts.may_rejoin(ledger, verdict, self._me, heard, members):
+                self._replaceable = ledger
+            loss = doubts.loss(ledger, verdict, heard)
+            note, judged = ledger.note_of(shared, halts=bool(loss)), {at: ledger.doubts[at] for at in shared}
+            self.loss = f"{MAY_BE_LOST}: {loss}" if loss and not self.accepts_loss else ""
+            self.changed.notify_all()
+        if self.loss:
+            return
+        if needs_note:
+            self._asking.call("SEND", self._group, json.encode(note), "VIEW", view)
+        with self.changed:
+            for position, _ in [] if yielding else sorted(judged.items() & ledger.doubts.items()):
+                ledger.settle(position)
+            self.changed.notify_all()

@@ -1,95 +1,120 @@
-"""What a value holds, in a form that later changes to it leave alone. It shows whether a copy is faithful.
+"""What a value holds, in a form that later changes to it leave alone. It shows what a copy lacks.
 
 Values in the same position, such as the buyers of all seats, are taken together as a column. That keeps the loops
 in C, since the member waits meanwhile.
 """
 
 import math
+from bisect import bisect
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterator
 from dataclasses import fields, is_dataclass
-from datetime import date, datetime, time, timedelta
+from datetime import datetime, time
 from decimal import Decimal
-from enum import Enum
 from functools import cache, cached_property
-from itertools import chain, compress, repeat
+from itertools import accumulate, chain, compress, count, repeat
+from operator import is_
 from typing import Any
-from uuid import UUID
+from zoneinfo import ZoneInfo
 
-from msgspec import Raw, Struct
-
-SCALARS = str, int, float, bytes, type(None), Enum, Decimal, UUID, date, time, timedelta, Raw
+from .patch import SCALARS, Patch, SharedSlice, describe_scalar, key_text, member_text, offset_name, renamed_fields
 
 # A column, and a row in it.
 Cell = tuple[str, int]
-# For each row of a column: its container, and its key, index or attribute there.
-Places = Iterable[tuple[Any, Any]]
+# Finds a row's own patch within that of the whole value, and adds it if need be.
+Locate = Callable[[Patch, int], Patch]
 
 
-class Patches(Struct):
-    """What JSON loses."""
-
-    links: list[list[Cell]] = []  # for each object that is in several places, those places
-    numbers: list[tuple[Cell, str]] = []  # NaN and the infinities
+class Changed(ValueError):
+    """A copy can be read, but is not the same as the value."""
 
 
 class Outline:
     """The value must have no cycle."""
 
     def __init__(self, name: str, value: Any) -> None:
-        self._facts: dict[str, list[Any]] = {}
-        self._mutable: dict[str, list[Any]] = {}
-        self._places: dict[str, Places] = {}
-        self.numbers: list[tuple[Cell, str]] = []
-        self._pending: list[tuple[str, list[Any], Places]] = [(name, [value], [((), 0)])]
+        self._shapes: dict[str, list[Any]] = {}
+        self._scalars: dict[str, list[Any]] = {}
+        self._objects: dict[str, list[Any]] = {}  # those for which it matters whether two are one
+        self._locate: dict[str, Locate] = {}
+        self._sets: dict[str, list[Any]] = {}
+        self.numbers: list[tuple[Cell, float]] = []  # NaN and the infinities
+        self._pending: list[tuple[str, list[Any], Locate]] = []
+        self._add_all(name, [value], lambda whole, _: whole)
+
+    def _add_all(self, path: str, values: list[Any], locate: Locate) -> None:
+        self._pending.append((path, values, locate))
         while self._pending:
             self._add(*self._pending.pop())
 
-    def _add(self, path: str, values: list[Any], places: Places) -> None:
-        self._places[path] = places
+    def _add(self, path: str, values: list[Any], locate: Locate) -> None:
+        self._locate[path] = locate
         classes = set(map(type, values))
         sorts = set(map(_sort, classes))
         if len(sorts) > 1:
-            self._facts[path] = rows = list(map(_sort, map(type, values)))
-            every_place = _Listed(places)
+            self._shapes[path] = list(map(_sort, map(type, values)))
             for sort in sorts:
-                chosen = [row is sort for row in rows]
-                column = list(compress(values, chosen))
-                self._pending.append((f"{path}<{sort.__name__}>", column, compress(every_place, chosen)))
+                rows = list(compress(count(), map(is_, self._shapes[path], repeat(sort))))
+                column = list(map(values.__getitem__, rows))
+                self._pending.append((f"{path}<{sort.__module__}.{sort.__qualname__}>", column, _among(locate, rows)))
         elif sorts == {object}:
-            for row, value in enumerate(values if float in classes else ()):
-                if type(value) is float and not math.isfinite(value):
-                    values[row] = repr(value)  # since NaN does not equal itself
-                    self.numbers.append(((path, row), repr(value)))
-            self._facts[path] = list(map(_with_zone, values)) if datetime in classes else values
+            self._shapes[path], self._scalars[path] = [object, len(values)], values
+            if float in classes:
+                self.numbers += (((path, n), it) for n, it in enumerate(values) if type(it) is float and not math.isfinite(it))
         elif values:
             self._add_containers(path, values, sorts.pop())
 
     def _add_containers(self, path: str, values: list[Any], sort: type) -> None:
-        facts = self._facts[path] = [sort]
-        # A tuple that is shared must be put back whole, if it holds anything that can change.
-        nests = issubclass(sort, tuple) and set(map(_sort, set(map(type, chain.from_iterable(values))))) - {object}
-        if not _is_frozen(sort) or nests and all(values):
-            self._mutable[path] = values
-        if issubclass(sort, (set, frozenset, bytearray)):
-            facts += [it.copy() for it in values]
+        locate = self._locate[path]
+        self._shapes[path] = [sort]
+        if sort not in (tuple, frozenset):
+            self._objects[path] = values
+        if issubclass(sort, (bytearray, memoryview)):
+            self._shapes[path] += map(bytes, values)
+        elif issubclass(sort, (set, frozenset)):
+            self._sets[path] = [it.copy() for it in values]
         elif issubclass(sort, dict):
-            facts += map(len, values)
+            starts, keys = self._measure(path, values), list(chain.from_iterable(values))
             items = list(chain.from_iterable(map(dict.values, values)))
-            self._pending.append((f"{path}.keys()", list(chain.from_iterable(values)), repeat(((), 0), len(items))))
-            self._pending.append((f"{path}[]", items, ((it, key) for it in values for key in it)))
+            self._pending.append((f"{path}.keys()", keys, _within(locate, starts, "keys", lambda row: key_text(keys[row]))))
+            self._pending.append((f"{path}[]", items, _within(locate, starts, "parts", lambda row: key_text(keys[row]))))
         elif issubclass(sort, (list, tuple)):
-            facts += map(len, values)
             items = list(chain.from_iterable(values))
-            self._pending.append((f"{path}[]", items, ((it, n) for it in values for n in range(len(it)))))
+            self._pending.append((f"{path}[]", items, _within(locate, self._measure(path, values), "parts")))
         else:
+            steps = renamed_fields(sort)
             for name in _attributes(sort, values):
                 column = list(map(getattr, values, repeat(name), repeat(None)))
-                self._pending.append((f"{path}.{name}", column, zip(values, repeat(name))))
+                self._pending.append((f"{path}.{name}", column, _field(locate, steps.get(name, name))))
+
+    def _measure(self, path: str, containers: list[Any]) -> list[int]:
+        """The row at which each container's items start."""
+        starts = list(accumulate(map(len, containers), initial=0))
+        self._shapes[path].append(starts)
+        return starts
+
+    def _open_sets(self, copy: "Outline") -> None:
+        """Sorting a set is slow, so it waits until the member has gone on, and is left out where `==` says all."""
+        seen: set[str] = set()
+        while paths := self._sets.keys() & copy._sets.keys() - seen:
+            seen |= paths
+            for path in paths:
+                ours, theirs = self._sets[path], copy._sets[path]
+                if set(map(type, chain(*ours, *theirs))) not in ({str}, {int}) or ours != theirs:
+                    self._add_members(path)
+                    copy._add_members(path)
+
+    def _add_members(self, path: str) -> None:
+        if f"{path}[]" in self._locate:
+            return
+        sets = self._sets[path]
+        members = [member for it in sets for member in sorted(it, key=member_text)]
+        locate = _within(self._locate[path], self._measure(path, sets), "members", lambda row: member_text(members[row]).decode())
+        self._add_all(f"{path}[]", members, locate)
 
     @cached_property
-    def links(self) -> list[list[Cell]]:
-        columns = self._mutable
+    def _links(self) -> list[list[Cell]]:
+        columns = self._objects
         if len(set(map(id, chain(*columns.values())))) == sum(map(len, columns.values())):
             return []
         found = defaultdict(list)
@@ -98,63 +123,73 @@ class Outline:
                 found[id(value)].append((path, row))
         return [link for link in found.values() if len(link) > 1]
 
-    def patches(self) -> Patches | None:
-        return Patches(self.links, self.numbers) if self.links or self.numbers else None
+    def patch_of_numbers(self) -> Patch | None:
+        whole = Patch()
+        for (path, row), number in self.numbers:
+            describe_scalar(self._locate[path](whole, row), number, None)
+        return whole if self.numbers else None
 
-    def patch(self, patches: Patches) -> None:
-        """Puts back what JSON lost, but for a field that a later program has dropped. This outline is then out of date."""
-        paths = {path for path, _ in chain(*patches.links, dict(patches.numbers))} & self._places.keys()
-        places = {path: list(self._places[path]) for path in paths}
-        for (path, row), number in patches.numbers:
-            if path in paths:
-                _put(*places[path][row], float(number))
-        for link in patches.links:
-            rows = [(self._mutable[path][row], *places[path][row]) for path, row in link if path in paths]
-            # The copy in a tuple cannot be replaced, so it is the one to keep.
-            rows.sort(key=lambda row: not isinstance(row[1], tuple))
-            for _, container, key in rows[1:]:
-                _put(container, key, rows[0][0])
+    def patch_for(self, copy: "Outline") -> Patch | None:
+        """What a copy that has been through JSON lacks."""
+        whole = Patch()
+        for path, row in self._changes(copy):
+            describe_scalar(self._locate[path](whole, row), self._scalars[path][row], copy._scalars[path][row])
+        for number, link in enumerate(self._links, 1):
+            for path, row in link:
+                patch, cls = self._locate[path](whole, row), self._objects[path][row].__class__
+                patch.links, patch.frozen, patch.slice = [number], _is_frozen(cls), cls is SharedSlice
+        return None if whole == Patch() and not copy._links else whole
 
     def check_copy(self, copy: "Outline") -> None:
-        for path in chain(self._facts, copy._facts.keys() - self._facts.keys()):
-            if self._facts.get(path) != copy._facts.get(path):
-                raise ValueError(f"JSON would change {path}: look for a value that is not of its annotated type, a time in a "
-                                 "zone with summer time, or a NaN or an infinity in a tuple")
-        if self.links != copy.links:
-            raise ValueError("JSON would split an object that several tuples share: give each its own copy")
+        for path, _ in self._changes(copy):
+            raise Changed(f"JSON would change {path}: look for a time whose zone is no ZoneInfo or timezone")
+        if self._links != copy._links:
+            raise Changed("JSON would change which objects are in several places")
+
+    def _changes(self, copy: "Outline") -> Iterator[Cell]:
+        self._open_sets(copy)
+        for path in chain(self._shapes, copy._shapes.keys() - self._shapes.keys()):
+            if self._shapes.get(path) != copy._shapes.get(path):
+                raise Changed(f"JSON would change {path}: look for a value that is not of its annotated type")
+        for path, ours in self._scalars.items():
+            theirs, classes = copy._scalars[path], list(map(type, ours))
+            if {datetime, time, Decimal}.intersection(classes) or classes != list(map(type, theirs)) or ours != theirs:
+                yield from ((path, row) for row, it in enumerate(ours) if _exactly(it) != _exactly(theirs[row]))
 
 
-def _put(container: Any, key: Any, value: Any) -> None:
-    if isinstance(container, (dict, list)):
-        container[key] = value
-    elif isinstance(container, Struct):
-        getattr(type(container), key).__set__(container, value)
-    elif not isinstance(container, tuple):
-        object.__setattr__(container, key, value)
+def _among(locate: Locate, rows: list[int]) -> Locate:
+    return lambda whole, row: locate(whole, rows[row])
 
 
-class _Listed:
-    """Places that can be gone through more than once, and cost nothing until then."""
+def _field(locate: Locate, step: str) -> Locate:
+    return lambda whole, row: locate(whole, row).parts.setdefault(step, Patch())
 
-    def __init__(self, places: Places) -> None:
-        self._places = places
 
-    def __iter__(self) -> Any:
-        self._places = list(self._places)
-        yield from self._places
+def _within(locate: Locate, starts: list[int], table: str, step: Callable[[int], str] | None = None) -> Locate:
+    def find(whole: Patch, row: int) -> Patch:
+        container = bisect(starts, row) - 1
+        patches: dict[str, Patch] = getattr(locate(whole, container), table)
+        return patches.setdefault(step(row) if step else str(row - starts[container]), Patch())
+
+    return find
 
 
 @cache
 def _sort(cls: type) -> type:
-    """Scalars are all of one sort, since 0 may stand where the annotation says float."""
-    return object if issubclass(cls, SCALARS) else cls
+    """Scalars are all of one sort, since a patch can turn any into another."""
+    return object if issubclass(cls, SCALARS) else list if cls is SharedSlice else cls
 
 
-def _with_zone(value: Any) -> Any:
-    """A zone with summer time has no offset of its own, and comes back as one that has."""
-    return (value, value.tzinfo.utcoffset(None)) if isinstance(value, datetime) and value.tzinfo else value
+def _exactly(value: Any) -> tuple[Any, ...]:
+    """All that a program can tell of a scalar, since `==` overlooks classes and zones, and fails for NaN."""
+    if isinstance(value, (datetime, time)):
+        zone = value.tzinfo
+        rules = zone.key if isinstance(zone, ZoneInfo) else zone and zone.utcoffset(None)
+        return type(value), value.isoformat(), value.fold, rules, offset_name(value)
+    return type(value), repr(value) if isinstance(value, (float, Decimal)) else value
 
 
+@cache
 def _is_frozen(cls: type) -> bool:
     settings = getattr(cls, "__dataclass_params__", None) or getattr(cls, "__struct_config__", None)
     return issubclass(cls, (tuple, frozenset)) or bool(settings and settings.frozen)

@@ -25,6 +25,7 @@ REPAIR_BYTES = 50  # what naming its repair can add to a message
 NOT_SENT = ("REFUSED", "FULL", "NOGROUP")
 UNREPAIRED = "no repair has begun since the latest loss: repair from the start with despite_halt=True, and call resume"
 FORGOTTEN = "the group may have lost its record of this call"
+UNCONFIRMED = "it is asking the other replicas whether its state was restored rightly"
 FORKED = "this replica belongs to the process that made it: make one after the fork"
 
 
@@ -122,12 +123,13 @@ class Replica(Generic[State, Command, Result]):
 
     def _hear(self, message: Message, answer: Answer) -> None:
         ledger = self._machine.ledger
+        is_halted = ledger.halted or ledger.has_old_doubts()
         if message.client == self._client:
             if message.number in self._open:
                 self._open[message.number] = answer, ledger
-            if message.despite_halt and ledger.halted:
+            if message.despite_halt and is_halted:
                 self._repair = self._repair or ledger.history
-        if not ledger.halted and not self._member.problem:
+        if not is_halted and not self._member.problem:
             self._repair = ""
 
     def _begin(self, timeout: float) -> float:
@@ -156,7 +158,11 @@ class Replica(Generic[State, Command, Result]):
         has_effect, is_in_doubt = bool(message.command or message.resume), False
         while True:
             with member.changed:
-                member.changed.wait_for(lambda: member.closing.is_set() or not self._obstacle(message), left(deadline))
+                while self._obstacle(message) and left(deadline) and not member.closing.is_set():
+                    if member.loss and not (message.despite_halt or message.review):
+                        raise (InDoubt if is_in_doubt else Halted)(member.loss)
+                    member.accepts_loss |= bool(member.loss) and not inspects(message)
+                    member.changed.wait(left(deadline))
                 if (obstacle := self._obstacle(message)) or not left(deadline):
                     raise (InDoubt if is_in_doubt else Unavailable)(obstacle or problem)
                 view, ledger, payload = member.view, self._machine.ledger, self._encode(message)
@@ -183,7 +189,10 @@ class Replica(Generic[State, Command, Result]):
     def _obstacle(self, message: Message) -> str:
         if self._member.closing.is_set():
             return "the replica is closed"
-        return self._member.problem or ("" if inspects(message) else self._machine.ledger.differs)
+        if self._member.problem or inspects(message):
+            return self._member.problem
+        ledger = self._machine.ledger
+        return ledger.differs or (UNCONFIRMED if ledger.has_old_doubts() else "")
 
     def _encode(self, message: Message) -> bytes:
         if message.despite_halt or message.review:

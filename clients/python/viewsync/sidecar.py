@@ -1,9 +1,12 @@
 """Connections to the sidecar."""
 
+import os
+import sys
 import time
 from collections import deque
 from contextlib import suppress
 from typing import Any
+from weakref import WeakSet
 
 import redis
 from redis.backoff import NoBackoff
@@ -11,6 +14,19 @@ from redis.retry import Retry
 
 MAX_PAYLOAD_BYTES = 256 << 10
 CONNECT_WITHIN_S = 5.0
+MOST_IDLE = 256  # of a sidecar's 2,048 places
+
+_connections: WeakSet[Any] = WeakSet()
+
+
+def _let_go() -> None:
+    """A forked process that outlived its parent would otherwise keep the parent's place in the group."""
+    for connection in list(_connections):
+        connection.disconnect()  # In another process, redis-py closes the socket without shutting it down.
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_let_go)
 
 
 class Sidecar:
@@ -23,11 +39,15 @@ class Sidecar:
             socket_connect_timeout=CONNECT_WITHIN_S,
             **({} if url.startswith("unix:") else {"socket_keepalive": True}),
         )
+        # The application may share its URL with a client of its own, but events are bytes.
+        self._settings.connection_kwargs.update(decode_responses=False, encoding="utf-8")
         # In place of redis-py's pool, which connects without regard to a call's time.
         self._idle: deque[Any] = deque()
 
     def connection(self) -> Any:
-        return self._settings.connection_class(**self._settings.connection_kwargs)
+        connection = self._settings.connection_class(**self._settings.connection_kwargs)
+        _connections.add(connection)
+        return connection
 
     def call(self, *command: str | int | bytes, timeout: float | None = None) -> Any:
         began, connection = time.monotonic(), self._take()
@@ -38,10 +58,16 @@ class Sidecar:
             left = None if timeout is None else max(0, began + timeout - time.monotonic())
             reply = call(connection, *command, timeout=left)
         except redis.ResponseError:
-            self._idle.append(connection)
+            self._put_back(connection)
             raise
-        self._idle.append(connection)
+        self._put_back(connection)
         return reply
+
+    def _put_back(self, connection: Any) -> None:
+        if len(self._idle) < MOST_IDLE:
+            self._idle.append(connection)
+        else:
+            connection.disconnect()
 
     def _take(self) -> Any:
         with suppress(IndexError):
