@@ -1,17 +1,18 @@
 //! `viewsync-cache backup`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufWriter, ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use viewsync::Name;
-use viewsync_ops::{Client, GroupOverview, Health, Overview, few, print_line, size};
+use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
 
+use crate::coverage::Entries;
 use crate::fetch::Fetch;
-use crate::file::{Header, Reader, Record, Writer};
+use crate::file::{Header, Held, Lineage, Reader, Record, Writer};
 use crate::target::Target;
 
 /// The arguments of `backup`.
@@ -29,7 +30,8 @@ impl Backup {
     /// After an error, any earlier file is as it was.
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, shown) = (self.target.client()?, self.file.display());
-        let (groups, lacks) = self.choose(&client).await?;
+        let mut survey = client.survey().await;
+        let (groups, lacks) = self.choose(&client, &mut survey).await?;
         let will_not_replace = || format!("will not replace {shown}");
         let earlier = self.check_earlier(&client, &groups).with_context(will_not_replace)?;
         let path = self.file.canonicalize().or_else(|_| std::path::absolute(&self.file))?;
@@ -42,7 +44,7 @@ impl Backup {
         let header = Header::new(client.fleet().cluster().clone(), now_ms, lacks.clone());
         let mut writer = Writer::new(BufWriter::new(&draft), &header)?;
         for group in &groups {
-            let (name, copied) = (&group.group, copy(&client, group, &mut writer).await);
+            let (name, copied) = (&group.group, copy(&client, &survey, group, &mut writer).await);
             let is_halted =
                 copied.with_context(|| format!("cannot copy {name}, so nothing was written"))?;
             ensure!(
@@ -53,6 +55,11 @@ impl Backup {
         }
         writer.finish().and_then(|()| draft.as_file().sync_all()).with_context(cannot_write)?;
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
+        let (earlier, held_before) = earlier.unzip();
+        for (name, before) in held_before.iter().flatten() {
+            self.check_lineage(name, before, &held[name], draft.path())
+                .with_context(will_not_replace)?;
+        }
         ensure!(
             self.earlier().with_context(will_not_replace)?.map(|it| it.header) == earlier,
             "will not replace {shown}, since it has changed while this backup was taken"
@@ -79,12 +86,12 @@ impl Backup {
         }
     }
 
-    /// Returns the header of the backup that a copy of these groups would replace, if there is one.
+    /// Describes the backup that a copy of these groups would replace, if there is one.
     fn check_earlier(
         &self,
         client: &Client,
         groups: &[GroupOverview],
-    ) -> anyhow::Result<Option<Header>> {
+    ) -> anyhow::Result<Option<(Header, BTreeMap<Name, Held>)>> {
         let Some(earlier) = self.earlier()? else { return Ok(None) };
         let (header, held) =
             earlier.check().context("cannot tell what it has, so give another name")?;
@@ -98,13 +105,40 @@ impl Backup {
             dropped.is_empty(),
             "it has {dropped}, which the new backup would lack: give another name"
         );
-        Ok(Some(header))
+        Ok(Some((header, held)))
+    }
+
+    /// Only where no loss has come between is a missing key known to have been deleted.
+    fn check_lineage(
+        &self,
+        name: &Name,
+        before: &Held,
+        now: &Held,
+        draft: &Path,
+    ) -> anyhow::Result<()> {
+        let may_have_lost = match before.lineage.zip(now.lineage) {
+            Some((before, now)) => before != now,
+            // Release 0.2.0 does not say.
+            None => now.keys == 0 || now.lineage.is_some_and(|it| it.last_loss.0.is_some()),
+        };
+        if may_have_lost {
+            let missed = Entries::in_file(draft, name)?.keys_missed(&self.file, name)?;
+            ensure!(
+                missed == 0,
+                "{name} may have lost data since, and {missed} keys of that file are missing or \
+                 changed: restore from it, move it away, or give another name"
+            );
+        }
+        Ok(())
     }
 
     /// The groups to copy, and the names of the fleet's others.
-    async fn choose(&self, client: &Client) -> anyhow::Result<(Vec<GroupOverview>, Vec<Name>)> {
-        let mut survey = client.survey().await;
-        client.ask_for_other_layouts(&mut survey).await;
+    async fn choose(
+        &self,
+        client: &Client,
+        survey: &mut Survey,
+    ) -> anyhow::Result<(Vec<GroupOverview>, Vec<Name>)> {
+        let rosters = client.ask_for_other_layouts(survey).await;
         if let Some((server, lister)) = survey.unlisted.first_key_value() {
             ensure!(
                 !self.groups.is_empty(),
@@ -112,10 +146,18 @@ impl Backup {
                  has and this one lacks: use the newest fleet file"
             );
         }
-        let mut groups = Overview::of(client.fleet(), &survey).groups;
+        let mut groups = Overview::of(client.fleet(), survey).groups;
         let mut others = BTreeSet::from_iter(groups.iter().map(|it| it.group.clone()));
         for name in &self.groups {
             ensure!(others.contains(name), "the fleet has no group {name}");
+        }
+        let may_run = |roster: &[Name]| roster.iter().any(|it| !survey.answers.contains_key(it));
+        for (name, _) in rosters.into_iter().filter(|(_, roster)| may_run(roster)) {
+            ensure!(
+                !others.insert(name.clone()) || !self.groups.is_empty(),
+                "nothing was written, since {name} may run on silent servers, and this fleet file \
+                 lacks it: use the newest fleet file, or name the groups to copy"
+            );
         }
         others.retain(|it| !self.groups.is_empty() && !self.groups.contains(it));
         groups.retain(|it| !others.contains(&it.group));
@@ -134,13 +176,16 @@ impl Backup {
 /// Returns whether the group was halted.
 async fn copy(
     client: &Client,
+    survey: &Survey,
     group: &GroupOverview,
     to: &mut Writer<impl Write>,
 ) -> anyhow::Result<bool> {
     let app = group.agreed.as_ref().context("it has no settings")?.app.to_vec().into();
     let fetch = Fetch::begin(client, group).await?;
     let (name, is_halted) = (&group.group, fetch.first.is_halted);
-    to.write(Record::Group { name: name.clone(), app, was_halted: Some(is_halted) })?;
+    let identity = survey.primaries(name).first().context("it has no primary")?.identity;
+    let lineage = fetch.first.last_loss.map(|last_loss| Lineage { identity, last_loss });
+    to.write(Record::Group { name: name.clone(), app, was_halted: Some(is_halted), lineage })?;
     fetch.read(&format!("copying {name}"), |part| Ok(to.write(Record::Part(part))?)).await?;
     Ok(is_halted)
 }

@@ -12,11 +12,12 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use viewsync::Name;
+use viewsync::{Identity, Name};
 use viewsync_engine::Loader;
 use viewsync_store::Run;
 
 use crate::progress::Progress;
+use crate::source::LastLoss;
 
 const LABEL: &[u8] = b"viewsync-cache backup\n";
 const VERSION: u32 = 2;
@@ -56,9 +57,21 @@ pub enum Record {
         /// Whether it was halted, and so may have lacked keys. Format 1 does not say.
         #[n(2)]
         was_halted: Option<bool>,
+        /// Neither format 1 nor a server of release 0.2.0 gives it.
+        #[n(3)]
+        lineage: Option<Lineage>,
     },
     #[n(1)]
     Part(#[n(0)] ByteVec),
+}
+
+/// It stays the same for as long as a group loses nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+pub struct Lineage {
+    #[n(0)]
+    pub identity: Identity,
+    #[n(1)]
+    pub last_loss: LastLoss,
 }
 
 pub struct Writer<W> {
@@ -106,6 +119,7 @@ pub struct Held {
     pub app: Vec<u8>,
     pub keys: u64,
     pub was_halted: bool,
+    pub lineage: Option<Lineage>,
 }
 
 impl<R: Read> Reader<R> {
@@ -136,7 +150,7 @@ impl<R: Read> Reader<R> {
         let (mut groups, mut progress) = (BTreeMap::new(), Progress::new(Some(self.total_bytes)));
         let mut next = self.next()?;
         while let Some(record) = next {
-            let Record::Group { name, app, was_halted } = record else {
+            let Record::Group { name, app, was_halted, lineage } = record else {
                 bail!("it has data of no group")
             };
             let (mut loader, mut last_key, mut keys) = (Loader::default(), None, 0);
@@ -152,7 +166,7 @@ impl<R: Read> Reader<R> {
             }
             ensure!(loader.is_whole(), "its copy of {name} is not whole");
             let was_halted = was_halted == Some(true);
-            let earlier = groups.insert(name, Held { app: app.into(), keys, was_halted });
+            let earlier = groups.insert(name, Held { app: app.into(), keys, was_halted, lineage });
             ensure!(earlier.is_none(), "it has one group twice");
         }
         Ok((self.header, groups))

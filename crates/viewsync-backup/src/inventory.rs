@@ -16,6 +16,10 @@ fn digest(bytes: &[u8]) -> u128 {
     xxh3_128_with_secret(bytes, &*SECRET)
 }
 
+pub fn digest_of(edit: Edit) -> u128 {
+    digest(&minicbor::to_vec(edit).expect("writing to a Vec cannot fail"))
+}
+
 /// By the digest of each key's name.
 #[derive(Default)]
 pub struct Inventory(HashMap<u128, Value>);
@@ -44,8 +48,7 @@ impl Inventory {
     pub fn add(&mut self, edit: Edit) {
         let Some(key) = edit.key() else { return };
         let value = self.0.entry(digest(key)).or_default();
-        let encoded = minicbor::to_vec(edit).expect("writing to a Vec cannot fail");
-        value.digest = value.digest.wrapping_add(digest(&encoded));
+        value.digest = value.digest.wrapping_add(digest_of(edit));
         if let Edit::Set { deadline_ms, .. } | Edit::Deadline { deadline_ms, .. } = edit {
             value.deadline_ms = deadline_ms;
         }

@@ -6,6 +6,7 @@
 
 mod backup;
 mod connection;
+mod coverage;
 mod destination;
 mod fetch;
 mod file;

@@ -8,8 +8,9 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, bail, ensure};
 use viewsync::Name;
 use viewsync_engine::{Edit, Loader};
-use viewsync_ops::{Client, GroupOverview, duration, few, print_line};
+use viewsync_ops::{Client, GroupOverview, Health, Overview, duration, few, print_line};
 
+use crate::coverage::Entries;
 use crate::destination::{self, Destination, Destinations, share_in};
 use crate::fetch::Fetch;
 use crate::file::{Header, Held, Reader, Record};
@@ -46,7 +47,8 @@ impl Restore {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, shown) = (self.target.client()?, self.file.display());
         let unusable = || format!("cannot restore from {shown}, so nothing was changed");
-        let (header, held) = self.check_file(&client).with_context(unusable)?;
+        let (header, mut held) = self.check_file(&client).with_context(unusable)?;
+        self.pass_over_open_groups(&client, &mut held).await.with_context(unusable)?;
         let (running, new) = destination::check(&client, &held).await.with_context(unusable)?;
         let mut groups = destination::halt(&client, running, new).await?;
         let mixed = self.fill(&client, &header, &mut groups, &held).await.context(
@@ -74,6 +76,36 @@ impl Restore {
             )),
         }
         self.warn(&mixed, &doubtful)
+    }
+
+    /// A restore that was cut short while it opened its groups has left some open, and the rest halted.
+    async fn pass_over_open_groups(
+        &self,
+        client: &Client,
+        held: &mut BTreeMap<Name, Held>,
+    ) -> anyhow::Result<()> {
+        let groups =
+            Overview::of_groups(client.fleet(), &client.survey().await, held.keys()).groups;
+        let (halted, open): (Vec<_>, Vec<_>) =
+            groups.iter().filter(|it| it.has_primary).partition(|it| it.health == Health::Halted);
+        if halted.is_empty() || open.is_empty() {
+            return Ok(());
+        }
+        for group in &open {
+            let (name, mut entries) = (&group.group, Entries::default());
+            read_group(client, group, |edit| entries.add(edit)).await?;
+            if entries.keys_missed(&self.file, name)? > 0 {
+                let halted = few(halted.iter().map(|it| &it.group), usize::MAX);
+                print_line(format!(
+                    "{name} is open, and differs from the backup. You can name the halted groups alone: {halted}"
+                ));
+                return Ok(());
+            }
+        }
+        held.retain(|name, _| open.iter().all(|it| it.group != *name));
+        let open = few(open.iter().map(|it| &it.group), 8);
+        print_line(format!("left open, with every lasting key of the backup: {open}"));
+        Ok(())
     }
 
     /// Of the groups that may lack sales from before the backup.

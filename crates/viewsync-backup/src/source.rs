@@ -7,7 +7,7 @@ use std::time::Duration;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use viewsync::Name;
+use viewsync::{Epoch, Name};
 use viewsync_engine::Snapshot;
 use viewsync_ops::Operations;
 
@@ -24,7 +24,7 @@ pub enum Request {
     Next(u64),
 }
 
-#[derive(Encode, Decode)]
+#[derive(Default, Encode, Decode)]
 #[cbor(map)]
 pub struct Page {
     #[n(0)]
@@ -34,30 +34,43 @@ pub struct Page {
     /// In the first page: whether the group was halted when the snapshot was taken.
     #[n(2)]
     pub is_halted: bool,
+    /// In the first page too.
+    #[n(3)]
+    pub last_loss: Option<LastLoss>,
 }
+
+/// The latest epoch of a group that may have lost data, if any has.
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+pub struct LastLoss(#[n(0)] pub Option<Epoch>);
 
 /// The rest of each snapshot that is being read.
 #[derive(Clone, Default)]
 struct Unread(Arc<Mutex<HashMap<u64, Snapshot>>>);
 
 /// Answers `backup`. `snapshot_of` gives a group's data with every write that was confirmed before the call,
-/// and whether it is halted, or says why this server cannot.
+/// whether it is halted, and its latest epoch that may have lost data. Or it says why this server cannot.
 pub fn serve<F>(operations: &Operations, snapshot_of: impl Fn(Name) -> F + Send + Sync + 'static)
 where
-    F: Future<Output = Result<(Snapshot, bool), String>> + Send + 'static,
+    F: Future<Output = Result<(Snapshot, bool, Option<Epoch>), String>> + Send + 'static,
 {
     let (unread, snapshot_of) = (Unread::default(), Arc::new(snapshot_of));
     operations.answer_with(move |request| {
         let (unread, snapshot_of) = (unread.clone(), snapshot_of.clone());
         async move {
             let request = serde_json::from_value(request).map_err(|it| it.to_string())?;
-            let (snapshot, is_halted) = match request {
-                Request::Begin(group) => snapshot_of(group).await?,
+            let (snapshot, page) = match request {
+                Request::Begin(group) => {
+                    let (snapshot, is_halted, lost_in) = snapshot_of(group).await?;
+                    (
+                        snapshot,
+                        Page { is_halted, last_loss: Some(LastLoss(lost_in)), ..Page::default() },
+                    )
+                }
                 Request::Next(ticket) => {
-                    (unread.take(ticket).ok_or("it has dropped the snapshot")?, false)
+                    (unread.take(ticket).ok_or("it has dropped the snapshot")?, Page::default())
                 }
             };
-            let page = tokio::task::spawn_blocking(move || unread.page_of(snapshot, is_halted));
+            let page = tokio::task::spawn_blocking(move || unread.page_of(snapshot, page));
             page.await.map_err(|it| it.to_string())
         }
     });
@@ -68,10 +81,10 @@ impl Unread {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).remove(&ticket)
     }
 
-    fn page_of(self, mut snapshot: Snapshot, is_halted: bool) -> Vec<u8> {
+    fn page_of(self, mut snapshot: Snapshot, page: Page) -> Vec<u8> {
         let parts = Vec::from_iter(snapshot.by_ref().take(PARTS_PER_PAGE).map(ByteVec::from));
         let next = (parts.len() == PARTS_PER_PAGE).then(|| self.keep(snapshot));
-        minicbor::to_vec(Page { parts, next, is_halted }).expect("writing to a Vec cannot fail")
+        minicbor::to_vec(Page { parts, next, ..page }).expect("writing to a Vec cannot fail")
     }
 
     fn keep(self, rest: Snapshot) -> u64 {

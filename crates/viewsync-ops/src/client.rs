@@ -152,9 +152,9 @@ impl Client {
     }
 
     /// Fills in [`Survey::unlisted`] and [`Survey::lacking`]. This fleet's file, and those of a group's
-    /// participants, may all be from before a move.
-    pub async fn ask_for_other_layouts(&self, survey: &mut Survey) {
-        let ours = self.fleet.layout_digest();
+    /// participants, may all be from before a move. Returns each roster of the other files.
+    pub async fn ask_for_other_layouts(&self, survey: &mut Survey) -> Vec<(Name, Vec<Name>)> {
+        let (ours, mut all_rosters) = (self.fleet.layout_digest(), Vec::new());
         let mut unknown = BTreeMap::<u32, Vec<Name>>::new();
         for status in survey.answers.values().filter(|it| it.layout_digest != ours) {
             unknown.entry(status.layout_digest).or_default().push(status.server.clone());
@@ -164,8 +164,9 @@ impl Client {
             let asked = Vec::from_iter(unknown.values_mut().filter_map(Vec::pop));
             for (server, reply) in self.ask_each(&asked, Method::GET, "/layout", Bytes::new()).await
             {
-                let Layout { servers, digest, .. } =
+                let Layout { servers, digest, rosters } =
                     reply.unwrap_or_else(|why| survey.lose(server.clone(), &why));
+                all_rosters.extend(rosters);
                 let listed: BTreeSet<_> = servers.iter().collect();
                 let lacking = survey.answers.keys().filter(|it| !listed.contains(it)).cloned();
                 let lacking = Arc::new(BTreeSet::from_iter(lacking));
@@ -176,6 +177,7 @@ impl Client {
             }
             unknown.retain(|_, servers| !servers.is_empty());
         }
+        all_rosters
     }
 
     /// Every file may have been put back since a move.

@@ -56,7 +56,7 @@ const HALT_STEP: u64 = 1 << 32;
 pub(crate) struct EraId {
     /// The latest epoch that may have lost data.
     #[n(0)]
-    lost_in: Option<Epoch>,
+    pub lost_in: Option<Epoch>,
     /// Counts each `RESUME` and `HALT` since then.
     #[n(1)]
     orders: u64,

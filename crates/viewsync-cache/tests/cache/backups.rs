@@ -268,3 +268,36 @@ fn a_restore_that_is_run_again_removes_scratch_keys_and_opens_the_group() {
     run(&fleet, "restore copy --resume", true, "restored 5 keys, and kept its own 1");
     fleet.client(1).transcript(&format!("{READS}\nDBSIZE => :6"));
 }
+
+#[test]
+fn a_backup_follows_deletions_but_replaces_none_from_before_a_loss_unless_it_has_every_key() {
+    let mut fleet = running("groups.g.app.on_loss = 'carry_on'");
+    fleet.client(0).transcript(WRITES);
+    run(&fleet, "backup copy g", true, "g: 6 keys");
+    fleet.client(0).transcript("DEL queue => :1\nDEL jobs => :1");
+    run(&fleet, "backup copy g", true, "g: 4 keys");
+    fleet.destroy_states(0..3);
+    (0..3).for_each(|server| fleet.restart(server));
+    fleet.force_as_advised("g");
+    fleet.until(0..3, "members=3");
+    eventually("a sale", || fleet.client(0).say("SET seat:1 ann") == "OK");
+    fleet.client(0).transcript("SADD free 8 => :1");
+    run(&fleet, "backup copy g", false, "g may have lost data since, and 1 keys");
+    fleet.client(0).transcript("SADD free 7 => :1");
+    run(&fleet, "backup copy g", true, "g: 2 keys");
+}
+
+#[test]
+fn a_restore_that_has_opened_only_some_groups_can_be_run_again() {
+    let (old, new) = (running(""), running(""));
+    old.client(0).transcript("SET seat:1 ann => OK\nSET h:1 bob => OK");
+    run(&old, "backup copy", true, "h: 1 keys");
+    hand_over(&old, &new);
+    run(&new, "restore copy", true, "still halted: g, h");
+    run(&new, "restore copy g --resume", true, "open to clients: g.");
+    new.client(0).transcript("SET seat:2 cat => OK\nSET seat:1 eve => OK");
+    run(&new, "restore copy --resume", false, "g is not halted");
+    new.client(0).transcript("SET seat:1 ann => OK");
+    run(&new, "restore copy --resume", true, "open to clients: h.");
+    new.client(0).transcript("GET seat:2 => cat\nGET h:1 => bob");
+}
