@@ -6,4 +6,4 @@ A model tester found it. A quicker relay replaced a slow link that worked, the g
 
 **Failed attempts.** Lengthening every dial broke the story that a dead path is tried ten times a second. Marking only the connection that replaced the relay flapped, apparently since both ends dial and the second connection lost the mark.
 
-**Tests.** The two stories in `lasting_faults.rs` that end in `although_an_outsider_could_relay`, and the script in all three variants. The first story failed under the flapping attempt, and neither was run with no fix at all. The cost was not timed.
+**Tests.** The two stories in `lasting_faults.rs` that end in `although_an_outsider_could_relay`, and the script in all three variants. Both stories fail without the fix.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::registry::Registry;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use viewsync::{Configuration, Name, Server};
@@ -16,6 +16,7 @@ use crate::error::Error;
 use crate::files::Secrets;
 use crate::http::{self, Answerer, Port};
 use crate::reload::{Reloader, is_guarded};
+use crate::signals::catch_hangups;
 use crate::usage::Usage;
 use crate::vitals::Clients;
 
@@ -60,10 +61,15 @@ impl OperationsBuilder {
     /// Unless it is called on the tokio runtime that the server runs on.
     pub fn start(self) -> Result<Operations, Error> {
         let secrets = Secrets::load(&self.server.fleet())?;
-        self.start_with(secrets)
+        let hangups = self.fleet_file.is_some().then(catch_hangups).transpose()?;
+        self.start_with(secrets, hangups)
     }
 
-    pub(crate) fn start_with(self, secrets: Secrets) -> Result<Operations, Error> {
+    pub(crate) fn start_with(
+        self,
+        secrets: Secrets,
+        hangups: Option<Signal>,
+    ) -> Result<Operations, Error> {
         let OperationsBuilder { server, fleet_file, listen, application } = self;
         let fleet = server.fleet();
         let configured = fleet.server(server.name()).and_then(|spec| spec.http.as_ref());
@@ -78,7 +84,6 @@ impl OperationsBuilder {
         // A runtime of its own, so that a flood of connections or a survey of 600 servers takes no
         // turns from the protocol, and an application that hogs its runtime can still be looked at.
         let home = tokio::runtime::Handle::current();
-        let catches_hangup = fleet_file.is_some();
         let reloader = Reloader::new(
             &server,
             &home,
@@ -95,8 +100,8 @@ impl OperationsBuilder {
         let work = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
-                if catches_hangup {
-                    tokio::spawn(reload_at_each(signal(SignalKind::hangup())?, served.clone()));
+                if let Some(hangups) = hangups {
+                    tokio::spawn(reload_at_each(hangups, served.clone()));
                 }
                 if let Some(listener) = listener {
                     tokio::spawn(http::serve(listener.try_into()?, served.clone()));

@@ -25,6 +25,8 @@ pub struct Reloaded {
     pub(crate) server: Name,
     /// Of the servers, groups and settings in the file that was read, before the application prepared it.
     fingerprint: u32,
+    /// The same, of the servers' `client` addresses. Release 0.2.0 gives none.
+    client_fingerprint: Option<u32>,
     /// The [checksums](Token::checksum) of the tokens that it now demands of clients and of operators.
     #[serde(default)]
     pub token_checksums: [Option<String>; 2],
@@ -41,12 +43,11 @@ impl Reloaded {
 
     /// The same test, for many servers' answers. It goes through the fleet only once.
     pub fn agreement_with(fleet: &Fleet) -> impl Fn(&Reloaded) -> bool + Copy + use<> {
-        let ours = fingerprint(fleet);
-        move |it| it.fingerprint == ours
+        let (ours, of_clients) = (fingerprint(fleet), client_fingerprint(fleet));
+        move |it| it.fingerprint == ours && it.client_fingerprint.is_none_or(|it| it == of_clients)
     }
 }
 
-/// FNV-1a, because unlike the standard library's hash it is the same in every build.
 fn fingerprint(fleet: &Fleet) -> u32 {
     let servers = fleet.servers().iter().map(|spec| format!("{} {};", spec.name, spec.address));
     let groups = fleet.groups().iter().map(|spec| {
@@ -59,7 +60,17 @@ fn fingerprint(fleet: &Fleet) -> u32 {
         [fleet.tls_dir(), auth.client_token_file.as_deref(), auth.operator_token_file.as_deref()];
     let switches = (paths.map(|it| it.is_some()), fleet.insecure(), fleet.auto_init());
     let rest = serde_json::json!([switches, fleet.allow_plaintext(), fleet.settings()]).to_string();
-    (servers.chain(groups).chain([fleet.app().to_string(), rest]).flat_map(String::into_bytes))
+    hash(servers.chain(groups).chain([fleet.app().to_string(), rest]))
+}
+
+fn client_fingerprint(fleet: &Fleet) -> u32 {
+    hash(fleet.servers().iter().map(|it| format!("{};", it.client.as_deref().unwrap_or_default())))
+}
+
+/// FNV-1a, because unlike the standard library's hash it is the same in every build.
+fn hash(texts: impl Iterator<Item = String>) -> u32 {
+    texts
+        .flat_map(String::into_bytes)
         .fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
@@ -168,6 +179,7 @@ impl Reloader {
             cluster: file.cluster().clone(),
             server: self.server.name().clone(),
             fingerprint: fingerprint(&file),
+            client_fingerprint: Some(client_fingerprint(&file)),
             token_checksums,
             authorities: self.server.credentials().map(|it| it.authorities_digest()),
         })

@@ -14,7 +14,7 @@ use crate::logging::{LogFormat, init_logging};
 use crate::open_files;
 use crate::operations::Operations;
 use crate::output::flush_output;
-use crate::signals::{Termination, end_on_panic, end_with_parent};
+use crate::signals::{Termination, catch_hangups, end_on_panic, end_with_parent};
 
 /// The exit status of a stop that was as bad as a crash.
 const NOT_SAVED: u8 = 3;
@@ -63,6 +63,8 @@ impl ServeArgs {
         if let Err(error) = viewsync::close_sockets_before_memory() {
             tracing::warn!(%error, "cannot start viewsync-keeper, so peers would be slower to notice a crash");
         }
+        // A hangup that comes during the start is acted on afterwards.
+        let hangups = catch_hangups()?;
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
         let file = files::read_fleet(self.fleet.clone()).await?;
@@ -81,7 +83,7 @@ impl ServeArgs {
         if let Some(address) = &self.http_listen {
             operations = operations.listen(address);
         }
-        let operations = operations.start_with(secrets)?;
+        let operations = operations.start_with(secrets, Some(hangups))?;
         // The server has now read its notes, and has joined nothing yet.
         operations.prepare_again(None)?;
         tracing::info!(

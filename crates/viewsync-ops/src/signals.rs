@@ -4,6 +4,7 @@ use std::io;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::error::Error;
 use crate::output::{FLUSH_LIMIT, flush_output};
 
 /// Catches SIGTERM and SIGINT from the moment it is made, so that neither ends the process.
@@ -29,6 +30,11 @@ impl Termination {
             _ = self.interrupt.recv() => {}
         }
     }
+}
+
+/// Catches SIGHUP, which would otherwise end the process.
+pub(crate) fn catch_hangups() -> Result<Signal, Error> {
+    signal(SignalKind::hangup()).map_err(Error::io("catch signals"))
 }
 
 /// Ends this process at the first panic, in whichever task or thread. The runtime would otherwise carry
