@@ -20,7 +20,7 @@ pub fn serve(operations: &Operations) -> mpsc::UnboundedReceiver<Visit> {
                 visit(&visits, &group, GroupMember::begin_backup).await.ok_or(NOT_THE_OWNER)?;
             read.await.map_err(|why| why.to_string())?;
             let data = |member: &mut GroupMember| {
-                let (replica, summary) = (member.replica(), member.replica().summary());
+                let (summary, replica) = (member.replica().summary(), member.replica());
                 summary.is_owner.then(|| (replica.data(), summary.is_halted, replica.lost_in()))
             };
             Ok(visit(&visits, &group, data).await.ok_or(NOT_THE_OWNER)?)

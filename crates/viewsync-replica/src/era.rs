@@ -15,6 +15,8 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Epoch, Time};
 
+use crate::Replica;
+
 /// Which halt an operator's writes are meant for.
 #[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
 #[cbor(map)]
@@ -56,7 +58,7 @@ const HALT_STEP: u64 = 1 << 32;
 pub(crate) struct EraId {
     /// The latest epoch that may have lost data.
     #[n(0)]
-    pub lost_in: Option<Epoch>,
+    lost_in: Option<Epoch>,
     /// Counts each `RESUME` and `HALT` since then.
     #[n(1)]
     orders: u64,
@@ -109,6 +111,13 @@ impl Era {
 
     pub fn age(self, now: Time) -> EraAge {
         EraAge { age: self.0.age.saturating_add(now - self.1), ..self.0 }
+    }
+}
+
+impl Replica {
+    /// The group's latest epoch that may have lost data.
+    pub fn lost_in(&self) -> Option<Epoch> {
+        self.state.era.id().lost_in
     }
 }
 
