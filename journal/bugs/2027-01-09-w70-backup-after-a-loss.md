@@ -1,0 +1,11 @@
+# W70: a backup from after a loss replaced the only copy
+
+A model tester found it. A `carry_on` group lost every disk and was forced. It does not halt, so the nightly backup replaced 100 keys with none, and exited with 0.
+
+**Cause.** `backup` took "halted" for "may have lost data".
+
+**Fix.** A backup records each group's identity and last lossy epoch. If either differs from the earlier file's, that file is replaced only if the new copy has every string and member of it, apart from keys with deadlines. Release 0.2.0 records neither, so then the check is made if the group is empty or has ever had a loss. Comparing epochs was rejected on paper: a recovery that loses nothing would stop the nightly job.
+
+**Cost.** After a loss, the job fails until the old file is moved away, if any lasting key has changed. The check reads both files once more for each such group.
+
+**Tests.** `tests/bugs/operator/backup-of-a-lost-carry-on-group-replaces-the-only-copy` shows it before the fix and not after. `a_backup_follows_deletions_but_replaces_none_from_before_a_loss_unless_it_has_every_key` covers members and deadlines.
