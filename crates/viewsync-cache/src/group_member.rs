@@ -4,6 +4,7 @@
 mod health;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
 use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
-use viewsync_replica::{Config, Moment, Replica, Surroundings, Trouble};
+use viewsync_replica::{Config, Moment, Replica, SharedLongRequests, Surroundings, Trouble};
 
 use crate::fleet_clocks::FleetClocks;
 use crate::metrics::GroupGauges;
@@ -43,7 +44,17 @@ pub struct GroupMember {
     reported: (AppState, Option<Trouble>),
 }
 
-struct Process(Subscribers);
+/// What all of a server's members share.
+#[derive(Default)]
+pub struct Common {
+    pub long_requests: SharedLongRequests,
+    pub has_one_group: AtomicBool,
+}
+
+struct Process {
+    subscribers: Subscribers,
+    common: Arc<Common>,
+}
 
 impl Surroundings for Process {
     fn stopwatch(&self) -> Duration {
@@ -51,7 +62,11 @@ impl Surroundings for Process {
     }
 
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
-        self.0(channel, is_sharded)
+        (self.subscribers)(channel, is_sharded)
+    }
+
+    fn has_one_group(&self) -> bool {
+        self.common.has_one_group.load(Relaxed)
     }
 }
 
@@ -62,6 +77,7 @@ impl GroupMember {
         server: &Server,
         group: &Name,
         subscribers: Subscribers,
+        common: Arc<Common>,
         gauges: GroupGauges,
         clocks: FleetClocks,
     ) -> Result<Option<GroupMember>, Error> {
@@ -77,7 +93,8 @@ impl GroupMember {
             group: group.clone(),
             seed: fastrand::u64(..),
             read_settings: |agreed| layout::agreed(agreed).map_err(|error| format!("{error:#}")),
-            surroundings: Arc::new(Process(subscribers)),
+            long_requests: common.long_requests.clone(),
+            surroundings: Arc::new(Process { subscribers, common }),
         };
         let budget_bytes = (server.fleet().settings().group_budget_mib as usize) << 20;
         let replica = Some(Box::new(Replica::new(config, budget_bytes, clock::read())));
@@ -179,7 +196,7 @@ impl Drop for GroupMember {
 }
 
 /// Unlike a plain wake, this lets the runtime look at its sockets first.
-fn wake_after_others(cx: &mut Context<'_>) {
+pub fn wake_after_others(cx: &mut Context<'_>) {
     let _ = std::pin::pin!(yield_now()).poll(cx);
 }
 
@@ -227,6 +244,7 @@ mod tests {
                 &server,
                 &group,
                 Arc::new(|_, _| 0),
+                Arc::default(),
                 Metrics::default().group(&group),
                 FleetClocks::serve(&server),
             );

@@ -56,6 +56,10 @@ pub trait Host: Send + Sync {
     /// The keys of other commands are for the router to check.
     fn serves(&self, key: &[u8]) -> bool;
 
+    /// Whether no other group can hold a key that begins so. If one can, a script that lists, counts or flushes
+    /// such keys is refused with `CROSSSLOT`.
+    fn serves_all(&self, prefix: &[u8]) -> bool;
+
     /// What `PUBLISH` or `SPUBLISH` should answer.
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize;
 }

@@ -24,5 +24,5 @@ pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
 pub use host::{Context, Host};
 pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};
 pub use reply::Protocol;
-pub use slot::{SLOTS, slot};
+pub use slot::{SLOTS, hash_tag, slot};
 pub use text::glob::matches_pattern;

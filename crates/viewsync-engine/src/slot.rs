@@ -14,9 +14,11 @@ pub const SLOTS: u16 = 16_384;
 /// assert_ne!(slot(b"a{}{gala}"), slot(b"gala"));
 /// ```
 pub fn slot(key: &[u8]) -> u16 {
-    let tag = memchr::memchr(b'{', key).and_then(|open| {
-        let rest = &key[open + 1..];
-        Some(&rest[..memchr::memchr(b'}', rest).filter(|&len| len > 0)?])
-    });
-    crc16::State::<crc16::XMODEM>::calculate(tag.unwrap_or(key)) % SLOTS
+    crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % SLOTS
+}
+
+/// The part of a key that alone decides its [`slot`], if there is one.
+pub fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[memchr::memchr(b'{', key)? + 1..];
+    Some(&rest[..memchr::memchr(b'}', rest).filter(|&len| len > 0)?])
 }

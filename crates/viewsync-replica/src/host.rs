@@ -34,6 +34,11 @@ impl viewsync_engine::Host for Host {
         self.share.get().is_some_and(|share| share.contains(key))
     }
 
+    fn serves_all(&self, prefix: &[u8]) -> bool {
+        self.share.get().is_some_and(|share| share.contains_all(prefix))
+            || self.surroundings.has_one_group()
+    }
+
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
         self.has_published.store(true, Relaxed);
         self.surroundings.subscribers(channel, is_sharded)

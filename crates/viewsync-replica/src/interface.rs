@@ -7,7 +7,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Configuration, Epoch, Name, Time};
 
-use crate::{Answer, GroupSettings, Route};
+use crate::{Answer, GroupSettings, Route, SharedLongRequests};
 
 /// What a replica starts with.
 pub struct Config {
@@ -21,6 +21,8 @@ pub struct Config {
     pub read_settings: fn(&Configuration) -> Result<GroupSettings, String>,
     /// What it asks in the middle of a request.
     pub surroundings: Arc<dyn Surroundings>,
+    /// The same for all of a server's replicas.
+    pub long_requests: SharedLongRequests,
 }
 
 /// The server's part of [`viewsync_engine::Host`].
@@ -30,6 +32,9 @@ pub trait Surroundings: Send + Sync {
 
     /// As [`viewsync_engine::Host::subscribers`].
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize;
+
+    /// Whether the fleet has no other group.
+    fn has_one_group(&self) -> bool;
 }
 
 /// What a replica tells its router, in order.

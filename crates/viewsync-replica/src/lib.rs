@@ -44,6 +44,7 @@ pub use batch::{Answer, Batch, Caller, LocalReplies, Replies, Run, RunReplies};
 pub use era::{EraAge, KnownEra, Operator, halt_number};
 pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};
+pub use long_requests::SharedLongRequests;
 pub use replica::Replica;
 pub use request::Watch;
 pub use route::{Placement, Route};

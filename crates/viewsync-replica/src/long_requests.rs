@@ -1,10 +1,11 @@
-//! Shares an owner between requests that take long, such as runaway scripts, and all the rest.
+//! Shares a server between requests that take long, such as runaway scripts, and all the rest.
 //!
 //! While one request runs, nothing else moves on its server, and an answer takes many moves. So a long one is followed
 //! by a *rest* of half as long, in which any other that is not brief is put off. Its router sends it again at once.
 //! Sessions then have their turns in order. One that comes too late for its turn has it when it comes.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use viewsync_proto::Time;
@@ -14,6 +15,16 @@ const LONG_BATCH: Duration = Duration::from_millis(20);
 const LONGEST_REST: Duration = Duration::from_millis(40);
 const MOST_IN_LINE: usize = 256;
 const MISSED_TURN_LASTS: Duration = Duration::from_secs(2);
+
+/// Whose turn it is to run a long request. All of a server's groups run on one thread, so they share one.
+#[derive(Clone, Default)]
+pub struct SharedLongRequests(Arc<Mutex<LongRequests>>);
+
+impl SharedLongRequests {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, LongRequests> {
+        self.0.lock().expect("nothing panics while holding this lock")
+    }
+}
 
 #[derive(Default)]
 pub struct LongRequests {

@@ -18,7 +18,7 @@ use crate::execution::{BRIEF, BRIEF_STEPS, Executed, Execution};
 use crate::format::{self, Decision, Order, Record, Stamp};
 use crate::group_time::{GroupTime, Moment, Now};
 use crate::interface::Output;
-use crate::long_requests::LongRequests;
+use crate::long_requests::SharedLongRequests;
 use crate::reply_cache::{Fate, reply_bytes};
 use crate::request::Request;
 use crate::state::State;
@@ -41,6 +41,7 @@ const OVERHEAD_BYTES: usize = 64;
 pub struct Turn<'a> {
     pub group: &'a Name,
     pub seed: u64,
+    pub long_requests: &'a SharedLongRequests,
     pub now: Moment,
     pub state: &'a mut State,
     pub time: &'a mut GroupTime,
@@ -107,7 +108,6 @@ pub struct Owner {
     has_settled_a_round: bool,
     /// Until then it changes nothing, and refuses writes.
     disk_full_until: Time,
-    long_requests: LongRequests,
     batching: Batching,
     next_sweep_at: Time,
     deadlines: Deadlines,
@@ -138,7 +138,6 @@ impl Owner {
             must_catch_up,
             has_settled_a_round: false,
             disk_full_until,
-            long_requests: LongRequests::default(),
             batching: Batching::new(members),
             next_sweep_at,
             deadlines: Deadlines::default(),
@@ -386,13 +385,18 @@ impl Owner {
 
     fn execute(&mut self, turn: &mut Turn, mut context: Context, batch: &Batch) -> Executed {
         let now = turn.now.steady();
-        if !self.long_requests.may_run(now, batch.session) {
+        if !turn.long_requests.lock().may_run(now, batch.session) {
             (context.time_limit, context.step_limit) = (BRIEF, BRIEF_STEPS);
         }
         let is_disk_full = now < self.disk_full_until;
         let executed =
             Execution::new(turn.state, turn.group, context, is_disk_full).run(&batch.runs);
-        self.long_requests.note_batch(now, batch.session, executed.took, executed.has_put_off);
+        turn.long_requests.lock().note_batch(
+            now,
+            batch.session,
+            executed.took,
+            executed.has_put_off,
+        );
         executed
     }
 

@@ -151,6 +151,7 @@ impl Replica {
             let work_at = owner.work(&mut Turn {
                 group: &self.config.group,
                 seed: self.config.seed,
+                long_requests: &self.config.long_requests,
                 now,
                 state: &mut self.state,
                 time: &mut self.clocks.time,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, de};
-use viewsync_engine::{SLOTS, slot};
+use viewsync_engine::{SLOTS, hash_tag, slot};
 use viewsync_proto::Name;
 
 /// Far more groups than any fleet has. It keeps the sums of a share that came from a peer in range.
@@ -70,6 +70,13 @@ impl Share {
     pub fn contains(&self, key: &[u8]) -> bool {
         let part = || slot(key) as usize * self.parts() / SLOTS as usize;
         self.covers(key) && (self.parts() == 1 || part() == self.before)
+    }
+
+    /// Whether it holds every key that begins so.
+    pub(crate) fn contains_all(&self, prefix: &[u8]) -> bool {
+        self.contains(prefix)
+            && (self.parts() == 1 || hash_tag(prefix).is_some())
+            && !self.except.iter().any(|it| it.as_bytes().starts_with(prefix))
     }
 
     /// Whether the key belongs to this group or to another with the same prefix.
@@ -136,6 +143,27 @@ mod tests {
             }
             for (place, share) in shares.iter().enumerate() {
                 assert!(!shares[..place].iter().any(|other| other.overlaps(share)), "{shares:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_share_contains_all_of_a_prefix_only_if_it_has_each_key_that_begins_so() {
+        let tagged =
+            PREFIXES.iter().flat_map(|it| ["", "{t", "{}", "{t}"].map(|tag| format!("{it}{tag}")));
+        let (starts, ends) = (Vec::from_iter(tagged), keys());
+        for share in layouts().flatten() {
+            for start in &starts {
+                let has = |end: &String| {
+                    ["", "c", "bc"]
+                        .iter()
+                        .all(|it| share.contains(format!("{start}{it}{end}").as_bytes()))
+                };
+                assert_eq!(
+                    share.contains_all(start.as_bytes()),
+                    ends.iter().all(has),
+                    "{start} in {share:?}"
+                );
             }
         }
     }

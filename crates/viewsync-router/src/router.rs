@@ -154,6 +154,11 @@ impl Router {
 
 /// This server's replicas.
 impl Router {
+    /// Whether one group has all the fleet's keys.
+    pub fn has_one_group(&self) -> bool {
+        self.net.groups.holders().len() == 1
+    }
+
     /// What a replica of this group should answer `PUBLISH` with.
     pub fn audience(&mut self, group: &Name) -> Audience {
         self.sources.entry(self.net.groups.add(group)).or_default().audience.clone()

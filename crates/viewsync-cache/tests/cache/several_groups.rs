@@ -1,6 +1,7 @@
 //! Transactions, scripts and listings, where groups divide the keys by slot.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use crate::fleet::Fleet;
 
@@ -100,4 +101,47 @@ fn listings_and_scripts_cover_every_group() {
         RANDOMKEY => nil
         "
     ));
+}
+
+#[test]
+fn a_script_lists_counts_or_flushes_keys_only_if_its_group_has_them_all() {
+    two_groups().client(2).transcript(
+        "
+        SET {a}1 x => OK
+        SET {b}1 y => OK
+        EVAL redis.call('del',KEYS[1])redis.pcall('keys','*') 1 {a}1 => CROSSSLOT...
+        EVAL redis.call('flushdb') 0 => CROSSSLOT...
+        EVAL redis.call('dbsize') 0 => CROSSSLOT...
+        EVAL redis.call('randomkey') 0 => CROSSSLOT...
+        EVAL redis.call('scan',0) 0 => CROSSSLOT...
+        EVAL redis.call('keys','{b}*') 1 {a}1 => CROSSSLOT...
+        EVAL return(redis.call('keys','{a}*')) 1 {a}1 => {a}1
+        EVAL return(redis.call('scan',0,'match','{b}*')[2]) 1 {b}1 => {b}1
+        ",
+    );
+    let fleet = Fleet::start(1, "groups.g = { roster = ['s0'], app.prefix = 'g:' }");
+    fleet.until([0], "state=serving");
+    fleet.client(0).transcript("SET g:1 x => OK \n EVAL return(redis.call('dbsize')) 0 => :1");
+}
+
+#[test]
+fn runaway_scripts_in_many_groups_do_not_run_back_to_back() {
+    let groups =
+        (0..16).map(|it| format!("groups.g{it} = {{ roster = ['s0'], app.prefix = '{it}:' }}\n"));
+    let fleet = Fleet::start(1, &String::from_iter(groups));
+    fleet.until_ready([0]);
+    let (mut runaway, mut bystander) = (fleet.client(0), fleet.client(0));
+    runaway.pipeline((0..16).map(|it| format!("EVAL return 1 {it}:key")));
+    let mut silence = Duration::ZERO;
+    let scripts =
+        (0..16).map(|it| format!("EVAL repeat(redis.call)('get',KEYS[1])until(false) 1 {it}:key"));
+    let scripts = std::thread::spawn(move || runaway.pipeline(scripts));
+    while !scripts.is_finished() {
+        let asked = Instant::now();
+        bystander.transcript("PING => PONG");
+        silence = silence.max(asked.elapsed());
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert!(silence < 8 * Duration::from_millis(80), "{silence:?}");
+    assert!(scripts.join().unwrap().iter().all(|it| it.starts_with("ERR request takes too long")));
 }

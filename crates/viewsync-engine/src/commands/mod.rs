@@ -22,6 +22,7 @@ mod table;
 use std::sync::LazyLock;
 
 pub use self::expiry::takes_the_time;
+pub use self::scan::prefix_of_keys;
 use hashbrown::HashMap;
 pub use table::COMMANDS;
 

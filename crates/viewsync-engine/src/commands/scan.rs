@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use super::Words;
 use super::arguments::{take, take_option};
+use super::{Command, Words};
 use crate::call::Call;
 use crate::data::{Kind, Tree};
 use crate::error::{Error, Result, SYNTAX, fail};
@@ -84,6 +84,16 @@ fn list_keys(call: &mut Call, ranks: Range<usize>, options: &Options) -> Result 
     }
     call.reply.bulks(call.budget.timed(listed.into_iter()));
     due.iter().try_for_each(|entry| call.edit(Edit::Expire { key: entry.key() }))
+}
+
+/// What every key begins with that a command for every group may concern.
+pub fn prefix_of_keys(command: &Command, words: &Words) -> Vec<u8> {
+    let pattern = match command.name {
+        "keys" => Some(words[1]),
+        "scan" => Options::parse(&words[2..], None).ok().and_then(|it| it.pattern),
+        _ => None,
+    };
+    glob::literal_prefix(pattern.unwrap_or_default())
 }
 
 pub fn keys(call: &mut Call, words: &Words) -> Result {

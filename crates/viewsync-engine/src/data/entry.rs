@@ -14,6 +14,7 @@ const COLLECTION_OVERHEAD_BYTES: usize = 200;
 
 /// What an edit's encoding adds to its key and value.
 const EDIT_OVERHEAD_BYTES: usize = 10;
+const MAX_REPEATED_KEY_BYTES: usize = 64;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// A string of up to this size is kept with its key.
@@ -144,7 +145,18 @@ impl Entry {
         self.key().len() + value + ENTRY_OVERHEAD_BYTES
     }
 
-    /// About what it takes in a snapshot, where each member of a collection repeats the key.
+    /// Whether a snapshot that may do so names it only once. A shorter key takes less than a member is counted for.
+    pub fn has_long_key(&self) -> bool {
+        self.key().len() > MAX_REPEATED_KEY_BYTES
+    }
+
+    /// What that takes off [`Entry::stored_bytes`].
+    pub fn omitted_bytes(&self) -> usize {
+        let collection = self.has_long_key().then(|| self.collection()).flatten();
+        collection.map_or(0, |it| it.len().saturating_sub(1) * self.key().len())
+    }
+
+    /// About what it takes in a snapshot where each member of a collection repeats the key.
     pub fn stored_bytes(&self) -> usize {
         let edit_bytes = self.key().len() + EDIT_OVERHEAD_BYTES;
         match self.value() {

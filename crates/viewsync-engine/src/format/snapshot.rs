@@ -1,5 +1,7 @@
 //! A snapshot: the edits that would build the data from nothing, as one stream that is cut into parts.
 //! A cut can fall inside an edit, so a value may be larger than a part.
+//!
+//! An edit that adds a member may follow [`SAME_KEY`]. Its key is then empty, and stands for the collection's.
 
 use std::iter::Enumerate;
 
@@ -15,6 +17,8 @@ pub const MAX_PART_BYTES: usize = 64 << 10;
 const STREAM_BYTES_PER_PART: usize = MAX_PART_BYTES - 64;
 /// More than a key, a field and a value.
 const MAX_EDIT_BYTES: usize = 3 * MAX_VALUE_BYTES;
+/// CBOR's null.
+const SAME_KEY: u8 = 0xf6;
 
 #[derive(Encode, Decode)]
 #[cbor(map)]
@@ -38,6 +42,7 @@ type Items<T> = Box<dyn Iterator<Item = T> + Send>;
 /// memory with the engine, and keeps alive only what has since changed and has yet to be given out.
 pub struct Snapshot {
     after: u64,
+    omits_keys: bool,
     /// `None` once the last part is out.
     next_index: Option<u64>,
     scripts: Items<std::sync::Arc<[u8]>>,
@@ -52,10 +57,11 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub(crate) fn of(keyspace: Keyspace) -> Snapshot {
-        let after = keyspace.version();
+        let (after, omits_keys) = (keyspace.version(), keyspace.omits_keys);
         let (entries, scripts) = keyspace.into_parts();
         Snapshot {
             after,
+            omits_keys,
             next_index: Some(0),
             scripts: Box::new(scripts.into_items().map(|(_, source)| source)),
             leaves: entries.into_leaves(),
@@ -71,6 +77,9 @@ impl Snapshot {
         if let Some((entry, kind, members)) = &mut self.unfinished {
             let (key, deadline_ms) = (entry.key(), entry.deadline_ms());
             if let Some((rank, it)) = members.next() {
+                let is_omitted = self.omits_keys && rank > 0 && entry.has_long_key();
+                self.stream.extend(is_omitted.then_some(SAME_KEY));
+                let key = if is_omitted { b"" } else { key };
                 let edit = match kind {
                     Kind::Hash => Edit::PutField { key, field: it.name(), value: it.value() },
                     Kind::Set => Edit::PutMember { key, member: it.name() },
@@ -141,6 +150,8 @@ pub struct Loader {
     progress: Progress,
     /// The start of an edit whose rest is in later parts.
     stream: Vec<u8>,
+    /// That of the last member.
+    key: Vec<u8>,
 }
 
 #[derive(Default, PartialEq)]
@@ -194,11 +205,23 @@ impl Loader {
 
         let (mut decoder, mut used) = (Decoder::new(&self.stream), 0);
         loop {
-            match decoder.decode() {
-                Ok(edit) => take(&mut self.keyspace, edit)?,
+            let is_omitted = self.stream.get(used) == Some(&SAME_KEY);
+            decoder.set_position(used + usize::from(is_omitted));
+            let mut edit = match decoder.decode() {
+                Ok(edit) => edit,
                 Err(error) if error.is_end_of_input() => break,
                 Err(error) => return Err(error.into()),
+            };
+            match key_of_member(&mut edit) {
+                Some(key) if is_omitted && key.is_empty() && !self.key.is_empty() => {
+                    *key = &self.key
+                }
+                _ if is_omitted => return Err(FormatError::Misfit),
+                Some(key) => (*key).clone_into(&mut self.key),
+                None => self.key.clear(),
             }
+            self.keyspace.omits_keys |= is_omitted;
+            take(&mut self.keyspace, edit)?;
             used = decoder.position();
         }
         self.stream.drain(..used);
@@ -216,5 +239,15 @@ impl Loader {
 
     pub(crate) fn finish(self) -> Result<Keyspace, FormatError> {
         if self.is_whole() { Ok(self.keyspace) } else { Err(FormatError::BadEnd) }
+    }
+}
+
+fn key_of_member<'a, 'b>(edit: &'b mut Edit<'a>) -> Option<&'b mut &'a [u8]> {
+    match edit {
+        Edit::PutField { key, .. }
+        | Edit::PutMember { key, .. }
+        | Edit::PutScore { key, .. }
+        | Edit::Insert { key, .. } => Some(key),
+        _ => None,
     }
 }

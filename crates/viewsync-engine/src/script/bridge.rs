@@ -7,12 +7,15 @@ use super::library::{Library, number, raise};
 use super::running::{Running, running, spend};
 use super::{Access, replies};
 use crate::Protocol;
-use crate::commands::{Command, Route};
+use crate::commands::{Command, Route, prefix_of_keys};
 use crate::data::digest;
 use crate::error::{CROSS_SLOT, Error, Result, fail};
 use crate::text::number::{Short, format_float, integer};
 
 const REPLICATE_ALL: f64 = 3.0;
+const SEVERAL_GROUPS: Error = Error::new(
+    "CROSSSLOT a script cannot list, count or flush the keys of several groups: send that command by itself",
+);
 const WRONG_ARITY: Error = Error::new("ERR Wrong number of args calling Redis command from script");
 
 /// An argument of a command, unless it was neither a string nor a number. It is copied out at once, since
@@ -140,6 +143,10 @@ fn run(running: &mut Running, words: &[Word]) -> Result {
     command.check_sizes(&words).map_err(|why| call.budget.refuse(why))?;
     if !command.keys(&words).all(|key| call.host.serves(key)) {
         return Err(call.budget.refuse(CROSS_SLOT));
+    }
+    if command.route == Route::EveryGroup && !call.host.serves_all(&prefix_of_keys(command, &words))
+    {
+        return Err(call.budget.refuse(SEVERAL_GROUPS));
     }
     call.run(command, &words)
 }

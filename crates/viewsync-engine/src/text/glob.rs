@@ -12,6 +12,20 @@ pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool>
     matches_paying(pattern, text, |steps| budget.spend(steps))
 }
 
+/// What every name that fits must begin with.
+pub fn literal_prefix(mut pattern: &[u8]) -> Vec<u8> {
+    let mut prefix = Vec::new();
+    loop {
+        match pattern {
+            [] | [b'*' | b'?' | b'[', ..] => return prefix,
+            [b'\\', literal, rest @ ..] | [literal, rest @ ..] => {
+                prefix.push(*literal);
+                pattern = rest;
+            }
+        }
+    }
+}
+
 /// On a mismatch only the last star takes more.
 fn matches_paying(
     pattern: &[u8],

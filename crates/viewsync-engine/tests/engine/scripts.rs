@@ -106,6 +106,10 @@ impl Host for TimedHost {
         true
     }
 
+    fn serves_all(&self, _: &[u8]) -> bool {
+        true
+    }
+
     fn subscribers(&self, _: &[u8], _: bool) -> usize {
         0
     }

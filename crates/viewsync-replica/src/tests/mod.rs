@@ -85,6 +85,10 @@ impl Surroundings for Stopwatch {
         Duration::from_micros(self.now_us.fetch_add(self.step_us.load(Relaxed), Relaxed))
     }
 
+    fn has_one_group(&self) -> bool {
+        true
+    }
+
     fn subscribers(&self, _: &[u8], _: bool) -> usize {
         0
     }
@@ -139,7 +143,14 @@ impl Group {
         let replica = |&server: &usize| {
             let (server, surroundings) = (name(server), stopwatch.clone());
             Replica::new(
-                Config { server, group: group(), seed: 1, read_settings, surroundings },
+                Config {
+                    server,
+                    group: group(),
+                    seed: 1,
+                    read_settings,
+                    surroundings,
+                    long_requests: Default::default(),
+                },
                 64 << 20,
                 now,
             )

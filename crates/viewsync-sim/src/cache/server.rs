@@ -47,6 +47,10 @@ impl viewsync_replica::Surroundings for Timeless {
         Duration::ZERO
     }
 
+    fn has_one_group(&self) -> bool {
+        true
+    }
+
     fn subscribers(&self, _: &[u8], _: bool) -> usize {
         0
     }
@@ -201,6 +205,7 @@ impl CacheServer {
                 seed: at.dice.any(),
                 read_settings: self.read_settings,
                 surroundings: Arc::new(Timeless),
+                long_requests: Default::default(),
             };
             let replica = Replica::new(config, self.budget_bytes, now);
             self.router.handle_summary(&self.group, replica.summary());

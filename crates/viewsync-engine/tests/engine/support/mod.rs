@@ -23,6 +23,10 @@ impl Host for TestHost {
         !key.starts_with(b"elsewhere")
     }
 
+    fn serves_all(&self, prefix: &[u8]) -> bool {
+        self.serves(prefix)
+    }
+
     fn subscribers(&self, channel: &[u8], _: bool) -> usize {
         usize::from(channel == b"heard")
     }
