@@ -1,6 +1,6 @@
 //! Carries routers' questions and replies over the library's connections, in as many parts as they need.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -94,9 +94,26 @@ async fn ask_all(
         .await
 }
 
-/// The parts that wait to be joined or fetched, by their asker, exchange and index.
+/// An asker, and its number for one question.
+type Exchange = (Name, u64);
+
+/// The parts that wait to be joined or fetched.
 #[derive(Default)]
-pub struct Parts(HashMap<(Name, u64, u8), (Bytes, Instant)>);
+pub struct Parts {
+    questions: HashMap<Exchange, Kept>,
+    replies: HashMap<Exchange, Kept>,
+}
+
+struct Kept {
+    parts: BTreeMap<u8, Bytes>,
+    began: Instant,
+}
+
+impl Kept {
+    fn of(parts: Vec<Bytes>) -> Kept {
+        Kept { parts: (0..).zip(parts).collect(), began: Instant::now() }
+    }
+}
 
 /// Where a reply goes.
 pub struct Asker {
@@ -109,37 +126,86 @@ impl Parts {
     pub fn receive(&mut self, mut request: Request) -> Option<(Bytes, Asker)> {
         let Frame { kind, exchange, index, part } =
             Frame::decode(std::mem::take(&mut request.payload))?;
-        let key = |index| (request.from.clone(), exchange, index);
+        let key = (request.from.clone(), exchange);
         let reply = match kind {
-            LAST => {
-                let earlier =
-                    (0..index).map(|it| Some(self.0.remove(&key(it))?.0)).collect::<Option<_>>()?;
-                return Some((join(earlier, part), Asker { request, exchange }));
-            }
-            EARLIER if self.0.len() < MOST_KEPT_PARTS => {
-                self.0.insert(key(index), (part, Instant::now()));
-                Bytes::new()
-            }
-            FETCH => self.0.remove(&key(index))?.0,
+            LAST => return Some((self.finish(&key, index, part)?, Asker { request, exchange })),
+            EARLIER => self.keep(key, index, part).then(Bytes::new)?,
+            FETCH => self.fetch(&key, index)?,
             _ => return None,
         };
         request.reply(reply);
         None
     }
 
+    /// Returns whether the question may go on.
+    fn keep(&mut self, key: Exchange, index: u8, part: Bytes) -> bool {
+        if usize::from(index) < PARTS_IN_FLIGHT {
+            self.questions.entry(key.clone()).or_insert_with(|| Kept::of(Vec::new()));
+        }
+        self.questions.get_mut(&key).map(|it| it.parts.insert(index, part));
+        self.make_room_for(0);
+        self.questions.contains_key(&key)
+    }
+
+    fn finish(&mut self, key: &Exchange, count: u8, last: Bytes) -> Option<Bytes> {
+        let mut parts = self.questions.remove(key).map(|it| it.parts).unwrap_or_default();
+        Some(join((0..count).map(|it| parts.remove(&it)).collect::<Option<_>>()?, last))
+    }
+
+    fn fetch(&mut self, key: &Exchange, index: u8) -> Option<Bytes> {
+        let part = self.replies.get_mut(key)?.parts.remove(&index);
+        if self.replies[key].parts.is_empty() {
+            self.replies.remove(key);
+        }
+        part
+    }
+
+    /// Drops whole questions, the latest first, so that the earliest can always finish. The stragglers of one that
+    /// has been dropped go before any. Returns whether there is room.
+    fn make_room_for(&mut self, more: usize) -> bool {
+        let count = |all: &HashMap<_, Kept>| all.values().map(|it| it.parts.len()).sum::<usize>();
+        let Some(room) = MOST_KEPT_PARTS.checked_sub(count(&self.replies) + more) else {
+            return false;
+        };
+        while count(&self.questions) > room
+            && let Some((latest, _)) =
+                self.questions.iter().max_by_key(|(_, it)| (!it.parts.contains_key(&0), it.began))
+        {
+            self.questions.remove(&latest.clone());
+        }
+        true
+    }
+
     pub fn reply(&mut self, Asker { request, exchange }: Asker, reply: Bytes) {
         let (earlier, last) = split(reply);
         let frame = Frame::encode(LAST, exchange, earlier.len(), &last);
-        if self.0.len() + earlier.len() <= MOST_KEPT_PARTS {
-            for (index, part) in (0..).zip(earlier) {
-                self.0.insert((request.from.clone(), exchange, index), (part, Instant::now()));
+        if !earlier.is_empty() {
+            if !self.make_room_for(earlier.len()) {
+                return;
             }
-            request.reply_if_room(frame);
+            self.replies.insert((request.from.clone(), exchange), Kept::of(earlier));
         }
+        request.reply_if_room(frame);
     }
 
     /// Drops those of askers that have gone.
     pub fn sweep(&mut self) {
-        self.0.retain(|_, (_, kept_at)| kept_at.elapsed() < KEPT_FOR);
+        for all in [&mut self.questions, &mut self.replies] {
+            all.retain(|_, it| it.began.elapsed() < KEPT_FOR);
+        }
     }
+}
+
+#[test]
+fn of_more_questions_than_fit_as_many_as_fit_are_finished() {
+    const EACH: u8 = 40;
+    let (mut parts, asker) = (Parts::default(), "a".parse::<Name>().unwrap());
+    let mut going = Vec::from_iter((0..100).map(|number| (asker.clone(), number)));
+    for index in 0..EACH {
+        going.retain(|key| parts.keep(key.clone(), index, Bytes::from(vec![index])));
+    }
+    let whole =
+        Vec::from_iter(going.iter().filter_map(|key| parts.finish(key, EACH, Bytes::new())));
+    assert_eq!(whole, vec![Bytes::from_iter(0..EACH); MOST_KEPT_PARTS / usize::from(EACH)]);
+    assert!(parts.questions.is_empty());
 }

@@ -12,6 +12,7 @@ mod failures;
 mod fleet;
 mod idle;
 mod layout;
+mod limits;
 mod links;
 mod listening;
 mod misconfigured;

@@ -3,15 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use viewsync_engine::{Effect, effects, matches_pattern};
 use viewsync_proto::{Name, Time};
 use viewsync_replica::{Changes, Position, Share};
 
 use super::keyspace;
-use crate::limits::{BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES};
+use crate::limits::{
+    BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES, MAX_PEER_MESSAGE_BYTES,
+};
 use crate::net::{Asker, GroupId, Net};
 use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
 use crate::wire::{Event, Follow, Interest, News, Reply};
+
+const MOST_NEWS_BYTES: usize = MAX_PEER_MESSAGE_BYTES - (1 << 20);
 
 /// The subscribers at the servers that follow one group, for its replica to answer `PUBLISH` with.
 #[derive(Clone, Default)]
@@ -99,8 +104,20 @@ fn size(changes: &Changes) -> usize {
     size_of::<Changes>() + changes.edits.len()
 }
 
+/// No less than it takes on the wire.
+fn event_bytes(event: &Event) -> usize {
+    16 + match event {
+        Event::Decision(_) | Event::Flushed => size_of::<Position>(),
+        Event::Changed(key, author) => key.len() + size_of_val(author),
+        Event::Keyspace(name, key) => name.len() + key.len(),
+        Event::Published { channel, message, .. } => channel.len() + message.len(),
+    }
+}
+
 impl Source {
-    pub fn handle_changes(&mut self, changes: Changes) {
+    pub fn handle_changes(&mut self, mut changes: Changes) {
+        // They are a slice of their decision, which also holds replies that are not counted here.
+        changes.edits = Bytes::copy_from_slice(&changes.edits);
         if self.kept.back().is_some_and(|last| last.to != changes.from) {
             self.forget();
         }
@@ -194,10 +211,22 @@ impl Source {
                 break;
             }
         }
+        // One edit can be three events, each with its key. News that cannot be sent would be asked for for ever.
+        if news.events.iter().map(event_bytes).sum::<usize>() > MOST_NEWS_BYTES {
+            return News { has_gap: true, events: Vec::new(), ..news };
+        }
         news
     }
 }
 
 fn is_owner(net: &Net, id: GroupId) -> bool {
     net.groups[id].membership.as_ref().is_some_and(|it| it.summary.is_owner)
+}
+
+#[test]
+fn the_changes_that_are_kept_hold_nothing_else_of_their_decision() {
+    let (mut source, decision) = (Source::default(), Bytes::from(vec![0; 1 << 20]));
+    let (from, to) = Default::default();
+    source.handle_changes(Changes { from, to, edits: decision.slice(..10) });
+    assert!(source.kept.len() == 1 && decision.is_unique());
 }

@@ -10,11 +10,11 @@ use std::time::Duration;
 use viewsync_proto::Time;
 
 use super::backlog::Backlog;
-use super::{Connection, Context};
+use super::{Connection, Context, Halt, Outcome, fail};
 use crate::Stats;
 use crate::limits::{MODEST_BYTES, WINDOW_BYTES};
 use crate::net::{GroupId, Net};
-use crate::timing::CAUGHT_UP_AFTER;
+use crate::timing::{CAUGHT_UP_AFTER, TIMEOUT};
 
 const BUSY: &[u8] = b"-BUSY overloaded\r\n";
 
@@ -64,6 +64,14 @@ impl Connection {
             self.outbox.push(BUSY);
         }
         is_refused
+    }
+
+    /// Puts the present command off, for as long as a request would wait for its owner.
+    pub(super) fn await_turn<T>(&self, cx: &Context) -> Outcome<T> {
+        if self.held_since.is_some_and(|since| cx.net.clock.running - since >= TIMEOUT) {
+            return fail("BUSY overloaded");
+        }
+        Err(Halt::Later)
     }
 
     /// Applies it to the requests that are about to be sent.

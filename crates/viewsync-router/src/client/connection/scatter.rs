@@ -5,9 +5,12 @@ use viewsync_replica::request;
 
 use super::backlog::{Kind, Request};
 use super::{Connection, Context, Outcome, Words, fail, number};
+use crate::limits::{SHARED_BYTES, SPARE_BYTES};
 use crate::net::GroupId;
 
 const TOO_LARGE: &[u8] = b"-ERR reply is larger than 16 MiB\r\n";
+/// What a word takes at least, once it is encoded.
+const WORD_BYTES: usize = 6;
 const UNREADABLE: &[u8] = b"-ERR a group's reply cannot be read\r\n";
 
 /// The replies so far.
@@ -66,25 +69,38 @@ impl Connection {
     ) -> Outcome {
         let is_script =
             |verb: &[u8]| command.name == "script" && words[1].eq_ignore_ascii_case(verb);
-        let mut parts =
-            Vec::from_iter(cx.net.groups.holders().iter().map(|id| (*id, words.to_vec())));
+        let mut groups = cx.net.groups.holders().to_vec();
         let join = match command.name {
             "scan" => return self.scan(cx, command, words),
             "keys" => Join::List,
             "dbsize" => Join::Count,
             "randomkey" => {
-                cx.net.random.shuffle(&mut parts);
+                cx.net.random.shuffle(&mut groups);
                 Join::AnyKey
             }
-            _ if is_script(b"load") => Join::AnySuccess,
+            _ if is_script(b"load") || is_script(b"kill") => Join::AnySuccess,
             _ if is_script(b"exists") => Join::AllTrue,
             _ => Join::Flushed,
         };
-        if words.iter().map(|it| it.len()).sum::<usize>() > viewsync_engine::MAX_VALUE_BYTES / 2 {
+        let bytes = words.iter().map(|it| it.len().max(WORD_BYTES)).sum::<usize>();
+        if bytes > viewsync_engine::MAX_VALUE_BYTES / 2 {
             return fail("ERR a command for every group is larger than 512 KiB");
         }
+        self.await_room_for_copies(cx, bytes * groups.len())?;
+        let parts = Vec::from_iter(groups.into_iter().map(|id| (id, words)));
         self.scatter(cx, command, words, join, &parts);
         Ok(())
+    }
+
+    /// A command was read because there was room for it, but not for a copy for each group.
+    fn await_room_for_copies(&self, cx: &Context, bytes: usize) -> Outcome {
+        let others = cx.others.values().map(|it| it.queued_bytes);
+        if self.queued_bytes + bytes <= SPARE_BYTES
+            || self.queued_bytes + others.sum::<usize>() < SHARED_BYTES
+        {
+            return Ok(());
+        }
+        self.await_turn(cx)
     }
 
     /// The groups are listed one after another. A cursor has the group's number above the group's own cursor.
@@ -98,20 +114,22 @@ impl Connection {
         Ok(())
     }
 
-    fn scatter(
+    fn scatter<'a>(
         &mut self,
         cx: &mut Context,
         command: &'static Command,
         words: &Words,
         join: Join,
-        parts: &[(GroupId, Vec<&[u8]>)],
+        parts: &[(GroupId, impl AsRef<Words<'a>>)],
     ) {
         let gather =
             Gather { join, parts: vec![Vec::new(); parts.len()], missing: parts.len(), bytes: 0 };
         self.last_slot = self.outbox.reserve(Some(gather));
         let mut whole = self.request(cx, Kind::Command(command), command.writes, words);
         for (part, (id, words)) in (0..).zip(parts) {
-            self.enqueue(cx, *id, Request { part, ..whole }, |out| request::command(out, words));
+            self.enqueue(cx, *id, Request { part, ..whole }, |out| {
+                request::command(out, words.as_ref())
+            });
             whole.sent_bytes = 0;
         }
     }
