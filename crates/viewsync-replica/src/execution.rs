@@ -11,6 +11,7 @@ use crate::format::Order;
 use crate::refusal;
 use crate::request::{Request, Watch, Words};
 use crate::state::State;
+use crate::touched::Touched;
 
 /// A batch ends early once it has run for this long, or its replies or its edits have come to this much.
 const LONGEST_BATCH: Duration = Duration::from_millis(5);
@@ -119,6 +120,12 @@ impl<'a> Execution<'a> {
         self.context.protocol = if caller.speaks_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         self.context.author = caller.author;
         match self.check(caller, request) {
+            Ok(command) if caller.wants_touched_keys == Some(true) => {
+                *self.state.host.touched() = Some(Touched::default());
+                self.carry_out(request, command);
+                let touched = self.state.host.touched().take().unwrap_or_default();
+                self.bytes.splice(start..start, touched.encode());
+            }
             Ok(command) => self.carry_out(request, command),
             Err(Bar::Refused(why)) => self.write_error(&why),
             Err(Bar::OtherEra) => return false,
@@ -151,13 +158,13 @@ impl<'a> Execution<'a> {
             if let Ok(command) = Command::resolve(words) {
                 last = Some(command);
                 writes |= command.writes;
-                is_served &= command.keys(words).all(|key| state.host.serves(key));
+                is_served &= command.keys(words).all(|key| state.host.holds(key));
             }
         };
         match request {
             Request::Command(words) => look_at(words),
             Request::Transaction { commands, .. } => commands.iter().for_each(look_at),
-            Request::Watch(keys) => is_served = keys.iter().all(|key| state.host.serves(key)),
+            Request::Watch(keys) => is_served = keys.iter().all(|key| state.host.holds(key)),
             Request::Order(order, epoch) => {
                 return self.check_order(caller, *order, *epoch).map(|()| None);
             }

@@ -1,22 +1,38 @@
 //! Answers what the engine asks in the middle of a request.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use crate::interface::Surroundings;
 use crate::share::Share;
+use crate::touched::Touched;
 
 pub struct Host {
     pub surroundings: Arc<dyn Surroundings>,
     /// The keys that the group serves. They are those of its first view, whatever later ones say.
     pub share: OnceLock<Share>,
     has_published: AtomicBool,
+    /// While they are wanted, the keys that the engine has asked about, which it does only for scripts.
+    touched: Mutex<Option<Touched>>,
 }
 
 impl Host {
     pub fn new(surroundings: Arc<dyn Surroundings>) -> Host {
-        Host { surroundings, share: OnceLock::new(), has_published: AtomicBool::new(false) }
+        Host {
+            surroundings,
+            share: OnceLock::new(),
+            has_published: AtomicBool::new(false),
+            touched: Mutex::default(),
+        }
+    }
+
+    pub fn touched(&self) -> MutexGuard<'_, Option<Touched>> {
+        self.touched.lock().expect("nothing panics while holding this lock")
+    }
+
+    pub fn holds(&self, key: &[u8]) -> bool {
+        self.share.get().is_some_and(|share| share.contains(key))
     }
 
     /// Whether a message has been published since the last call.
@@ -31,7 +47,8 @@ impl viewsync_engine::Host for Host {
     }
 
     fn serves(&self, key: &[u8]) -> bool {
-        self.share.get().is_some_and(|share| share.contains(key))
+        self.touched().iter_mut().for_each(|touched| touched.add(key));
+        self.holds(key)
     }
 
     fn serves_all(&self, prefix: &[u8]) -> bool {

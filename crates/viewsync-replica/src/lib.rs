@@ -39,6 +39,7 @@ mod skipped;
 mod state;
 #[cfg(test)]
 mod tests;
+mod touched;
 
 pub use batch::{Answer, Batch, Caller, LocalReplies, Replies, Run, RunReplies};
 pub use era::{EraAge, KnownEra, Operator, halt_number};
@@ -50,4 +51,5 @@ pub use request::Watch;
 pub use route::{Placement, Route};
 pub use settings::{GroupSettings, OnLoss};
 pub use share::Share;
+pub use touched::Touched;
 pub use viewsync_owners::{Stage, Term, likely_owner};

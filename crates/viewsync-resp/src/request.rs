@@ -15,6 +15,8 @@ const MAX_DECLARED_ARGUMENTS: usize = 1 << 20;
 /// Windows puts this at the head of a text file. Redis would take it for part of a command's name.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
+const LONGEST_NAME: usize = 64;
+
 /// The error for input that ends [inside a command](RequestParser::is_inside_a_command).
 pub const CUT_SHORT: &str =
     "ERR the input ended inside a command, which had no effect: end every line with a newline";
@@ -33,6 +35,7 @@ pub enum Request {
 /// allocates only for bytes that have arrived.
 #[derive(Debug, Default)]
 pub struct RequestParser {
+    refused_name: Bytes,
     state: State,
     words: Vec<Bytes>,
     word: Vec<u8>,
@@ -119,6 +122,11 @@ impl RequestParser {
         }
     }
 
+    /// The name of the latest array that was [too large](Request::TooLarge), if it had one by then.
+    pub fn refused_name(&self) -> Bytes {
+        self.refused_name.clone()
+    }
+
     /// Whether a command has begun, given what [`RequestParser::parse`] has left of the input.
     pub fn is_inside_a_command(&self, input: &[u8]) -> bool {
         !self.skipping && (self.words_left > 0 || !input.trim_ascii().is_empty())
@@ -158,7 +166,8 @@ impl RequestParser {
             return None;
         }
         self.skipping = true;
-        self.words = Vec::new();
+        let name = std::mem::take(&mut self.words).into_iter().next();
+        self.refused_name = name.filter(|it| it.len() <= LONGEST_NAME).unwrap_or_default();
         Some(Request::TooLarge)
     }
 

@@ -273,6 +273,7 @@ impl Router {
             Question::LocateKey(key) => {
                 self.net.lead(self.net.groups.place(&key).map(|it| it.group), None)
             }
+            Question::Groups(digest) => self.net.name_groups(digest),
             Question::Relay(server, question) => return self.relay(asker, server, question),
         };
         self.net.reply(asker, reply);
@@ -349,7 +350,7 @@ impl Router {
                 net.groups[id].answer_is_after = None;
             }
             Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply, &mut clients.sink()),
-            Purpose::Test(_) | Purpose::Search(_) => {}
+            Purpose::Test(_) | Purpose::Search(_) | Purpose::Census | Purpose::Removal(_) => {}
         }
     }
 }
@@ -393,7 +394,9 @@ impl Router {
         }
         feeds.poll(net, &mut clients.sink());
         busy_lanes.retain(|id| lanes.get_mut(id).is_some_and(|lane| lane.poll(net, clients)));
+        net.poll_removals();
         net.poll_searches();
+        net.poll_census();
     }
 
     /// The next thing to do.

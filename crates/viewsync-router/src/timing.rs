@@ -42,6 +42,8 @@ pub const REFUSAL_LASTS: Duration = ms(3000);
 pub const LOOKUP_WAIT: Duration = ms(500);
 /// How long a reply shows that its server is there, or a lookup that it need not be repeated.
 pub const NEWS_LASTS: Duration = ms(1000);
+/// How often a server whose clients listen to every group asks whether its file lacks one.
+pub const CENSUS_EVERY: Duration = ms(3000);
 /// How long a relay or a path that has failed is avoided.
 pub const DETOUR_LASTS: Duration = ms(5000);
 /// A connection that was behind has caught up once it has stayed so for this long.

@@ -37,6 +37,9 @@ pub enum Question {
     /// Ask that server this encoded question, and pass its reply back as it is.
     #[n(4)]
     Relay(#[n(0)] Name, #[cbor(n(1), with = "tagged::bytes")] Bytes),
+    /// Name the groups that you have joined or that your file has, unless their names have this digest.
+    #[n(5)]
+    Groups(#[n(0)] Option<u64>),
 }
 
 #[derive(Encode, Decode)]
@@ -61,6 +64,8 @@ pub enum Reply {
     /// Nothing was done, since the batch's [`Sender`] did not show this pass.
     #[n(7)]
     ShowPass(#[n(0)] u64),
+    #[n(8)]
+    Groups(#[n(0)] Option<Vec<Name>>),
 }
 
 impl Reply {

@@ -40,6 +40,8 @@ struct Outsider {
     placement: Option<Placement>,
     is_minority: bool,
     batches: VecDeque<(u64, Batch)>,
+    /// The tickets of its questions for news.
+    follows: VecDeque<u64>,
 }
 
 impl Outsider {
@@ -58,6 +60,7 @@ impl Outsider {
             placement: Some(PLACEMENT.clone()),
             is_minority: false,
             batches: [].into(),
+            follows: [].into(),
         }
     }
 
@@ -67,6 +70,7 @@ impl Outsider {
             let Action::Ask(ticket, _, question) = action else { continue };
             match (minicbor::decode(&question).unwrap(), self.placement.clone()) {
                 (Question::Execute(_, batch, _), _) => self.batches.push_back((ticket, batch)),
+                (Question::Follow(..), _) => self.follows.push_back(ticket),
                 (Question::Locate { known, .. }, Some(it)) if known == Some(it.term()) => {
                     self.reply(ticket, Reply::SameTerm)
                 }
@@ -397,6 +401,7 @@ fn a_command_that_has_waited_in_the_socket_for_a_silent_group_does_not_wait_in_f
 }
 
 /// Backlogs, and other servers that ask or say too much.
+mod feed;
 mod limits;
 
 fn writes(count: usize) -> String {

@@ -4,7 +4,7 @@ use crate::fleet::*;
 use crate::several_groups::two_groups;
 
 #[track_caller]
-fn assert_closed(client: &mut Client) {
+pub fn assert_closed(client: &mut Client) {
     assert!(client.0.recv_response().is_err_and(|error| !error.is_timeout()));
 }
 
@@ -154,7 +154,14 @@ fn listeners_are_told_when_their_server_cannot_follow_a_group() {
     fleet.signal(1, "STOP");
     assert_eq!(reader.hear(), ">invalidate nil");
     assert_closed(&mut listener);
-    fleet.client(2).transcript("SUBSCRIBE {a} => CLUSTERDOWN...");
+    for command in [
+        "SUBSCRIBE {a}",
+        "PSUBSCRIBE news.*",
+        "SUBSCRIBE __keyevent@0__:set",
+        "SUBSCRIBE __keyspace@0__:{b}",
+    ] {
+        fleet.client(2).transcript(&format!("{command} => CLUSTERDOWN..."));
+    }
     fleet.client(0).transcript("PUBLISH {b} on => :1");
     assert_eq!(other.hear(), "message,{b},on");
 }
@@ -199,4 +206,47 @@ fn a_read_that_races_with_a_write_sees_it_or_is_invalidated() {
             assert_eq!(reader.hear(), format!(">invalidate {{a}}{key}"));
         }
     }
+}
+
+#[test]
+fn a_channel_that_is_named_like_keyspace_events_gets_what_is_published() {
+    let fleet = two_groups();
+    for channel in ["__keys_changed", "__keyevent@0__:expired"] {
+        let [mut named, mut patterned] = [2; 2].map(|it| fleet.client(it));
+        named.transcript(&format!("SUBSCRIBE {channel} => subscribe..."));
+        patterned.transcript("PSUBSCRIBE __key* => psubscribe...");
+        fleet.client(0).transcript(&format!("PUBLISH {channel} hello => :..."));
+        assert_eq!(named.hear(), format!("message,{channel},hello"));
+        assert_eq!(patterned.hear(), format!("pmessage,__key*,{channel},hello"));
+    }
+}
+
+#[test]
+fn a_key_that_a_script_reads_without_naming_it_is_tracked() {
+    let fleet = two_groups();
+    let (mut reader, mut writer) = (fleet.client(2), fleet.client(0));
+    writer.transcript("SET {a}seat free => OK");
+    reader.transcript(
+        "HELLO 3 => server...
+         CLIENT TRACKING ON => OK
+         EVAL_RO return(redis.call('get','{a}seat')) 1 {a} => free",
+    );
+    writer.transcript("SET {a}other 1 => OK \n SET {a}seat sold => OK");
+    assert_eq!(reader.hear(), ">invalidate {a}seat");
+    let script = "for n = 1, 99 do redis.call('get', '{a}' .. n .. string.rep('k', 4000)) end";
+    redis::cmd("EVAL").arg(script).arg(1).arg("{a}").exec(&mut reader.0).unwrap();
+    assert_eq!(reader.hear(), ">invalidate nil");
+}
+
+#[test]
+fn tracked_prefixes_count_against_the_limit_until_their_client_stops_tracking() {
+    let fleet = two_groups();
+    let prefixes = String::from_iter((0..64).map(|it| format!(" PREFIX {it:0960}")));
+    let track = format!("CLIENT TRACKING ON BCAST{prefixes}");
+    let mut clients = Vec::from_iter((0..128).map(|_| fleet.client(2)));
+    clients.iter_mut().for_each(|it| assert_eq!(it.say(&track), "OK"));
+    let mut last = fleet.client(2);
+    last.transcript("CLIENT TRACKING ON BCAST => ERR this server has no room...");
+    clients[0].transcript("CLIENT TRACKING OFF => OK");
+    assert_eq!(last.say(&track), "OK");
 }

@@ -4,6 +4,7 @@
 
 mod backups;
 mod blocked_io;
+mod changing_groups;
 mod clocks;
 mod commands;
 mod discovery;

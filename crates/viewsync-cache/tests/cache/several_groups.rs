@@ -145,3 +145,23 @@ fn runaway_scripts_in_many_groups_do_not_run_back_to_back() {
     assert!(silence < 8 * Duration::from_millis(80), "{silence:?}");
     assert!(scripts.join().unwrap().iter().all(|it| it.starts_with("ERR request takes too long")));
 }
+
+#[test]
+fn a_watch_that_is_refused_for_its_size_lets_no_transaction_run() {
+    let fleet = two_groups();
+    for bytes in [9 << 10, 17 << 20] {
+        let watch = format!("WATCH seat {}", "k".repeat(bytes));
+        let replies = fleet.client(2).pipeline([&watch, "MULTI", "SET seat ann", "EXEC"]);
+        assert!(replies[0].starts_with("ERR"), "{replies:?}");
+        assert_eq!(replies[3], "nil");
+    }
+}
+
+#[test]
+fn wait_speaks_of_every_group_that_was_written_to() {
+    let fleet = Fleet::start(3, "groups.g.roster = ['s0']\ngroups.h.roster = ['s0', 's1', 's2']");
+    fleet.until(0..3, "members=3");
+    fleet.client(0).transcript(
+        "SET {b} ann => OK \n GET {a} => nil \n WAIT 1 0 => :0 \n SET {a} ann => OK \n WAIT 1 0 => :0",
+    );
+}

@@ -12,7 +12,7 @@ mod scatter;
 pub mod sentinel;
 mod transaction;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Buf, Bytes, BytesMut};
 use viewsync_proto::Time;
@@ -96,6 +96,7 @@ pub struct Connection {
     pub unanswered_writes: usize,
     pub last_slot: u64,
     pub last_group: Option<GroupId>,
+    pub written_groups: BTreeSet<GroupId>,
 
     pub transaction: Transaction,
     pub orders: Orders,
@@ -133,6 +134,7 @@ impl Connection {
             unanswered_writes,
             last_slot,
             last_group,
+            written_groups: BTreeSet::new(),
             transaction,
             orders: Orders::new(now),
             listening,
@@ -207,6 +209,7 @@ impl Connection {
                     self.orders.gaps.note(&self.handshake, None);
                     self.refuse(
                         cx,
+                        &self.parser.refused_name(),
                         Value::error(format!("ERR command is larger than {max} bytes")),
                     );
                     if !self.handshake.is_admitted() {
@@ -228,7 +231,8 @@ impl Connection {
                 if !own::is_own(words[0]) {
                     self.orders.gaps.note(&self.handshake, None);
                 }
-                self.refuse(cx, error);
+                // A `WATCH` with no key would have guarded nothing.
+                self.refuse(cx, if words.len() > 1 { words[0] } else { b"" }, error);
             }
             Err(Halt::Later) => {
                 self.held = Some(words.iter().map(|it| Bytes::copy_from_slice(it)).collect());
@@ -240,8 +244,8 @@ impl Connection {
         Some(())
     }
 
-    fn refuse(&mut self, cx: &mut Context, error: Value) {
-        self.transaction.doom();
+    fn refuse(&mut self, cx: &mut Context, name: &[u8], error: Value) {
+        self.transaction.doom(name);
         self.say(cx, error);
     }
 
@@ -309,5 +313,6 @@ impl Connection {
         self.unanswered_bytes += request.sent_bytes as usize;
         self.unanswered_writes += usize::from(request.writes);
         self.last_group = Some(id);
+        self.written_groups.extend(request.writes.then_some(id));
     }
 }

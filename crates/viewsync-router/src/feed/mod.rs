@@ -3,13 +3,18 @@
 //! A published message is an edit like any other, so it has its place in its group's history. A server whose
 //! clients want to hear of a group *follows* it: it asks the owner for what comes after the last position that it
 //! has seen. So it misses nothing when the owner changes, and knows when it has missed something.
+//!
+//! **A listener gets every change, or is told as soon as a feed that it needs breaks.** A feed breaks when it has a gap,
+//! is lost, or begins or ends because the fleet's groups have changed. Its subscribers are then closed, and its tracking
+//! clients drop everything. While it is lost, no subscription that needs it is confirmed, and each tracked read of its
+//! group is invalidated as soon as it is answered.
 
 mod keyspace;
 mod source;
 mod topics;
 mod tracking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub use keyspace::EventFilter;
@@ -21,6 +26,7 @@ use viewsync_proto::Time;
 use viewsync_replica::{Position, Term};
 
 use crate::ClientId;
+use crate::limits::ALL_TOPICS_BYTES;
 use crate::net::{GroupId, Net, Purpose};
 use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
 use crate::wire::{Event, Follow, Interest, Question, Reply};
@@ -47,7 +53,11 @@ pub struct Feeds {
     /// Rises whenever what clients want does, and then the version that the feeds have been given.
     version: u64,
     applied_version: u64,
+    /// The directory's revision and groups that they have been given, and the version at which that was.
+    revision: u64,
     holders: Vec<GroupId>,
+    revised_at: u64,
+    needs_every_group: bool,
 }
 
 /// One group that this server follows.
@@ -55,6 +65,8 @@ pub struct Feeds {
 struct Feed {
     interest: Interest,
     version: u64,
+    /// The version since which the interest has had every key.
+    every_key_since: Option<u64>,
     /// The latest version that an owner has answered for, and which owner if it still knows it.
     answered: (u64, Option<Term>),
     position: Option<Position>,
@@ -68,6 +80,8 @@ struct Asking {
     ticket: u64,
     version: u64,
     term: Term,
+    /// It carries no interest, so the owner holds it until there is news.
+    is_held: bool,
 }
 
 impl Feeds {
@@ -109,20 +123,32 @@ impl Feeds {
             return true;
         };
         self.version += u64::from(groups.insert(id));
-        self.feeds.get(&id).is_some_and(|feed| {
-            let has_every_key = feed.interest.prefixes.first().is_some_and(Bytes::is_empty);
-            has_every_key && (feed.position.is_some() || feed.is_lost)
+        let feed = self.feeds.get(&id);
+        feed.is_some_and(|it| {
+            it.every_key_since.is_some_and(|since| it.is_lost || it.answered.0 >= since)
         })
     }
 
     /// Whether every owner that can be reached knows what clients wanted at this version.
     pub fn has_reached(&self, version: u64) -> bool {
+        let version = version.max(self.revised_at);
         let knows = |feed: &Feed| feed.is_lost || feed.answered.0 >= feed.version.min(version);
         self.applied_version >= version && self.feeds.values().all(knows)
     }
 
     pub fn is_lost(&self, id: GroupId) -> bool {
         self.feeds.get(&id).is_some_and(|feed| feed.is_lost)
+    }
+
+    /// A group that cannot be followed, and that one of these topics needs.
+    pub fn lost_for(&self, net: &Net, kind: Kind, topics: &[&[u8]]) -> Option<GroupId> {
+        let mut lost = self.feeds.iter().filter(|(_, feed)| feed.is_lost).map(|(id, _)| *id);
+        lost.find(|id| topics.iter().any(|topic| needs(net, kind, topic, *id)))
+    }
+
+    pub fn has_room_for(&self, topics: impl Iterator<Item = impl AsRef<[u8]>>) -> bool {
+        let more = topics.map(|it| topics::size(it.as_ref())).sum::<usize>();
+        self.topics.bytes() + self.tracking.prefix_bytes() + more <= ALL_TOPICS_BYTES
     }
 
     pub fn handle_reply(
@@ -139,7 +165,9 @@ impl Feeds {
             feed.answered.1 = None;
             return net.note_turned_back(id);
         };
-        let has_gap = news.has_gap || feed.is_lost && feed.position.is_none();
+        // No client waits for a feed that is lost, so this news may leave out what one has been promised.
+        let is_partial = feed.position.is_none() || asked.version != feed.version;
+        let has_gap = news.has_gap || feed.is_lost && is_partial;
         net.has_news |= feed.answered.0 != asked.version;
         (feed.answered, feed.position) = ((asked.version, Some(asked.term)), Some(news.to));
         (feed.heard_at, feed.is_lost) = (net.clock.running, false);
@@ -157,7 +185,9 @@ impl Feeds {
                 self.tracking.broadcast(sink);
                 *decision = *next;
             }
-            Event::Changed(key, author) => self.tracking.note_change(key, *author, *decision, sink),
+            Event::Changed(key, author) => {
+                self.tracking.note_change(id, key, *author, *decision, sink)
+            }
             Event::Keyspace(event, key) => self.topics.publish_event(event, key, sink),
             Event::Flushed => self.tracking.invalidate_group(id, sink),
             Event::Published { channel, message, is_sharded: true } => {
@@ -170,8 +200,11 @@ impl Feeds {
     }
 
     pub fn poll(&mut self, net: &mut Net, sink: Sink) {
-        if !self.feeds.is_empty() && self.holders != net.groups.holders() {
-            self.version += 1;
+        if self.revision != net.groups.revision() {
+            self.revise(net, sink);
+        }
+        if self.needs_every_group {
+            net.keep_census_fresh();
         }
         if self.applied_version != self.version {
             self.apply_interests(net);
@@ -196,8 +229,31 @@ impl Feeds {
         lost.into_iter().for_each(|id| self.tell_of_loss(net, id, false, sink));
     }
 
+    /// A group is followed only from when it is first asked, so whoever needs a new one may have missed something.
+    fn revise(&mut self, net: &Net, sink: Sink) {
+        let (old, new) = (std::mem::take(&mut self.holders), net.groups.holders());
+        let (old_set, new_set) = (BTreeSet::from_iter(&old), BTreeSet::from_iter(new));
+        for id in old_set.symmetric_difference(&new_set) {
+            self.tell_of_loss(net, **id, true, sink);
+        }
+        self.close_subscribers(sink, |kind, topic| {
+            let home = net.groups.home_of_channel(topic).and_then(|id| self.feeds.get(&id));
+            match kind {
+                Kind::Pattern => false,
+                Kind::Channel => home.is_none_or(|it| !it.interest.channels.contains_key(topic)),
+                Kind::Shard => {
+                    home.is_none_or(|it| !it.interest.shard_channels.contains_key(topic))
+                }
+            }
+        });
+        self.feeds.retain(|id, _| net.groups[*id].may_hold_keys());
+        self.version += 1;
+        (self.revision, self.holders, self.revised_at) =
+            (net.groups.revision(), new.into(), self.version);
+    }
+
     fn apply_interests(&mut self, net: &mut Net) {
-        let mut interests = self.interests(net);
+        let (mut interests, needs_every_group) = self.interests(net);
         for id in self.feeds.keys() {
             interests.entry(*id).or_default();
         }
@@ -205,14 +261,18 @@ impl Feeds {
             let new = || Feed { heard_at: net.clock.running, ..Feed::default() };
             let feed = self.feeds.entry(id).or_insert_with(new);
             if feed.interest != interest {
+                let has_every_key = interest.prefixes.first().is_some_and(Bytes::is_empty);
+                feed.every_key_since =
+                    has_every_key.then(|| feed.every_key_since.unwrap_or(self.version));
                 (feed.interest, feed.version) = (interest, self.version);
             }
         }
-        (self.applied_version, self.holders) = (self.version, net.groups.holders().into());
+        (self.applied_version, self.needs_every_group) = (self.version, needs_every_group);
         net.has_news = true;
     }
 
-    fn interests(&self, net: &Net) -> BTreeMap<GroupId, Interest> {
+    /// Also says whether a new group would be of interest.
+    fn interests(&self, net: &Net) -> (BTreeMap<GroupId, Interest>, bool) {
         let mut everywhere = Interest { prefixes: self.tracking.prefixes(), ..Interest::default() };
         let mut at_home = Vec::new();
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
@@ -222,14 +282,14 @@ impl Feeds {
                     everywhere.event_patterns.insert(topic.clone(), count);
                 }
                 match (Origin::of(kind, topic), kind) {
-                    (Origin::ThisServer, _) | (Origin::Keyspace, Kind::Pattern) => {}
-                    (Origin::Keyspace, _) => {
-                        everywhere.event_channels.insert(topic.clone(), count);
-                    }
-                    (Origin::Publishers, Kind::Pattern) => {
+                    (Origin::ThisServer, _) => {}
+                    (_, Kind::Pattern) => {
                         everywhere.patterns.insert(topic.clone(), count);
                     }
-                    (Origin::Publishers, _) => {
+                    (origin, _) => {
+                        if origin == Origin::Keyspace {
+                            everywhere.event_channels.insert(topic.clone(), count);
+                        }
                         everywhere.foreign_channels |= kind == Kind::Channel;
                         at_home.extend(
                             net.groups.home_of_channel(topic).map(|id| (id, kind, topic, count)),
@@ -238,7 +298,8 @@ impl Feeds {
                 }
             }
         }
-        let holders = net.groups.holders().iter().filter(|_| everywhere != Interest::default());
+        let needs_every_group = everywhere != Interest::default();
+        let holders = net.groups.holders().iter().filter(|_| needs_every_group);
         let mut interests = BTreeMap::from_iter(holders.map(|id| (*id, everywhere.clone())));
         for (id, kind, topic, count) in at_home {
             let interest = interests.entry(id).or_default();
@@ -253,46 +314,60 @@ impl Feeds {
             let Tracker::Reads(groups) = tracker else { continue };
             groups
                 .iter()
+                .filter(|id| net.groups[**id].may_hold_keys())
                 .for_each(|id| interests.entry(*id).or_default().prefixes = vec![Bytes::new()]);
         }
-        interests
+        (interests, needs_every_group)
     }
 
     /// While a group is only out of reach, the subscribers to other groups' channels stay. Whatever its scripts
     /// publish to those is delivered late, or else shows as a gap.
     fn tell_of_loss(&self, net: &Net, id: GroupId, has_gap: bool, sink: Sink) {
         self.tracking.invalidate_group(id, sink);
+        self.close_subscribers(sink, |kind, topic| {
+            has_gap && kind == Kind::Channel || needs(net, kind, topic, id)
+        });
+    }
+
+    fn close_subscribers(&self, sink: Sink, is_affected: impl Fn(Kind, &[u8]) -> bool) {
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
             for (topic, clients) in self.topics.all(kind) {
-                let is_affected = match (Origin::of(kind, topic), kind) {
-                    (Origin::ThisServer, _) => false,
-                    (Origin::Keyspace, _) | (_, Kind::Pattern) => true,
-                    (_, Kind::Channel) if has_gap => true,
-                    _ => net.groups.home_of_channel(topic) == Some(id),
-                };
-                let told = clients.iter().filter(|(_, is_confirmed)| is_affected && **is_confirmed);
-                told.for_each(|(&client, _)| sink(client, Push::Close));
+                if Origin::of(kind, topic) != Origin::ThisServer && is_affected(kind, topic) {
+                    let told = clients.iter().filter(|(_, is_confirmed)| **is_confirmed);
+                    told.for_each(|(&client, _)| sink(client, Push::Close));
+                }
             }
         }
     }
 }
 
+/// Whether a topic's subscribers cannot do without this group's feed.
+fn needs(net: &Net, kind: Kind, topic: &[u8], id: GroupId) -> bool {
+    match (Origin::of(kind, topic), kind) {
+        (Origin::ThisServer, _) => false,
+        (Origin::Keyspace, _) | (_, Kind::Pattern) => true,
+        _ => net.groups.home_of_channel(topic) == Some(id),
+    }
+}
+
 impl Feed {
     fn ask(&mut self, net: &mut Net, id: GroupId) {
-        // An answer to an earlier interest would leave out what is wanted now.
-        self.asked
-            .take_if(|it| it.version != self.version || Some(it.term) != net.groups[id].term());
+        // A question with an interest is answered at once. It is heard out, or new subscribers could starve the feed.
+        self.asked.take_if(|it| {
+            it.is_held && it.version != self.version || Some(it.term) != net.groups[id].term()
+        });
         net.note_waiting(id, self.heard_at + 2 * FEED_HEARTBEAT);
         if self.asked.is_none()
             && let Some(term) = net.open_term(id, false)
         {
             let interest =
                 (self.answered != (self.version, Some(term))).then(|| self.interest.clone());
+            let is_held = interest.is_none();
             let follow = Follow { from: self.position, version: self.version, interest };
             let question =
                 Question::Follow(net.groups[id].name.clone(), net.config.server.clone(), follow);
             let ticket = net.ask_owner(id, question, Purpose::Feed(id));
-            self.asked = Some(Asking { ticket, version: self.version, term });
+            self.asked = Some(Asking { ticket, version: self.version, term, is_held });
         }
     }
 }

@@ -8,7 +8,6 @@ use viewsync_engine::matches_pattern;
 use super::keyspace::{self, EventFilter};
 use super::{Push, Sink};
 use crate::ClientId;
-use crate::limits::ALL_TOPICS_BYTES;
 
 pub const INVALIDATIONS: &[u8] = b"__redis__:invalidate";
 pub const SWITCH_MASTER: &[u8] = b"+switch-master";
@@ -28,6 +27,7 @@ pub enum Kind {
 #[derive(PartialEq)]
 pub enum Origin {
     ThisServer,
+    /// Keyspace events, as well as publishers.
     Keyspace,
     Publishers,
 }
@@ -58,17 +58,21 @@ pub struct Topics {
     pub event_filter: EventFilter,
 }
 
+/// What one client's channel, pattern or prefix counts against the server's limit.
+pub(super) fn size(topic: &[u8]) -> usize {
+    topic.len() + OVERHEAD_BYTES
+}
+
 impl Topics {
-    pub fn has_room_for(&self, topics: &[&[u8]]) -> bool {
-        self.bytes + topics.iter().map(|it| it.len() + OVERHEAD_BYTES).sum::<usize>()
-            <= ALL_TOPICS_BYTES
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// The client is sent nothing until it is [confirmed](Topics::confirm).
     pub(super) fn add(&mut self, client: ClientId, kind: Kind, topic: &[u8]) {
         let topic = Bytes::copy_from_slice(topic);
         if self.topics[kind as usize].entry(client).or_default().insert(topic.clone()) {
-            self.bytes += topic.len() + OVERHEAD_BYTES;
+            self.bytes += size(&topic);
             self.subscribers[kind as usize].entry(topic).or_default().insert(client, false);
         }
     }
@@ -86,7 +90,7 @@ impl Topics {
             (&mut self.subscribers[kind as usize], &mut self.topics[kind as usize]);
         let was_confirmed = subscribers.get_mut(topic)?.remove(&client)?;
         topics.get_mut(&client)?.remove(topic);
-        self.bytes -= topic.len() + OVERHEAD_BYTES;
+        self.bytes -= size(topic);
         if subscribers[topic].is_empty() {
             subscribers.remove(topic);
         }
@@ -104,10 +108,16 @@ impl Topics {
         &self.subscribers[kind as usize]
     }
 
-    /// A pattern hears only of its own origin, so that `*` does not bring every write in the fleet unasked.
+    /// `*` does not bring every write in the fleet unasked.
     pub(super) fn may_hear(&self, pattern: &[u8], origin: &Origin) -> bool {
-        Origin::of(Kind::Pattern, pattern) == *origin
-            || *origin == Origin::Keyspace && self.event_filter.is_asked_for
+        match origin {
+            Origin::ThisServer => false,
+            Origin::Keyspace => {
+                Origin::of(Kind::Pattern, pattern) == Origin::Keyspace
+                    || self.event_filter.is_asked_for
+            }
+            Origin::Publishers => true,
+        }
     }
 
     pub fn publish(&self, origin: Origin, channel: &[u8], message: &[u8], sink: Sink) {

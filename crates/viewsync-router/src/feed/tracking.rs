@@ -1,16 +1,18 @@
 //! Which of this server's clients may hold a copy of which keys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use bytes::Bytes;
 use viewsync_replica::Position;
 
-use super::{Push, Sink};
+use super::{Push, Sink, topics};
 use crate::ClientId;
 use crate::limits::TRACKED_BYTES;
 use crate::net::GroupId;
 
 const OVERHEAD_BYTES: usize = 256;
+const BUCKETS: u64 = 1024;
 
 pub enum Tracker {
     /// It is told once of each key that it has read. Those are in these groups.
@@ -28,7 +30,18 @@ pub struct Tracking {
     /// The keys that the present decision has changed, if there are broadcasts. Each has its author, if it had only one.
     changed: BTreeMap<Bytes, Option<u64>>,
     broadcasts: BTreeMap<Bytes, BTreeSet<ClientId>>,
+    /// Each group's latest change to any key of a [bucket], for reads that are known only from their replies.
+    latest: BTreeMap<(GroupId, u64), Position>,
     bytes: usize,
+    prefix_bytes: usize,
+}
+
+fn bucket(key: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(key) % BUCKETS
+}
+
+fn size_of_prefixes(prefixes: &[Bytes]) -> usize {
+    prefixes.iter().map(|it| topics::size(it)).sum()
 }
 
 /// One client's reads of one key.
@@ -72,17 +85,19 @@ impl Tracking {
     /// Returns whether anything has changed.
     pub fn set(&mut self, client: ClientId, tracker: Option<Tracker>) -> bool {
         let old = self.trackers.remove(&client);
-        if let Some(Tracker::Broadcast(_)) = old {
+        if let Some(Tracker::Broadcast(prefixes)) = &old {
+            self.prefix_bytes -= size_of_prefixes(prefixes);
             self.broadcasts.retain(|_, clients| !clients.remove(&client) || !clients.is_empty());
         }
         if self.trackers.is_empty() {
-            (self.readers, self.bytes) = Default::default();
+            (self.readers, self.latest, self.bytes) = Default::default();
         }
         let Some(tracker) = tracker else {
             self.authors.remove(&client);
             return old.is_some();
         };
         if let Tracker::Broadcast(prefixes) = &tracker {
+            self.prefix_bytes += size_of_prefixes(prefixes);
             for prefix in prefixes {
                 self.broadcasts.entry(prefix.clone()).or_default().insert(client);
             }
@@ -93,6 +108,10 @@ impl Tracking {
 
     pub fn prefixes(&self) -> Vec<Bytes> {
         self.broadcasts.keys().cloned().collect()
+    }
+
+    pub(super) fn prefix_bytes(&self) -> usize {
+        self.prefix_bytes
     }
 
     pub fn note_read(&mut self, client: ClientId, key: Bytes) {
@@ -114,7 +133,32 @@ impl Tracking {
         reader.change.is_some_and(|change| !includes(seen, change))
     }
 
-    pub fn note_change(&mut self, key: &Bytes, author: Option<u64>, change: Position, sink: Sink) {
+    /// The same for a key that a script has read without naming it. Its change may have overtaken the reply.
+    pub fn note_unnamed_read(
+        &mut self,
+        client: ClientId,
+        id: GroupId,
+        key: &Bytes,
+        seen: Seen,
+    ) -> bool {
+        self.note_read(client, key.clone());
+        // A new epoch has had every client drop everything.
+        let is_missed = |change: &Position| {
+            seen.is_none_or(|it| it.epoch == change.epoch && it.edits < change.edits)
+        };
+        self.note_reply(client, key, seen)
+            || self.latest.get(&(id, bucket(key))).is_some_and(is_missed)
+    }
+
+    pub fn note_change(
+        &mut self,
+        id: GroupId,
+        key: &Bytes,
+        author: Option<u64>,
+        change: Position,
+        sink: Sink,
+    ) {
+        self.latest.insert((id, bucket(key)), change);
         if !self.broadcasts.is_empty() {
             self.changed.entry(key.clone()).or_insert(author).take_if(|it| Some(*it) != author);
         }

@@ -32,6 +32,8 @@ pub struct Directory {
     by_prefix: BTreeMap<Vec<u8>, Vec<(Share, Place)>>,
     prefix_lengths: Vec<usize>,
     holders: Vec<GroupId>,
+    unfiled: Vec<GroupId>,
+    revision: u64,
 }
 
 impl Directory {
@@ -64,6 +66,22 @@ impl Directory {
     /// The groups that may hold keys, in the order of their names.
     pub fn holders(&self) -> &[GroupId] {
         &self.holders
+    }
+
+    /// The groups that have been seen running, and that the file lacks.
+    pub fn unfiled(&self) -> &[GroupId] {
+        &self.unfiled
+    }
+
+    /// Rises whenever a key or a channel may have come to belong to another group.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// This group no longer runs.
+    pub fn forget(&mut self, id: GroupId) {
+        self[id].agreed = None;
+        self.sort_keys();
     }
 
     pub fn place(&self, key: &[u8]) -> Option<Place> {
@@ -108,8 +126,7 @@ impl Directory {
         for id in (0..self.groups.len()).map(GroupId).filter(|id| *id != found) {
             let is_stale = |old: &Share| old.overlaps(&share) && !self.is_as_filed(id, old);
             if self[id].is_outside() && self[id].agreed_share().is_some_and(is_stale) {
-                self[id].agreed = None;
-                self.sort_keys();
+                self.forget(id);
             }
         }
     }
@@ -132,6 +149,9 @@ impl Directory {
                 && claims.iter().any(|(other, its)| its.rank < place.rank && other.overlaps(share))
         };
         self.holders = claims.iter().filter(|it| !is_overruled(it)).map(|it| it.1.group).collect();
+        let groups = claims.iter().map(|it| it.1.group);
+        self.unfiled = groups.filter(|id| self[*id].filed.is_none()).collect();
+        self.revision += 1;
         self.by_prefix.clear();
         for claim in claims {
             self.by_prefix

@@ -99,6 +99,16 @@ impl Group {
         self.agreed.as_ref().map(|(_, settings)| &settings.share)
     }
 
+    /// If not, it has been removed, or only its name has been heard.
+    pub fn may_hold_keys(&self) -> bool {
+        self.filed.is_some() || self.agreed.is_some()
+    }
+
+    /// Whether this server's file has it, or this server has joined it.
+    pub fn is_vouched_for(&self) -> bool {
+        self.filed.is_some() || self.membership.is_some()
+    }
+
     pub fn deadline_ms(&self) -> u64 {
         self.agreed.as_ref().map_or(0, |(_, settings)| settings.deadline_ms)
     }

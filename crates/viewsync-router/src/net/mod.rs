@@ -1,10 +1,12 @@
 //! Which group holds a key, who owns it, and the way to that server.
 
 mod allowance;
+mod census;
 mod directory;
 mod group;
 mod passes;
 mod paths;
+mod removal;
 mod search;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,10 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allowance::{Allowance, Expense};
+use census::Census;
 pub use directory::{Directory, GroupId};
 pub use group::{Membership, Reach};
 use passes::Passes;
 use paths::{Paths, Way};
+use removal::Inquiry;
 pub use search::Goal;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
@@ -33,6 +37,10 @@ pub enum Purpose {
     /// To see that the way to the owner is open.
     Test(GroupId),
     Search(Goal),
+    /// To hear of groups that the file lacks.
+    Census,
+    /// To see whether this one has been removed.
+    Removal(GroupId),
 }
 
 /// A question that is under way.
@@ -67,6 +75,8 @@ pub struct Net {
     searches: BTreeMap<Goal, Search>,
     /// When each lookup last ended, and whether for lack of time.
     looked_up: BTreeMap<Goal, (Time, bool)>,
+    census: Census,
+    inquiries: BTreeMap<GroupId, Inquiry>,
     asked: BTreeMap<u64, Asked>,
     tickets: u64,
     pub actions: VecDeque<Action>,
@@ -94,6 +104,8 @@ impl Net {
             allowance: Allowance::default(),
             searches,
             looked_up,
+            census: Census::default(),
+            inquiries: BTreeMap::new(),
             asked,
             tickets,
             actions,
@@ -273,6 +285,14 @@ impl Net {
         }
         let id = match asked.purpose {
             Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,
+            Purpose::Census => {
+                self.handle_census_reply(&asked, reply);
+                return None;
+            }
+            Purpose::Removal(id) => {
+                self.handle_inquiry_reply(id, asked.to, reply);
+                return None;
+            }
             Purpose::Search(goal) => {
                 self.handle_search_reply(goal, &asked, reply);
                 return None;

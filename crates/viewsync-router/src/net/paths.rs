@@ -33,6 +33,8 @@ pub struct Paths {
     partners: BTreeSet<Name>,
     /// The next few in the order of names.
     pub neighbours: Vec<Name>,
+    /// As many, spread evenly over the fleet, since neighbours are apt to miss the same reload.
+    pub sample: Vec<Name>,
     contacts: BTreeMap<Name, Contact>,
 }
 
@@ -59,7 +61,10 @@ impl Paths {
                 .collect()
         });
         let around = servers.clone().skip(rank).chain(servers.take(rank));
-        self.neighbours = around.filter(|it| *it != me).take(NEIGHBOURS).cloned().collect();
+        let around = Vec::from_iter(around.filter(|it| *it != me));
+        let every = |step| around.iter().step_by(step).take(NEIGHBOURS).copied().cloned().collect();
+        (self.neighbours, self.sample) =
+            (every(1), every(around.len().div_ceil(NEIGHBOURS).max(1)));
         let rosters = layout.groups.values().map(|it| &it.roster).filter(|it| it.contains(me));
         self.partners = rosters.flatten().cloned().collect();
     }

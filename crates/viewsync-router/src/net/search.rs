@@ -151,7 +151,7 @@ impl Net {
         search
     }
 
-    fn others_on_rosters(&self, id: GroupId) -> Vec<Name> {
+    pub(super) fn others_on_rosters(&self, id: GroupId) -> Vec<Name> {
         let mut servers = self.groups[id].likely_members();
         servers.retain(|server| *server != self.config.server);
         servers

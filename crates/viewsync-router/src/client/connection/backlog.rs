@@ -88,6 +88,7 @@ impl Connection {
             speaks_resp3: self.handshake.protocol == Protocol::Resp3,
             operator,
             author: self.listening.author(),
+            wants_touched_keys: self.listening.has_tracked_reads().then_some(true),
         };
         Some((Run { caller, requests }, has_writes))
     }
@@ -160,6 +161,7 @@ impl Connection {
         request: Request,
         mut reply: &[u8],
     ) {
+        reply = self.listening.end_reads(id, request.slot, net.groups[id].answer_is_after, reply);
         self.queued_bytes -= request.memory_bytes();
         self.unanswered_bytes -= request.sent_bytes as usize;
         self.unanswered_writes -= usize::from(request.writes);
@@ -174,7 +176,6 @@ impl Connection {
             Kind::Watch => reply = self.transaction.handle_watch_reply(reply),
             Kind::Order => reply = self.orders.handle_reply(net, id, reply),
         }
-        self.listening.end_reads(id, request.slot, net.groups[id].answer_is_after);
         stats.note_reply(reply);
         self.outbox.fill(request.slot, request.part, stats.keep_reason(reply));
     }

@@ -87,6 +87,9 @@ impl Connection {
         words: &Words,
     ) -> Outcome {
         let span = match command.route {
+            Route::EveryGroup if !cx.net.knows_every_group(self.read_at) => {
+                return Err(Halt::Later);
+            }
             Route::EveryGroup if cx.net.groups.holders().len() > 1 => Span::Several,
             // Subscribers hear of every group, so it can go wherever the rest of its transaction does.
             Route::Channel if command.name == "publish" && self.transaction.is_open() => Span::Any,

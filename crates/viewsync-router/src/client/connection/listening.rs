@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
 use viewsync_engine::{Command, matches_pattern};
+use viewsync_replica::Touched;
 use viewsync_resp::{Protocol, Value, encode_command};
 
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
 use crate::ClientId;
-use crate::feed::{Feeds, INVALIDATIONS, Kind, Origin, Push, Seen, Tracker};
+use crate::feed::{Feeds, INVALIDATIONS, Kind, Push, Seen, Tracker};
 use crate::limits::{TOPIC_BYTES, UNREAD_PUSH_BYTES};
 use crate::net::GroupId;
 
@@ -35,9 +36,20 @@ pub struct Listening {
     /// `CLIENT CACHING` has been sent for the next request.
     is_excepted: bool,
     /// The keys to track: for the next request, for those that are under way by their slots, and for those answered.
-    pub next_reads: BTreeMap<GroupId, Vec<Bytes>>,
-    reads: BTreeMap<(u64, GroupId), Vec<Bytes>>,
-    answered_reads: Vec<(Vec<Bytes>, Seen)>,
+    next_reads: BTreeMap<GroupId, Vec<Bytes>>,
+    next_has_script: bool,
+    reads: BTreeMap<(u64, GroupId), Reads>,
+    answered_reads: Vec<(GroupId, Reads, Seen)>,
+}
+
+/// What one request has read in one group.
+#[derive(Default)]
+struct Reads {
+    named: Vec<Bytes>,
+    /// For a tracked script. It is empty until the reply comes.
+    touched: Option<Touched>,
+    /// It was sent before the group's feed had every key.
+    is_uncovered: bool,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -63,19 +75,48 @@ impl Listening {
         self.tracking.as_ref()?.author
     }
 
+    pub fn begin_request(&mut self) {
+        (self.next_reads, self.next_has_script) = Default::default();
+    }
+
     pub fn end_request(&mut self) {
         self.is_excepted = false;
     }
 
     pub fn begin_reads(&mut self, cx: &mut Context, client: ClientId, id: GroupId, slot: u64) {
-        if let Some(keys) = self.next_reads.remove(&id) {
-            keys.iter().for_each(|key| cx.feeds.tracking.note_read(client, key.clone()));
-            self.reads.insert((slot, id), keys);
+        let named = self.next_reads.remove(&id).unwrap_or_default();
+        let touched = std::mem::take(&mut self.next_has_script).then(Touched::default);
+        if !named.is_empty() || touched.is_some() {
+            named.iter().for_each(|key| cx.feeds.tracking.note_read(client, key.clone()));
+            let is_uncovered = !cx.feeds.covers(client, id);
+            self.reads.insert((slot, id), Reads { named, touched, is_uncovered });
         }
     }
 
-    pub fn end_reads(&mut self, id: GroupId, slot: u64, seen: Seen) {
-        self.answered_reads.extend(self.reads.remove(&(slot, id)).map(|keys| (keys, seen)));
+    /// Whether the owner should say which keys this connection's scripts touch.
+    pub fn has_tracked_reads(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
+    /// Returns the reply for the client.
+    pub fn end_reads<'a>(
+        &mut self,
+        id: GroupId,
+        slot: u64,
+        seen: Seen,
+        reply: &'a [u8],
+    ) -> &'a [u8] {
+        let (touched, reply) = Touched::split(reply);
+        let is_broadcast = self.tracking.as_ref().is_some_and(|it| it.mode == Mode::Broadcast);
+        let of_any_key = || (is_broadcast && !reply.starts_with(b"-")).then(Reads::default);
+        if let Some(reads) = self.reads.remove(&(slot, id)).or_else(of_any_key) {
+            self.answered_reads.push((
+                id,
+                Reads { touched: reads.touched.and(touched), ..reads },
+                seen,
+            ));
+        }
+        reply
     }
 
     fn count(&mut self, kind: Kind) -> &mut usize {
@@ -125,18 +166,13 @@ impl Connection {
         if self.listening.awaited_version.is_none() {
             if topics.iter().any(|it| it.len() > TOPIC_BYTES) {
                 return fail("ERR a channel or a pattern is larger than 1 KiB");
-            } else if !cx.feeds.topics.has_room_for(topics) {
+            } else if !cx.feeds.has_room_for(topics.iter()) {
                 return fail("ERR this server has no room for more subscriptions");
             }
         }
         let client = self.id();
         self.await_feeds(cx, |cx| cx.feeds.subscribe(client, kind, topics))?;
-        let published = topics
-            .iter()
-            .filter(|it| kind != Kind::Pattern && Origin::of(kind, it) == Origin::Publishers);
-        let lost = published
-            .filter_map(|it| cx.net.groups.home_of_channel(it))
-            .find(|id| cx.feeds.is_lost(*id));
+        let lost = cx.feeds.lost_for(cx.net, kind, topics);
         for topic in topics {
             let is_new = cx.feeds.topics.confirm(client, kind, topic);
             if lost.is_none() {
@@ -296,9 +332,21 @@ impl Connection {
 
     /// Follows each reply that is out of date already with its invalidation.
     pub fn judge_reads(&mut self, feeds: &mut Feeds) {
-        for (mut keys, seen) in std::mem::take(&mut self.listening.answered_reads) {
-            keys.retain(|key| feeds.tracking.note_reply(self.id(), key, seen));
-            if !keys.is_empty() {
+        let client = self.id();
+        for (id, reads, seen) in std::mem::take(&mut self.listening.answered_reads) {
+            let (is_deaf, tracking) =
+                (reads.is_uncovered || feeds.is_lost(id), &mut feeds.tracking);
+            let (mut keys, mut unnamed) = (reads.named, reads.touched.unwrap_or_default());
+            keys.iter().for_each(|key| _ = unnamed.keys.remove(key));
+            keys.retain(|key| tracking.note_reply(client, key, seen) || is_deaf);
+            let is_stale =
+                |key: &Bytes| tracking.note_unnamed_read(client, id, key, seen) || is_deaf;
+            keys.extend(unnamed.keys.into_iter().filter(is_stale));
+            let is_broadcast =
+                matches!(tracking.trackers.get(&client), Some(Tracker::Broadcast(_)));
+            if unnamed.has_more || is_deaf && is_broadcast {
+                self.receive_push(Push::Invalidate(&[]));
+            } else if !keys.is_empty() {
                 self.receive_push(Push::Invalidate(&keys));
             }
         }
@@ -319,6 +367,12 @@ impl Connection {
             return fail("ERR a connection can track 64 prefixes");
         }
         if new.mode == Mode::Broadcast {
+            let is_new = |prefix: &&Bytes| old.iter().all(|it| !it.prefixes.contains(prefix));
+            if self.listening.awaited_version.is_none()
+                && !cx.feeds.has_room_for(new.prefixes.iter().filter(is_new))
+            {
+                return fail("ERR this server has no room for more prefixes");
+            }
             self.await_feeds(cx, |cx| {
                 cx.feeds.track(client, Some(Tracker::Broadcast(new.prefixes.clone())))
             })?;
@@ -344,10 +398,12 @@ impl Connection {
             Some(mode) => self.listening.is_excepted == (mode == Mode::OptIn),
         };
         if !self.transaction.is_open() || self.transaction.is_doomed() {
-            self.listening.next_reads.clear();
+            self.listening.begin_request();
         }
         let mut reads = Vec::new();
-        if is_tracked && (!command.writes || command.name.starts_with("eval")) {
+        let is_script = command.name.starts_with("eval");
+        self.listening.next_has_script |= is_tracked && is_script;
+        if is_tracked && (!command.writes || is_script) {
             for key in command.keys(words) {
                 let id = self.group_of(cx, key)?;
                 reads.push(cx.feeds.covers(self.id(), id).then_some((id, key)).ok_or(Halt::Later)?);

@@ -10,7 +10,7 @@ use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
 use super::listening::describe_topics;
 use super::{Connection, Context, Outcome, Words, fail, number};
 use crate::feed::{EventFilter, Feeds, Kind};
-use crate::net::Net;
+use crate::net::{GroupId, Net};
 
 /// Each has its name, its arity as Redis counts it, its syntax and its summary.
 const OWN: &[(&str, i64, &str, &str)] = &[
@@ -153,14 +153,21 @@ impl Connection {
 
     /// A write is answered only once they have it, so there is nothing to wait for.
     fn copies_elsewhere(&self, net: &Net) -> Option<i64> {
-        let group = &net.groups[self.last_group?];
-        let members = group.placement()?.view().members.len() as i64;
-        Some(if group.agreed.as_ref()?.1.answer_at == Stage::Stable {
-            members - 1
-        } else {
-            members / 2
-        })
+        let written = self.written_groups.iter().filter(|id| net.groups[**id].may_hold_keys());
+        let fewest = written.map(|id| copies_in(net, *id)).min();
+        fewest.unwrap_or_else(|| copies_in(net, self.last_group?))
     }
+}
+
+/// How many members other than the owner have each write that this group has answered.
+fn copies_in(net: &Net, id: GroupId) -> Option<i64> {
+    let group = &net.groups[id];
+    let members = group.placement()?.view().members.len() as i64;
+    Some(if group.agreed.as_ref()?.1.answer_at == Stage::Stable {
+        members - 1
+    } else {
+        members / 2
+    })
 }
 
 fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {

@@ -50,10 +50,11 @@ impl Transaction {
         self.watched_bytes + self.queued.as_ref().map_or(0, |it| it.commands.len())
     }
 
-    /// A command has been refused, so none of an open transaction's may run.
-    pub fn doom(&mut self) {
-        if let Some(queued) = &mut self.queued {
-            *queued = Queued { is_doomed: true, ..Queued::default() };
+    /// This command has been refused, so no transaction may run that it was to be part of, or to guard.
+    pub fn doom(&mut self, name: &[u8]) {
+        match &mut self.queued {
+            Some(queued) => *queued = Queued { is_doomed: true, ..Queued::default() },
+            None => self.has_watch_failed |= name.eq_ignore_ascii_case(b"watch"),
         }
     }
 
@@ -82,7 +83,7 @@ impl Connection {
             ("exec", false) => Value::error("ERR EXEC without MULTI"),
             ("discard", false) => Value::error("ERR DISCARD without MULTI"),
             ("multi", false) => {
-                self.listening.next_reads.clear();
+                self.listening.begin_request();
                 self.transaction.queued = Some(Queued::default());
                 Value::OK
             }
@@ -102,9 +103,7 @@ impl Connection {
     fn watch(&mut self, cx: &mut Context, words: &Words) -> Outcome {
         let keys = &words[1..];
         let bytes = keys.iter().map(|key| key.len() + WATCH_OVERHEAD_BYTES).sum();
-        let group = self.group_to_watch(cx, keys, bytes);
-        self.transaction.has_watch_failed |= matches!(group, Err(Halt::Error(_)));
-        let id = group?;
+        let id = self.group_to_watch(cx, keys, bytes)?;
         self.transaction
             .watching
             .push_back(keys.iter().map(|key| Bytes::copy_from_slice(key)).collect());

@@ -1,0 +1,66 @@
+//! Listeners and commands for every group, while groups are added and removed.
+
+use std::time::Duration;
+
+use crate::fleet::{Fleet, eventually};
+use crate::listening::assert_closed;
+
+const SEATS: &str = "groups.seats = { roster = ['s0'], app.prefix = 'seat:' }";
+const GALA: &str = "groups.gala = { roster = ['s1'], app.prefix = 'gala:' }";
+
+/// s2 is in no group.
+fn fleet_of(toml: &str) -> Fleet {
+    let fleet = Fleet::start(3, toml);
+    fleet.until([0], "state=serving");
+    fleet
+}
+
+fn add_gala(fleet: &Fleet, servers: std::ops::Range<usize>) {
+    fleet.reload(servers, &format!("auto_init = false\n{SEATS}\n{GALA}"));
+    fleet.init_group("gala");
+    fleet.until([1], "state=serving");
+}
+
+#[test]
+fn listeners_are_told_of_a_new_group_even_if_their_server_missed_the_reload() {
+    for reloaded in [0..3, 0..2] {
+        let fleet = fleet_of(SEATS);
+        let [mut named, mut sharded, mut broad] = [2; 3].map(|it| fleet.client(it));
+        named.transcript("SUBSCRIBE seat:news => subscribe...");
+        sharded.transcript("SSUBSCRIBE seat:news => ssubscribe...");
+        broad.transcript("HELLO 3 => server... \n CLIENT TRACKING ON BCAST => OK");
+        add_gala(&fleet, reloaded);
+        assert_closed(&mut named);
+        assert_eq!(broad.hear(), ">invalidate nil");
+        fleet.client(0).transcript("SPUBLISH seat:news on => :1");
+        assert_eq!(sharded.hear(), "smessage,seat:news,on");
+    }
+}
+
+#[test]
+fn a_server_that_missed_a_reload_lists_and_flushes_the_new_group() {
+    let fleet = fleet_of(SEATS);
+    fleet.client(2).transcript("DBSIZE => :0");
+    add_gala(&fleet, 0..2);
+    fleet.client(1).transcript("SET gala:1 ann => OK");
+    fleet.client(2).transcript("KEYS * => gala:1 \n FLUSHDB => OK");
+    fleet.client(1).transcript("GET gala:1 => nil");
+}
+
+#[test]
+fn a_group_is_forgotten_once_it_has_been_removed_and_no_sooner() {
+    let fleet = fleet_of(&format!("{SEATS}\n{GALA}"));
+    fleet.until([1], "state=serving");
+    (0..3).for_each(|it| fleet.client(it).transcript("SET gala:1 ann => OK"));
+    fleet.reload(0..3, SEATS);
+    std::thread::sleep(Duration::from_secs(2));
+    (0..3).for_each(|it| fleet.client(it).transcript("DBSIZE => :1"));
+    fleet.signal(1, "STOP");
+    fleet.client(2).transcript("DBSIZE => CLUSTERDOWN...");
+    fleet.signal(1, "CONT");
+    assert!(fleet.post(1, "/remove", r#"{"group": "gala"}"#).starts_with("HTTP/1.1 200"));
+    for server in 0..3 {
+        eventually("it to be forgotten", || fleet.client(server).say("DBSIZE") == ":0");
+        fleet.client(server).transcript("PSUBSCRIBE * => psubscribe...");
+    }
+}

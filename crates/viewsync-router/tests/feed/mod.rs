@@ -1,0 +1,75 @@
+use viewsync_replica::{Answer, EraAge, Position};
+use viewsync_resp::Handshake;
+use viewsync_router::Router;
+use viewsync_router::wire::{Event, News, Reply};
+
+use crate::Outsider;
+
+const SEAT_IS_STALE: &str = ">2\r\n$10\r\ninvalidate\r\n*1\r\n$4\r\nseat\r\n";
+const ALL_IS_STALE: &str = ">2\r\n$10\r\ninvalidate\r\n_\r\n";
+
+fn position(edits: u64) -> Position {
+    Position { edits, ..Position::default() }
+}
+
+impl Outsider {
+    /// Its client has read the key `other`.
+    fn tracking(mode: &str) -> Outsider {
+        let mut it = Outsider::new();
+        it.say(&format!("HELLO 3\nCLIENT TRACKING ON {mode}\nGET other\n"));
+        it.give_news(Vec::new());
+        it.serve();
+        it.heard();
+        it
+    }
+
+    fn give_news(&mut self, events: Vec<Event>) {
+        let ticket = self.follows.pop_front().expect("news has been asked for");
+        self.reply(ticket, Reply::News(News { has_gap: false, events, to: position(5) }));
+    }
+
+    fn tell_of_sale(&mut self) {
+        self.give_news(vec![Event::Decision(position(5)), Event::Changed("seat".into(), None)]);
+    }
+}
+
+#[test]
+fn news_is_taken_although_clients_have_subscribed_since_it_was_asked_for() {
+    let mut it = Outsider::tracking("BCAST");
+    it.follows.clear();
+    for client in 2..5 {
+        it.router.open(it.now, Handshake::unguarded(client, Router::commands()));
+        it.router.handle_input(it.now, client, b"SUBSCRIBE news\n", false);
+        it.wait(10);
+    }
+    it.tell_of_sale();
+    assert_eq!(it.heard(), SEAT_IS_STALE);
+    assert!(it.router.poll_output(2).is_some() && it.router.poll_output(4).is_none());
+    it.give_news(Vec::new());
+    assert!(it.router.poll_output(4).is_some());
+}
+
+#[test]
+fn a_read_that_is_answered_while_the_feed_is_lost_is_invalidated_at_once() {
+    for (mode, invalidation) in [("", SEAT_IS_STALE), ("BCAST", ALL_IS_STALE)] {
+        let mut it = Outsider::tracking(mode);
+        it.wait(4000);
+        assert_eq!(it.heard(), ALL_IS_STALE);
+        it.say("GET seat\n");
+        it.serve();
+        assert_eq!(it.heard(), format!("+OK\r\n{invalidation}"));
+    }
+}
+
+#[test]
+fn a_change_that_overtakes_a_scripts_reply_invalidates_the_key_unless_the_script_saw_it() {
+    for (seen, invalidation) in [(4, SEAT_IS_STALE), (5, "")] {
+        let mut it = Outsider::tracking("");
+        it.say("EVAL script 1 other\n");
+        it.tell_of_sale();
+        let touched_seat = b"\xa3\x00\x81\x01\x01\x81\x0e\x02\x4e\0\x82\x81\x44seat\xf4+OK\r\n";
+        let answer = Answer::Replies(minicbor::decode(touched_seat).unwrap(), EraAge::default());
+        it.end(Reply::AnswerAfter(answer, position(seen)));
+        assert_eq!(it.heard(), format!("+OK\r\n{invalidation}"));
+    }
+}
