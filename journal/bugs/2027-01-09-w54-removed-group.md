@@ -1,0 +1,13 @@
+# W54: a removed group was never forgotten
+
+**Found by** a model tester, at 106a1f9c. After `viewsync remove`, `SCAN` and some `PUBLISH`es failed until a restart. A new group with the same prefix was never followed.
+
+**Cause.** The router kept the share of any group that it had seen running, since a group that the file leaves out may still run.
+
+**Fix.** While its file lacks such a group, a server asks the group's roster, one at a time and about once a second, which groups each has joined or has in its file. It forgets the group once none names it (`net/removal.rs`).
+
+**Considered and dropped.** `remove` could tell every server, but one that is cut off just then would never hear. Forgetting after a silence would let `FLUSHDB` leave out a group that is only down.
+
+**Tests:** `a_group_is_forgotten_once_it_has_been_removed_and_no_sooner`.
+
+**Cost.** One question a second from each server that has seen the group, between the reload and `remove`. While a server of its roster is silent or runs 0.2.0, commands for every group still fail, until that server answers or the asker restarts.
