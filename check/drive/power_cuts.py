@@ -86,7 +86,7 @@ class PowerCuts(Stops):
             self._start(others)
 
     def cut_beside_a_silent_server(self) -> None:
-        """Unlike a group that was only saved, it does not wait for the rest of the fleet."""
+        """Unlike a group that was only saved, it does not wait for the whole fleet."""
         outsider = self.rng.choice([s for s in self.fleet.plan.servers if s not in self.group.roster])
         with self._restart(self.group.roster, lossless=True, may_force=False):
             silence = self.inject("kill", [outsider])
@@ -97,10 +97,11 @@ class PowerCuts(Stops):
     def cut_and_lose_a_server(self) -> None:
         """Four disks of five go on by themselves. Two of three must wait for an operator's word."""
         lost, *keepers = self._roster()
-        with self._restart(keepers, lossless=True, may_force=len(keepers) == 2):
+        are_few = len(keepers) == 2
+        with self._restart(keepers, lossless=True, may_force=are_few, provable=not are_few):
             gone, *others = self._cut_together([lost, *keepers])
             self._start(others)
-            if len(keepers) == 2:
+            if are_few:
                 self._force_as_advised([lost])
             else:
                 self._expect_service(keepers)

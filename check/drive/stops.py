@@ -35,8 +35,13 @@ class Stops(Bouts):
         return self.rng.sample(self.group.roster, len(self.group.roster))
 
     @contextmanager
-    def _restart(self, keepers: Sequence[str], *, lossless: bool, may_force: bool) -> Iterator[None]:
-        """Says what the documents promise of the faults inside, and undoes them. Keepers come back with their files."""
+    def _restart(
+        self, keepers: Sequence[str], *, lossless: bool, may_force: bool, provable: bool = True
+    ) -> Iterator[None]:
+        """Says what the documents promise of the faults inside, and undoes them. Keepers come back with their files.
+
+        A restart that is lossless and not provable must keep everything, but may report a possible loss.
+        """
         began, self._may_force = now(), may_force
         groups = [group for group in self._twins() if group.name != TINY]
         with ExitStack() as sales:
@@ -48,7 +53,9 @@ class Stops(Bouts):
             self.operator.settle()
         self._may_force = None
         for group in groups:
-            self.record.write("restart", group=group.name, began=began, keepers=keepers, lossless=lossless)
+            self.record.write(
+                "restart", group=group.name, began=began, keepers=keepers, lossless=lossless, provable=provable
+            )
 
     def _signal(self, servers: Sequence[str]) -> list[Fault]:
         """At one moment, within a view change of each other, or with time for views between."""
@@ -152,7 +159,7 @@ class Stops(Bouts):
     def stop_then_crash(self) -> None:
         """They stop one by one, and the last is killed instead. That leaves half of a view of two."""
         victim, *keepers = self._roster()
-        with self._restart(keepers, lossless=True, may_force=True):
+        with self._restart(keepers, lossless=True, may_force=True, provable=False):
             stops = [self._stop([server])[0] for server in keepers]
             self._start([*stops, self.inject("kill", [victim])])
 
@@ -212,7 +219,7 @@ class Stops(Bouts):
     def stop_and_lose_a_server(self) -> None:
         """It is called gone, and is erased before it runs again."""
         lost, *keepers = self._roster()
-        with self._restart(keepers, lossless=True, may_force=True):
+        with self._restart(keepers, lossless=True, may_force=True, provable=False):
             gone, *stops = self._stop_apart([lost, *keepers])
             self._start(stops)
             self._force_as_advised([lost])

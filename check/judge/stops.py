@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 from ..plans import Group
 from ..record import NEVER, SECOND
 from .commits import committed_by_the_end
-from .history import History, Stay, server_of
+from .history import History, Stay, last_view, server_of
 from .requests import Requests
 from .timeline import Timeline
 from .verdict import Verdict
@@ -15,6 +15,10 @@ from .views import stable_by_the_end
 
 def _restarts(timeline: Timeline, group: str) -> list[dict]:
     return [line for line in timeline.lines["restart"] if line["group"] == group]
+
+
+def _is_proved(restart: dict) -> bool:
+    return restart["lossless"] and restart["provable"]
 
 
 def _possible_gains(history: History, stay: Stay, after: Stay) -> set[tuple[int, int]]:
@@ -75,9 +79,15 @@ def stops_lose_no_send(history: History, verdict: Verdict) -> None:
     for restart in _restarts(history.timeline, history.group.name):
         began, end = restart["began"], restart["t"]
         founders = [first for first, *_ in history.epochs.values() if began < first.t < end]
-        right = not restart["lossless"] or all(first.origin == "nothing-lost" for first in founders)
+        right = not _is_proved(restart) or all(first.origin == "nothing-lost" for first in founders)
         verdict.expect(right, "%s admit a loss, in %s", founders, restart)
         verdict.figures[founders[-1].origin if founders else "same epoch"] += 1
+        for old, (founder, *_) in pairwise(history.epochs.values()):
+            if restart["lossless"] and began < founder.t < end:
+                view = last_view(old)
+                owed = stable_by_the_end(history, view) | committed_by_the_end(history, view)
+                lost = owed - founder.counts()
+                verdict.expect(not lost, "%s lacks %s, in %s", founder, lost, restart)
         for founder in founders:
             for process in (p for p in history.processes if p.server in restart["keepers"] and p.stays):
                 if began < (process.left or NEVER) < founder.t:
@@ -105,8 +115,9 @@ def stops_lose_no_sale(requests: Requests, verdict: Verdict) -> None:
         sales = [line for line in requests.timeline.lines["sales"] if line["group"] == group.name]
         for restart, found in zip(_restarts(requests.timeline, group.name), sales, strict=True):
             halted = any(restart["began"] < line["t"] < restart["t"] for line in requests.resumes(group.name))
-            verdict.expect(not (halted and restart["lossless"]), "it halted, in %s", restart)
-            kept_until = _saved_until(requests.timeline, group, restart) if halted else NEVER
+            verdict.expect(not (halted and _is_proved(restart)), "it halted, in %s", restart)
+            may_lose = halted and not restart["lossless"]
+            kept_until = _saved_until(requests.timeline, group, restart) if may_lose else NEVER
             lost = [seat for seat, t in found["lost"].items() if t < kept_until]
             verdict.expect(not lost, "%s sales are lost, from %s on, in %s", len(lost), lost[:1], restart)
             verdict.figures["sales read back"] += found["sold"] - len(found["lost"])

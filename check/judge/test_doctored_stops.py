@@ -11,7 +11,8 @@ from .verdict import Verdict, rule
 
 
 def restart(began, seconds, keepers, lossless):
-    return line(seconds, "restart", group="g", began=began * SECOND, keepers=list(keepers), lossless=lossless)
+    promised = {"keepers": list(keepers), "lossless": lossless, "provable": True}
+    return line(seconds, "restart", group="g", began=began * SECOND, **promised)
 
 
 def start(seconds, number, server, *places):

@@ -65,7 +65,7 @@ pub async fn halt(
     let outcome = async {
         halt_each(running, &mut halted).await?;
         let names = Vec::from_iter(new.keys().cloned());
-        for (name, reply) in client.found(new).await {
+        for (name, reply) in client.order(&client.survey().await, new).await {
             reply.with_context(|| format!("cannot start {name}"))?;
         }
         halt_each(reach(client, &names).await?, &mut halted).await

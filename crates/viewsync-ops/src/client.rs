@@ -1,6 +1,7 @@
 //! The other end of the operator port: asking many servers at once.
 
 mod dry_run;
+mod fences;
 pub(crate) mod start_vetoes;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use viewsync::{Answers, Cause, Name, Obstacle, Order, Origin, Plan, UNVERIFIED_CALLER, Wait, Why};
+use viewsync::{Answers, Cause, Name, Obstacle, Origin, Plan, UNVERIFIED_CALLER, Wait, Why};
 
 use crate::survey::Survey;
 use crate::words::{age_ms, duration, few};
@@ -113,26 +113,28 @@ pub fn explain_loss(plan: &Plan, participants: &Answers) -> String {
     text + " Applications are told that data may have been lost."
 }
 
-/// What a `force` takes the operator's word for, of disks. Empty if there is nothing.
+/// What an order means for the disks that it rests on, and for those that it passes over. Empty if nothing.
 pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
     let (participants, mut sentences) = (survey.participants(group), Vec::new());
     let ages = participants.iter().filter_map(|it| {
         Some(format!("{} ({} ago)", it.server(), duration(age_ms(it.saved_at_ms()?))))
     });
     let ages = few(ages, usize::MAX);
-    if !ages.is_empty() {
-        sentences.push(format!(
-            "States were saved at {ages}. This order is your word that none of those disks was \
-             restored from an older copy. If one was, stop its server and rename {group}.saved to \
-             {group}.spent first or, if the group is durable, delete {group}.note."
-        ));
+    sentences.extend((!ages.is_empty()).then(|| format!("States were saved at {ages}.")));
+    if participants.only_disks_are_in_doubt(plan) {
+        sentences.push(
+            "They have every stable message, unless one of those disks was restored from an older \
+             copy, or the group was forced onto other servers while these were down. No server can check that."
+                .to_owned(),
+        );
     }
-    if let Some(Order::Force { gone }) = &plan.order {
-        let named = gone.iter().chain(survey.unheard(group, plan));
-        let named = few(named.filter(|it| &***it != UNVERIFIED_CALLER), usize::MAX);
-        sentences.extend((!named.is_empty()).then(|| {
-            format!("Delete any {group}.note and {group}.saved at {named} before they next start.")
-        }));
+    if plan.configuration.durable && !survey.is_fenced(group, plan, |_| false) {
+        sentences.push(format!(
+            "Too few servers can record this order, so it CANNOT BE FENCED: if {} are switched on \
+             out of reach of the others, they may go on as a second primary. Erase their data \
+             directories before they next start.",
+            few(survey.passed_over(group, plan), usize::MAX)
+        ));
     }
     sentences.join(" ")
 }

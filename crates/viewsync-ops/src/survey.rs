@@ -162,9 +162,17 @@ impl Survey {
     /// The servers that an order would have to be told are absent: those that might be running the group
     /// unseen, although no participant names them. No present file need list them.
     pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
+        plan.unheard(self.silent_about(group))
+    }
+
+    /// The servers that any file has listed, that may have had this group, and that do not answer.
+    pub(crate) fn silent_about<'a>(
+        &'a self,
+        group: &Name,
+    ) -> impl Iterator<Item = &'a Name> + use<'a> {
         let listed = self.unreachable.keys().chain(self.unlisted.keys());
         let known = listed.chain(self.past_servers.get(group).into_iter().flatten());
-        plan.unheard(known.filter(|it| !self.answers.contains_key(*it)))
+        known.filter(|it| !self.answers.contains_key(*it))
     }
 
     /// The servers whose answers the holders of saved states say that they lack.

@@ -38,6 +38,9 @@ pub struct Vitals {
     pub reload_refused: bool,
     /// The groups for which it remembers an earlier file's roster.
     pub unsettled: Vec<Name>,
+    /// Whether its build records orders.
+    #[serde(default)]
+    pub keeps_fences: bool,
 }
 
 /// The places at a client port.

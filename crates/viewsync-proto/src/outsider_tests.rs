@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::puppet::{PROCESS, Victim, name, names};
 use crate::wire::{
-    Announcement, InView, Learn, Message, Place, Recovery, Split, Standing, Transfer,
+    Announcement, InView, Learn, Message, Place, Recovery, Rivals, Split, Standing, Transfer,
 };
 use crate::*;
 
@@ -230,8 +230,13 @@ fn a_survivor_founds_no_epoch_on_a_roster_that_only_a_caller_has_noted() {
             let note = if blank.server == name(server) { note.clone() } else { Note::of(&view) };
             let standing =
                 Standing { note: SavedNote::Legible(note), has_joined: true, ..blank.clone() };
-            let sent = [Recovery::Inquire, Recovery::Standing(Box::new(standing))]
-                .map(|it| a.hear(*on, it));
+            let rivals = Rivals { is_noted: false, servers: [].into(), fence: None };
+            let sent = [
+                Recovery::Inquire,
+                Recovery::Standing(Box::new(standing)),
+                Recovery::Rivals(rivals),
+            ]
+            .map(|it| a.hear(*on, it));
             is_asked |= sent.iter().flatten().any(|it| matches!(it, Recovery::Prepare(_)));
         }
         (is_asked, a.node.status(a.now)[0].needs)

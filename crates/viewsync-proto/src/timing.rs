@@ -23,8 +23,6 @@ pub const ORDER_LASTS: Duration = Duration::from_secs(10);
 pub(crate) const RETAINED_LOG_LASTS: Duration = Duration::from_secs(60);
 /// How long a server rests before it asks again for a write to a saved file that has failed.
 pub(crate) const FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a durable member that has restarted waits for outsiders to object. It counts against promise 5.
-pub(crate) const SAMPLE_WAIT: Duration = Duration::from_millis(750);
 /// How long a member that is not durable waits for a roll call, before it begins to ask a large fleet itself.
 pub(crate) const ROLL_WAIT: Duration = Duration::from_secs(10);
 

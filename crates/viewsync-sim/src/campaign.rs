@@ -19,8 +19,6 @@ pub struct Campaign {
     pub failures: BTreeMap<u64, (usize, Violation)>,
     /// For each mark, how many runs reached it, and how often in all.
     pub reached: BTreeMap<Mark, (u64, u64)>,
-    /// The seeds that ended in the one case that the promises leave out. See [`Report::excused`].
-    pub excused: Vec<u64>,
     largest: usize,
     simulated: Micros,
     steps: u64,
@@ -59,7 +57,6 @@ impl Campaign {
 
     fn add(&mut self, seed: u64, report: Report) {
         self.runs += 1;
-        self.excused.extend(report.excused.then_some(seed));
         self.largest = self.largest.max(report.servers);
         self.simulated += report.duration;
         self.steps += report.steps;
@@ -82,13 +79,6 @@ impl fmt::Display for Campaign {
         }
         for (seed, (servers, violation)) in &self.failures {
             writeln!(f, "FAILED seed {seed} ({servers} servers) {violation}")?;
-        }
-        if let Some(first) = self.excused.iter().min() {
-            let count = self.excused.len();
-            writeln!(
-                f,
-                "{count} seeds were excused, having broken the assumption about forgotten rosters; the first is {first}"
-            )?;
         }
         let Campaign { runs, largest, steps, slowest: (slowest, seed), .. } = self;
         let (failed, seconds) = (self.failures.len(), self.simulated / SECOND);

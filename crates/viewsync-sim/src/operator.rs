@@ -171,20 +171,14 @@ impl Operator {
             return None;
         }
         self.ordered_at = Some(world.now());
-        // `force` is its word that no saved state is an old copy, so it first gets rid of one that is.
-        if let Some(restored) = world.restored_server(self.group) {
-            if world.is_running(restored) || !world.is_alive(restored) {
-                world.abandon(restored, self.group);
-                world.erase_saved_files(restored, self.group);
-                world.join(restored, self.group);
-            }
-            return None;
-        }
         let is_started =
             !world.has_run(self.group) && world.init_without(self.group, &gone, &paused);
         let is_taken = is_started || world.force_without(self.group, &gone, &paused);
+        // It erases the silent only if the plan tells it to.
+        let must_erase =
+            is_taken && world.layout().durable && world.silent_are_a_quorum(self.group);
         for server in paused {
-            if is_taken && !world.is_alive(server) {
+            if must_erase && !world.is_alive(server) {
                 world.erase_saved_files(server, self.group);
             }
         }
@@ -227,7 +221,8 @@ impl Operator {
             // The operator hears from retired servers, which the founder may have no reason to ask.
             Ok(plan) => {
                 let status = world.status(world.server_named(&plan.founder), self.group);
-                return status.is_some_and(|it| it.asks_for_an_order());
+                let answers = |it: &Name| world.is_running(world.server_named(it));
+                return status.is_some_and(|it| it.obstacle(answers).is_some());
             }
         };
         match obstacle.cause {

@@ -24,18 +24,11 @@ use crate::surge::surge;
 use crate::violation::{Checked, Violation, require};
 use crate::world::World;
 
-/// The promises that a second primary breaks.
-const ABOUT_EPOCHS: [&str; 5] =
-    ["epoch-justified", "one-epoch", "epoch-keeps-stable", "epoch-keeps-applied", "origin"];
-
 /// What one seed came to. The same seed and the same code always give the same report.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Report {
     /// The first promise that was broken, if any was.
     pub violation: Option<Violation>,
-    /// Whether the run ended early, in the one case that the promises leave out: a survivor that had
-    /// missed a move founded an epoch, beside peers whose notes had been restored from before that move.
-    pub excused: bool,
     /// How many servers there were.
     pub servers: usize,
     /// How long the run lasted, in simulated time.
@@ -94,17 +87,8 @@ pub fn run(seed: u64, options: Options) -> Report {
     if result.is_err() && options.verbosity > Verbosity::Quiet {
         world.groups().for_each(|group| world.describe(group));
     }
-    let is_excused = |it: &Violation| {
-        let mut epochs = world.epochs_founded_in_ignorance();
-        ABOUT_EPOCHS.contains(&it.promise)
-            && epochs.any(|epoch| it.detail.contains(&epoch.to_string()))
-    };
-    let (excused, violation) = match result.clone().err() {
-        Some(violation) if is_excused(&violation) => (true, None),
-        violation => (false, violation),
-    };
+    let violation = result.clone().err();
     Report {
-        excused,
         servers: world.servers().len(),
         duration: world.now(),
         steps: world.steps(),

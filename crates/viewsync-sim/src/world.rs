@@ -108,6 +108,8 @@ struct Server {
     pub clock_error: i64,
     /// The least that an append to one of its logs takes.
     pub sync_takes: Micros,
+    /// The orders that it has recorded on its disk.
+    pub fences: viewsync_proto::Fences,
 }
 
 /// What outlives a server's processes, for one group.
@@ -205,6 +207,7 @@ impl World {
                 has_held_in_memory: false,
                 clock_error: 0,
                 sync_takes: 0,
+                fences: Default::default(),
                 majority: MajorityWatch::default(),
                 slots: files.enumerate().map(|(group, it)| MemberSlot::new(group, it)).collect(),
             }

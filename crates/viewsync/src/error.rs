@@ -52,6 +52,9 @@ pub enum Error {
     /// The group cannot be removed, since it would only come back.
     #[error("this server's fleet file still puts it in group {0}: take the group out, and reload")]
     StillWanted(Name),
+    /// The record of an order did not reach the disk.
+    #[error("the order could not be recorded: {0}")]
+    NotRecorded(String),
     /// The group has been dropped, but a restart would bring it back.
     #[error("cannot delete the files of group {0} from the data directory: {1}")]
     NoteRemains(Name, io::Error),

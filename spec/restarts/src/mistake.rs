@@ -14,7 +14,7 @@ pub enum Mistake {
     LogOutlivesSwitch,
     /// Rule 3: a server resumes although it has heard of a later epoch.
     IgnoresLaterEpoch,
-    /// Rule 3: a server that is turned away takes that for silence.
+    /// Rule 3: a server that is turned away takes that for consent.
     RefusalIsSilence,
     /// Rule 3: a server gives up its place on finding a primary in its own view.
     YieldsToOwnView,
@@ -38,6 +38,10 @@ pub enum Mistake {
     ForceMajority,
     /// Rule 5: `force` overlooks silent servers if resumed witnesses show that nothing is lost.
     ForceTrustsFiles,
+    /// Rule 5: `force` counts a member that has resumed as if it had never stopped.
+    ForceVouches,
+    /// Rule 5: a bare majority of logs is proof.
+    BareLogs,
     /// Rule 6: nobody waits for the fleet.
     NoFleetWait,
     /// Rule 6: any state that stayed in memory ends the wait, even at a server that has confirmed a founder.
@@ -76,4 +80,12 @@ pub enum Mistake {
     SpentCounts,
     /// Rule 8: any majority in place keeps the group from recovering.
     MajorityBlocks,
+    /// Rule 9: nobody records an order.
+    NoFence,
+    /// Rule 9: a plan does not say that the silent are a quorum, so they are not erased.
+    HidesOpenFence,
+    /// Rule 9: a founder that has only logs for proof asks nobody's consent.
+    LogsFoundUnasked,
+    /// Rule 9: a recovery with no witness asks only the servers that it knows of.
+    GuessesUnasked,
 }

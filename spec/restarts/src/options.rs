@@ -66,7 +66,7 @@ pub struct Options {
     /// How often a member may give up its place for no reason. 9 is no limit.
     #[arg(long, default_value_t = 0)]
     pub quits: u8,
-    /// While one of these disks is old, no other is old or (if the group is ever durable) empty, and nobody forces.
+    /// While one of these disks is old, no other is old or (if the group is ever durable) empty.
     #[arg(long)]
     pub in_turn: Option<Disks>,
     /// A note may be ahead of its server's state: servers hear of decisions and retire, and logs are damaged.
@@ -79,9 +79,9 @@ pub struct Options {
     /// `force` may put the group on servers that are off its roster.
     #[arg(long)]
     pub elsewhere: bool,
-    /// A restarted server asks before it votes (rules 3 and 6), on this network. By default it does not ask.
+    /// A restarted server asks before it votes (rules 3, 6 and 9), and any other may be out of its reach. By default it does not ask.
     #[arg(long)]
-    pub asks: Option<Network>,
+    pub asks: bool,
 
     /// From every state, the servers must come to a primary with nothing lost and no operator.
     #[arg(long)]
@@ -104,25 +104,22 @@ pub enum Disks {
 
 #[derive(Debug, Clone, Copy, PartialEq, ValueEnum)]
 pub enum Gone {
-    /// Their files are erased before they run again, as the promises assume.
+    /// Their files are erased before they run again.
     Erased,
-    /// They come back with their files.
+    /// They come back with their files, unless the plan says that they cannot be fenced.
     Return,
     /// They come back with their files, and the others turn their calls away.
     TurnedAway,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, ValueEnum)]
-pub enum Network {
-    /// Any server may be out of reach.
-    Cut,
-    /// The asker reaches every server of its roster.
-    Whole,
-}
-
 impl Options {
     pub fn fleet(&self) -> Set {
         Set::first(self.servers.into())
+    }
+
+    /// Rule 9: four fifths of the fleet.
+    pub fn is_quorum(&self, servers: Set) -> bool {
+        5 * servers.len() >= 4 * self.fleet().len()
     }
 
     pub fn makes(&self, mistake: Mistake) -> bool {

@@ -38,6 +38,10 @@ pub struct Server {
     pub is_asking: bool,
     /// It was called gone, and the files of the others lack it.
     pub is_turned_away: bool,
+    /// One bit for each epoch whose order it has recorded.
+    pub recorded_orders: u8,
+    /// One bit for each epoch whose order passed it over. Only the records of others say so.
+    pub missed_orders: u8,
     /// This lasts until it is in a view that lists its present process.
     pub harm: Harm,
 }

@@ -191,12 +191,13 @@ impl Port {
             }
             (("POST", "/app"), _) => with_body(body, |it| self.ask_application(it)).await,
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
+            (("POST", "/fences"), _) => with_body(body, |it| self.record_orders(it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
             (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
-                 POST /app, /check, /check-own, /conflicts, /reload, /standings, /rosters, /settled, /found or /remove",
+                 POST /app, /check, /check-own, /conflicts, /reload, /standings, /rosters, /settled, /fences, /found or /remove",
             ),
         }
     }
@@ -249,6 +250,7 @@ impl Port {
             renewal_problem: self.renewal.as_ref().and_then(Renewal::problem),
             reload_refused: self.reloader.refused(),
             unsettled: self.server.unsettled_groups(),
+            keeps_fences: true,
             ..self.monitor.vitals(&status.groups)
         };
         Report { status, vitals }
@@ -321,6 +323,11 @@ impl Port {
             Ok(bytes) => reply(StatusCode::OK, "application/octet-stream", bytes),
             Err(why) => say(StatusCode::CONFLICT, why),
         }
+    }
+
+    async fn record_orders(&self, fences: Vec<viewsync::Fence>) -> Response {
+        let server = self.server.clone();
+        self.carry_out(async move { server.record_orders(fences).await }).await
     }
 
     async fn found(&self, Founding { group, plan }: Founding) -> Response {

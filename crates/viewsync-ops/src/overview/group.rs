@@ -190,8 +190,7 @@ impl GroupOverview {
             Err(obstacle) => Some(obstacle),
             // Retired servers answer here, and the founder may have no reason to ask them.
             Ok(plan) => (survey.status(&plan.founder, group))
-                .filter(|founder| founder.asks_for_an_order())
-                .map(|_| Obstacle { cause: Cause::FewNotes, waiting_for: Vec::new() }),
+                .and_then(|founder| founder.obstacle(|it| survey.answers.contains_key(it))),
         };
         let obstacle = obstacle.filter(|it| primary.is_empty() && it.cause != Cause::Running);
         let obstacle = obstacle.map(|it| with_what_holds_up_force(it, group, fleet, survey));

@@ -66,13 +66,15 @@ impl Remedy {
             condition = format!("it has run before, and {condition}");
             risk += &format!(" Only a group that has never run takes `viewsync init {group}`.");
         }
-        let advice_to_wait =
-            match plan.rests_on_files && !survey.awaited_after_a_stop(group).is_empty() {
-                true => {
-                    " Stopped members resume only once every server of the fleet has answered them."
-                }
-                false => "",
-            };
+        let advice_to_wait = match plan.rests_on_files
+            && !survey.awaited_after_a_stop(group).is_empty()
+        {
+            true => {
+                " Stopped members resume only once every server of the fleet has answered them, or \
+                     four fifths of it if the group is durable."
+            }
+            false => "",
+        };
         let advice = format!("{advice}{advice_to_wait} If {condition}:");
         Remedy { advice, command: Some(command), risk: Some(risk) }
     }

@@ -2,6 +2,7 @@
 
 use super::flush::ClosedView;
 use super::membership::Membership;
+use super::recovery::Clearance;
 use super::store::Doubt;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
@@ -42,12 +43,14 @@ impl Group {
     /// The servers that it needs connections to.
     pub fn peers(&self) -> impl Iterator<Item = &Name> {
         let wanted = self.wanted.iter().flat_map(|wanted| &wanted.roster);
-        let asked = self.recovery.survey.asked().chain(self.asked_before_voting());
+        let asked =
+            self.recovery.survey.asked().chain(self.clearances().flat_map(Clearance::asked));
         self.history.servers().chain(wanted).chain(asked)
     }
 
-    fn asked_before_voting(&self) -> impl Iterator<Item = &Name> {
-        self.restart.clearance.iter().flat_map(|it| it.asked())
+    /// What it is asking the fleet, as a member or as a founder.
+    pub(super) fn clearances(&self) -> impl Iterator<Item = &Clearance> {
+        self.restart.clearance.iter().chain(&self.recovery.clearance)
     }
 
     /// The servers that it knows to be on an agreed roster, and so talks to even if its file has dropped them.
@@ -174,6 +177,7 @@ impl Group {
             has_joined: self.has_primary() || !is_going && !is_loading,
             is_moving: self.membership().is_some_and(Membership::is_moving),
             highest_round: known.map(|id| id.epoch.round).fold(bare.highest_round, u64::max),
+            missed_order: self.clearances().find_map(Clearance::missed_order),
             ..bare
         };
         self.recovery.complete(cx.now, standing, matches!(self.role, Role::Seeker(_)))

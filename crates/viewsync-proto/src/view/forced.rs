@@ -23,7 +23,7 @@ pub(crate) struct Forced {
     /// Whether an operator forced this epoch on with its founder as the only server left.
     #[n(0)]
     pub sole_survivor: bool,
-    /// Each order that called somebody gone, by the epoch that it began, with those of them that have
+    /// Each order that has a mark or called somebody gone, by the epoch that it began, with those of them that have
     /// not been admitted since. An order with none left still shows which side of it a view is on.
     #[n(1)]
     orders: Vec<(Epoch, Vec<Name>)>,
@@ -31,11 +31,11 @@ pub(crate) struct Forced {
 
 impl Forced {
     /// For a new epoch's first view. `earlier` are its participants' views, `present` are those of the
-    /// participants that are on its roster, and `gone` is whom its own order names, if it has one.
+    /// participants that are on its roster, and `own_order` is its epoch, with those that it calls gone.
     pub fn inherit<'a>(
         earlier: impl Iterator<Item = &'a View>,
         present: &BTreeSet<&Name>,
-        (epoch, gone): (Epoch, Vec<Name>),
+        own_order: Option<(Epoch, Vec<Name>)>,
         sole_survivor: bool,
     ) -> Option<Arc<Forced>> {
         let mut orders = BTreeMap::<Epoch, Vec<Name>>::new();
@@ -45,7 +45,7 @@ impl Forced {
             still_gone.retain(|it| names.contains(it) && !present.contains(it));
         }
         let mut orders = Vec::from_iter(orders);
-        if !gone.is_empty() {
+        if let Some((epoch, gone)) = own_order {
             orders.push((epoch, gone.into_iter().take(MAX_MEMBERS).collect()));
         }
         orders.drain(..orders.len().saturating_sub(MOST_ORDERS));
@@ -82,6 +82,11 @@ impl View {
     /// Whether that is so of any member of the other view.
     pub fn has_left_behind_members_of(&self, other: &View) -> bool {
         other.members.iter().any(|it| self.has_left_behind(&it.server, Some(other)))
+    }
+
+    /// The [marks](crate::Plan::mark) of the orders behind this view.
+    pub(crate) fn marks(&self) -> impl Iterator<Item = u64> {
+        self.orders().map(|(epoch, _)| epoch.nonce)
     }
 
     pub(crate) fn has_sole_survivor(&self) -> bool {

@@ -74,6 +74,10 @@ pub struct Standing {
     pub(crate) highest_round: u64,
     #[n(14)]
     pub(crate) window_bytes: u64,
+    /// The mark of an order that passed it over, if it has been told of one while it asked the fleet.
+    #[serde(default)]
+    #[n(15)]
+    pub(crate) missed_order: Option<u64>,
 }
 
 impl Standing {
@@ -173,6 +177,11 @@ impl Standing {
     /// Whether its note, its view, its file or a split names this server.
     pub fn names(&self, server: &Name) -> bool {
         self.named_lists().any(|list| list.contains(server))
+    }
+
+    /// Whether it knows of no roster at all.
+    pub fn names_nobody(&self) -> bool {
+        self.rosters().next().is_none()
     }
 
     /// Whether it has, or has had, any part in the group.
@@ -372,6 +381,10 @@ pub(crate) struct Witness {
     /// The only founder that it has confirmed, if any.
     #[n(3)]
     pub backed: Option<Member>,
+    /// The better basis that it will have if the group has not run elsewhere since it stopped.
+    #[serde(default)]
+    #[n(4)]
+    pub once_cleared: Option<Basis>,
 }
 
 /// What a witness's word rests on. The greater, the weaker.
@@ -385,7 +398,7 @@ pub(crate) enum Basis {
     /// A file that it wrote in this view.
     #[n(1)]
     File,
-    /// A file that is good only if an operator vouches for it. The witness has yet to find out whether
+    /// A file that proves nothing. The witness has yet to find out whether
     /// the group has run elsewhere since, or it had resumed already when it installed the view.
     #[n(2)]
     UncheckedFile,

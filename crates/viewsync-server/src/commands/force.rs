@@ -27,8 +27,8 @@ pub struct Args {
     /// The servers that are gone for good: switched off, and not just out of reach
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     gone: Vec<Name>,
-    /// Every other server that does not answer, as `status` lists them: your word that they have
-    /// neither this group nor another with the same data
+    /// Every other server that does not answer, as `status` lists them: your word that neither this
+    /// group nor another with the same data has been started on them. If it may have, use --gone
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
     // Gains: runs with no terminal. Off because a false order starts a second primary. Turn it on
@@ -73,7 +73,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
 
     let mut failures = Vec::new();
-    for (name, reply) in client.found(plans.clone()).await {
+    for (name, reply) in client.order(&survey, plans.clone()).await {
         match (reply, plans[&name].origin) {
             (Ok(()), Origin::NothingLost) => {
                 say(format!("{name} has a primary; nothing was lost."))

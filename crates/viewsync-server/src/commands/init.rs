@@ -61,7 +61,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     let mut started = Vec::new();
     let orders = plans.iter().map(|(group, (plan, _))| (group.clone(), plan.clone()));
-    for (group, reply) in client.found(orders).await {
+    for (group, reply) in client.order(&survey, orders).await {
         match reply {
             Ok(()) => started.push(group),
             Err(error) => {

@@ -28,7 +28,7 @@ fn status_names_the_outsider_that_a_stopped_group_waits_for_and_its_return_ends_
 }
 
 #[test]
-fn a_force_that_rests_on_saved_states_names_every_silent_server_and_says_what_it_vouches_for() {
+fn a_force_that_rests_on_saved_states_names_every_silent_server_and_says_what_is_in_doubt() {
     let mut cluster = stopped_in_turn();
     cluster.start_all("ac");
     let force = cluster.advised("g", "force g --gone b --absent d");
@@ -36,16 +36,12 @@ fn a_force_that_rests_on_saved_states_names_every_silent_server_and_says_what_it
     let phrases = [
         "Disks: States were saved at a (",
         "ago), c (",
-        "none of those disks was restored from an older copy",
-        "Delete any g.note and g.saved at b, d before they next start",
-        "nothing was lost",
+        "They have every stable message, unless one of those disks was restored from an older copy",
+        "Applications are told that data may have been lost",
     ];
     cluster.run_typing(force, "g\n").expect(0, &phrases);
     cluster.wait_for("g", |g| members(g) == "ac");
 
-    for file in ["data-b/g.note", "data-b/g.saved"] {
-        std::fs::remove_file(cluster.path(file)).unwrap();
-    }
     cluster.start('b');
     cluster.wait_for("g", |g| members(g) == "abc");
 }

@@ -19,8 +19,6 @@ pub(crate) struct Oracle {
     pub founded: Vec<Epoch>,
     /// Those whose founders held an operator's order.
     pub ordered: Vec<Epoch>,
-    /// Epochs whose participants no longer named all of the roster that had run last.
-    pub founded_in_ignorance: Vec<Epoch>,
     /// For each epoch, the newest roster from before it.
     pub agreed_before: BTreeMap<Epoch, Vec<Name>>,
     /// The members whose places have been resumed from a file.
@@ -100,7 +98,6 @@ impl Oracle {
             newest_decided: None,
             founded: Vec::new(),
             ordered: Vec::new(),
-            founded_in_ignorance: Vec::new(),
             agreed_before: BTreeMap::new(),
             resumed: BTreeSet::new(),
             is_harmed: false,

@@ -96,6 +96,14 @@ impl World {
         }
     }
 
+    /// Copies a group's files at a server, in place of earlier copies. Returns what restores them.
+    pub fn copy_disk(&mut self, server: usize, group: usize) -> Disk {
+        let slot = &mut self.servers[server].slots[group];
+        slot.backups.clear();
+        slot.back_up();
+        Disk::OldSave(usize::MAX - 1)
+    }
+
     pub(crate) fn discard_backups(&mut self) {
         self.servers.iter_mut().flat_map(|it| &mut it.slots).for_each(|slot| slot.backups.clear());
     }

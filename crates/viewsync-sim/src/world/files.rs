@@ -34,12 +34,6 @@ impl Records {
         self.note().legible().map(|note| &*note.configuration).into_iter().chain(&self.file)
     }
 
-    /// The servers on the notes that it has written, and that its disk has lost.
-    pub fn named_by_lost_notes(&self) -> impl Iterator<Item = &Name> {
-        let is_lost = |note: &&Note| !self.disk.iter().any(|it| it.legible() == Some(*note));
-        self.written.iter().filter(is_lost).flat_map(|note| &note.configuration.roster)
-    }
-
     /// Whether the server would join the group.
     pub fn lists(&self, server: &Name) -> bool {
         self.rosters().any(|it| it.lists(server))

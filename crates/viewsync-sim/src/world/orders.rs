@@ -1,7 +1,9 @@
 //! What the operator's commands do: survey the running servers, judge their answers, and give the plan
 //! to its founder.
 
-use viewsync_proto::{Answers, Obstacle, Order, Plan, Standing};
+use std::sync::Arc;
+
+use viewsync_proto::{Answers, AreRivals, Obstacle, Order, Plan, Quorum, Standing};
 
 use super::{Process, World, group_name};
 
@@ -85,8 +87,43 @@ impl World {
         let answers = |server| self.is_running(self.server_named(server));
         !order.excused().iter().any(answers)
             && self.judge(group, Some(order)).is_ok_and(|plan| {
-                self.all_are_accounted_for(&plan, absent) && self.give(group, &plan)
+                self.all_are_accounted_for(&plan, absent) && self.fence_and_give(group, plan)
             })
+    }
+
+    fn fence_and_give(&mut self, group: usize, mut plan: Plan) -> bool {
+        let (running, silent): (Vec<_>, Vec<_>) =
+            self.servers().partition(|it| self.is_running(*it));
+        let fence =
+            plan.fence(&group_name(group), self.now(), self.names(&silent).into_iter().collect());
+        let are_rivals: AreRivals = Arc::new(|_, _| false);
+        for server in running {
+            self.servers[server].fences.add(fence.clone(), &are_rivals);
+            self.tell_of_fences(server);
+        }
+        self.give(group, &plan)
+    }
+
+    /// Takes a server out of `[servers]` wherever the first group is running.
+    pub fn delete_from_fleet(&mut self, deleted: usize) {
+        let rest = Vec::from_iter(self.servers().filter(|it| *it != deleted));
+        let fleet = self.names(&rest);
+        for server in rest {
+            self.operate(server, 0, format_args!("has the fleet {fleet:?}"), |_, at| {
+                at.node.set_fleet(at.clock, fleet.clone());
+            });
+        }
+    }
+
+    pub(super) fn tell_of_fences(&mut self, server: usize) {
+        let fences = self.servers[server].fences.clone();
+        self.process(server).node.set_fences(Some(fences));
+    }
+
+    /// Whether the plan of an order that is given now says that it cannot be fenced.
+    pub(crate) fn silent_are_a_quorum(&self, group: usize) -> bool {
+        let quorum = Quorum::new(&group_name(group), self.servers.iter().map(|it| &it.name));
+        quorum.is_met_by(|it| !self.is_running(self.server_named(it)))
     }
 
     fn all_are_accounted_for(&self, plan: &Plan, absent: &[usize]) -> bool {

@@ -14,7 +14,15 @@ fn layout(servers: usize) -> Layout {
 
 /// Each disk has old copies, and all of them lack the sale.
 pub fn after_a_sale<const N: usize>() -> (Stage, [usize; N], MessageId) {
-    let (mut stage, everyone) = Stage::from(layout(N));
+    after_a_sale_in_a_fleet_of(N)
+}
+
+pub fn after_a_sale_in_a_fleet_of<const N: usize>(
+    servers: usize,
+) -> (Stage, [usize; N], MessageId) {
+    let mut layout = layout(servers);
+    layout.groups[0].0 = (0..N).collect();
+    let (mut stage, everyone) = Stage::from(layout);
     stage.chatter(&everyone[..1], 500 * MS);
     let sale = stage.send_until_stable(everyone[0]);
     stage.wait(A_MOMENT);
@@ -90,7 +98,7 @@ fn an_old_disk_never_founds_whichever_server_has_it() {
 }
 
 #[test]
-fn two_disks_of_three_wait_for_force_and_then_lose_nothing() {
+fn two_disks_of_three_wait_for_force_which_keeps_their_sales_and_proves_nothing() {
     let (mut stage, everyone @ [a, b, gone], sale) = after_a_sale();
     let views = stage.views();
     cut_power(&mut stage, &everyone);
@@ -98,7 +106,10 @@ fn two_disks_of_three_wait_for_force_and_then_lose_nothing() {
     stage.wait(10 * SECOND);
     assert_eq!(stage.views(), views);
     stage.force_as_printed(&[gone]);
-    assert_returns_whole(&mut stage, &[a, b], sale);
+    stage.until_view_of(&[a, b]);
+    stage.send_until_stable(a);
+    assert!(stage.has(a, sale) && stage.has(b, sale));
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
 
 #[test]
@@ -251,7 +262,7 @@ fn a_member_that_was_evicted_for_its_disk_returns_although_its_application_is_no
 
 #[test]
 fn a_member_that_hears_of_its_eviction_only_after_a_power_cut_returns_at_once() {
-    let (mut stage, everyone @ [a, b, c], _) = after_a_sale();
+    let (mut stage, everyone @ [a, b, c], _) = after_a_sale_in_a_fleet_of(10);
     // The new process times its application on what the log replays.
     for _ in 0..3 {
         stage.send_until_stable(b);
@@ -260,7 +271,7 @@ fn a_member_that_hears_of_its_eviction_only_after_a_power_cut_returns_at_once() 
     stage.chatter(&[b], 2 * SECOND);
     stage.until_view_of(&[b, c]);
     cut_power(&mut stage, &[a]);
-    stage.isolate(a);
+    stage.set_paths(&[a], &[b, c], Path::Cut);
     stage.set_health(a, Health::Sound);
     stage.start(a, Disk::Kept);
     stage.set_pace(a, 0, 100);
@@ -322,7 +333,8 @@ fn with_two_outsiders() -> (Stage, [usize; 2], MessageId) {
 
 #[test]
 fn a_dead_outsider_does_not_hold_up_a_restart() {
-    let (mut stage, both, sale) = with_two_outsiders();
+    let (mut stage, both, sale) = after_a_sale_in_a_fleet_of::<2>(5);
+    cut_power(&mut stage, &both);
     stage.vanish(3);
     stage.start_all(&both);
     assert_returns_whole(&mut stage, &both, sale);
@@ -387,7 +399,7 @@ fn an_old_disk_never_founds_as_a_witness() {
 
 #[test]
 fn an_old_disk_of_an_earlier_identity_proves_nothing() {
-    let (mut stage, both @ [a, b], _) = after_a_sale();
+    let (mut stage, both @ [a, b], _) = after_a_sale_in_a_fleet_of(5);
     cut_power(&mut stage, &both);
     set_durable(&mut stage, false);
     both.into_iter().for_each(|server| stage.start(server, Disk::Empty));

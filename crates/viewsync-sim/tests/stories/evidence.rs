@@ -107,10 +107,9 @@ fn a_sleeper_founds_nothing_if_only_the_notes_of_a_later_life_name_the_new_roste
     assert_eq!(they_wait(&mut stage, old, new), None);
 }
 
-/// These three see exactly what they would after a plain restart of the last two.
+/// Only the rest of the fleet can tell this from a plain restart of the last two.
 #[test]
-#[should_panic(expected = "have formed a second primary")]
-fn known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing() {
+fn a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing() {
     let (mut stage, old, new) = with_a_sleeper(Stage::restore_from_when);
     they_wait(&mut stage, old, new);
 }
@@ -215,22 +214,6 @@ fn a_force_founds_nothing_while_any_answering_file_puts_the_group_on_a_paused_se
 #[test]
 fn a_force_founds_nothing_though_most_files_are_from_before_a_move() {
     force_beside_an_onlooker(false);
-}
-
-#[test]
-fn the_simulator_excuses_a_sleeper_beside_restored_servers_and_not_beside_wiped_ones() {
-    let (mut stage, ..) = with_a_sleeper(Stage::restore_from_when);
-    assert!(!stage.wait_despite_the_operator(10 * SECOND).is_empty());
-    assert_eq!(stage.epochs_founded_in_ignorance().count(), 1);
-
-    // Here it takes an operator who wrongly vouches for the servers that run the group.
-    let (mut stage, _, new) = with_a_sleeper(|stage, server, _| stage.start(server, Disk::Empty));
-    stage.wait(SECOND);
-    new.into_iter().for_each(|server| stage.pause(server, true));
-    assert!(stage.force_without(0, &[], &new));
-    new.into_iter().for_each(|server| stage.resume(server));
-    assert!(!stage.wait_despite_the_operator(10 * SECOND).is_empty());
-    assert_eq!(stage.epochs_founded_in_ignorance().count(), 0);
 }
 
 #[test]

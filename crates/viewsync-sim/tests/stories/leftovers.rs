@@ -299,6 +299,8 @@ fn a_split_on_disjoint_rosters_waits_for_an_operator() {
 
     stage.set_roster(stale, 0, &new);
     stage.restart(stale, Disk::Empty);
+    stage.wait(2 * SECOND);
+    assert!(stage.epochs() == 2 && stage.force_without(0, &[], &[a, b]));
     stage.until(|stage| stage.epochs() == 3);
     stage.until_view_of(&new);
     assert!(stage.has(y, sale));

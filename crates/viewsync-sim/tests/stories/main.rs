@@ -14,6 +14,7 @@ mod durable;
 mod eviction;
 mod evidence;
 mod false_orders;
+mod fences;
 mod flush;
 mod joining;
 mod joining_under_load;

@@ -207,7 +207,7 @@ fn a_learner_goes_back_to_its_file_if_the_primary_ends() {
 }
 
 #[test]
-fn force_counts_half_of_a_view_that_has_resumed_as_witnesses() {
+fn force_keeps_what_half_of_a_view_has_saved_and_takes_it_for_no_proof() {
     let (mut stage, everyone @ [a, b, c, d], []) = Stage::with_spares();
     let sale = sell_to_a_bare_majority(&mut stage, &everyone);
     stage.shut_down_in_place(&everyone);
@@ -215,11 +215,11 @@ fn force_counts_half_of_a_view_that_has_resumed_as_witnesses() {
     stage.wait(5 * SECOND);
     let order = Order::Force { gone: stage.names(&[a, b]).into_iter().collect() };
     let plan = stage.judge(0, Some(&order)).unwrap();
-    assert!(stage.epochs() == 1 && plan.rests_on_files && plan.saved_at_ms.is_some());
+    assert!(stage.epochs() == 1 && plan.saved_at_ms.is_some());
 
     assert!(stage.force(0, &[a, b]));
     stage.until_view_of(&[c, d]);
-    assert!(stage.has(d, sale) && stage.view().origin == Origin::NothingLost);
+    assert!(stage.has(d, sale) && stage.view().origin == Origin::MayHaveLost);
 }
 
 #[test]
@@ -271,7 +271,7 @@ fn a_stop_and_a_crash_in_a_view_of_two_need_force() {
     stage.wait(10 * SECOND);
     stage.force_as_asked();
     stage.until_view_of(&both);
-    assert!(stage.has(b, sale) && stage.view().origin == Origin::NothingLost);
+    assert!(stage.has(b, sale) && stage.view().origin == Origin::MayHaveLost);
 }
 
 #[test]

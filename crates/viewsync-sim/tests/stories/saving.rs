@@ -125,7 +125,7 @@ fn a_member_confirms_no_founder_until_its_file_is_spent() {
 
     stage.set_health(b, Health::Sound);
     stage.until_view_of(&[a, b]);
-    assert_eq!(stage.view().origin, Origin::NothingLost);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost, "it may have been forced onto c");
 }
 
 #[test]

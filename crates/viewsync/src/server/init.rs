@@ -1,15 +1,19 @@
 //! The first start of a group, ordered by its own servers' applications.
 //!
-//! Servers only tell each other their standings. No order crosses the network, so a peer cannot give one.
+//! Servers only tell each other their standings, and whom they pass over. No order crosses the network, so a peer cannot give one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use viewsync_proto::{Answers, Cause, Name, Order, OrderError, Plan, Standing, Wait, Why};
+use viewsync_proto::{
+    Answers, Cause, Fence, Name, Order, OrderError, Plan, Quorum, Standing, Wait, Why,
+};
 
 use super::Server;
+use super::fences::FenceFile;
+use super::roll_call::draw;
 use crate::channel::{Channel, Inbox};
 use crate::error::Error;
 use crate::state::Hold;
@@ -19,6 +23,7 @@ use crate::state::Hold;
 pub const SECOND_LOOK_AFTER: Duration = Duration::from_millis(1200);
 
 const CHANNEL: &str = "viewsync: standings";
+const FENCES: &str = "viewsync: fences";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(10);
 const MOST_AT_ONCE: usize = 16;
@@ -90,13 +95,30 @@ impl Server {
         sleep(SECOND_LOOK_AFTER).await;
         match self.look(group, order, everyone).await? {
             None => Ok(()),
-            Some(plan) if first.as_ref() == Some(&plan) => tokio::select! {
-                founded = self.found(group, plan) => founded,
-                // `found` also waits for the application to take that view, and it may be waiting for this.
-                () = self.first_view(group) => Ok(()),
-            },
+            Some(mut plan) if first.as_ref() == Some(&plan) => {
+                self.spread(&plan.fence(group, draw(), order.excused().clone()), everyone).await?;
+                tokio::select! {
+                    founded = self.found(group, plan) => founded,
+                    // `found` also waits for the application to take that view, and it may be waiting for this.
+                    () = self.first_view(group) => Ok(()),
+                }
+            }
             Some(_) => Err(Error::PlanChanged),
         }
+    }
+
+    /// It fails if the absent could find a quorum only because some server has not synced the fence.
+    async fn spread(&self, fence: &Fence, everyone: &BTreeSet<&Name>) -> Result<(), Error> {
+        let channel = Channel::new(self.0.hold.clone(), self.name().clone(), FENCES);
+        let present = everyone.iter().filter(|it| !fence.silent.contains(**it));
+        let requests = Vec::from_iter(present.map(|it| failure_to_record(&channel, it, fence)));
+        let failed: Vec<_> = stream::iter(requests).buffer_unordered(MOST_AT_ONCE).collect().await;
+        let failed = Vec::from_iter(failed.into_iter().flatten());
+        let is_unaware = |it: &Name| fence.silent.contains(it) || failed.contains(it);
+        let is_open = !fence.silent.is_empty()
+            && Quorum::new(&fence.group, everyone.iter().copied()).is_met_by(is_unaware);
+        let culprit = failed.first().filter(|_| is_open);
+        culprit.map_or(Ok(()), |it| Err(Error::NotRecorded(format!("{it} has not synced it"))))
     }
 
     async fn first_view(&self, group: &Name) {
@@ -130,6 +152,27 @@ impl Server {
                 None if silent.is_empty() => Ok(Some(plan)),
                 None => Err(Error::NotFormed(silent)),
             },
+        }
+    }
+}
+
+async fn failure_to_record(channel: &Channel, server: &Name, fence: &Fence) -> Option<Name> {
+    let request = serde_json::to_vec(fence).expect("a fence is plain data");
+    let problem = channel.ask(server, request).await;
+    (!problem.is_ok_and(|it| it.is_empty())).then(|| server.clone())
+}
+
+pub(super) fn record_fences(hold: Hold, me: Name, file: FenceFile) -> impl Future<Output = ()> {
+    let mut requests: Inbox = Channel::new(hold.clone(), me, FENCES).listen();
+    async move {
+        while let Some(request) = requests.next().await {
+            let Ok(fence) = serde_json::from_slice::<Fence>(&request.payload) else { continue };
+            // Only a group's own servers may start it, and nobody may fill the disk with made-up groups.
+            let own = hold.lock().map(|mut it| it.node.standing(hold.now(), &fence.group));
+            let is_recorded = own.is_some_and(|it| {
+                it.names(&request.from) || it.names_nobody() && file.has_room_for(&request.payload)
+            }) && file.add(&hold, vec![fence]).await.is_ok();
+            request.reply(if is_recorded { "" } else { "not recorded" });
         }
     }
 }

@@ -56,7 +56,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         lock(&self.list)
     }
 
-    fn is_unread(&self) -> bool {
+    pub fn is_unread(&self) -> bool {
         self.is_unread.load(Ordering::Relaxed)
     }
 
@@ -72,6 +72,16 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
                 self.note_problem(error);
             }
         }
+    }
+
+    /// It waits for the disk. After a failure it goes on trying, as [`Kept::save_soon`] does.
+    pub fn save_now(self: &Arc<Self>) -> Result<(), String> {
+        if self.try_saving() {
+            return Ok(());
+        }
+        let problem = self.problem().unwrap_or_default();
+        self.save_soon();
+        Err(problem)
     }
 
     fn note_problem(&self, why: impl std::fmt::Display) {

@@ -1,5 +1,6 @@
 //! One process's part in a fleet.
 
+mod fences;
 mod init;
 mod kept;
 mod moves;
@@ -55,6 +56,7 @@ struct Inner {
     started_blank: bool,
     moves: Arc<moves::Moves>,
     past_files: PastFiles,
+    fences: fences::FenceFile,
     /// Tells the roll call that a group has been joined, or that the fleet has changed.
     news: Arc<Notify>,
     stopped: Answer<()>,
@@ -318,7 +320,7 @@ impl Server {
             missed_by: self.missed_by(),
             claimed_by: self.claimed_by(),
             layout_digest: fleet.layout_digest(),
-            known_groups_problem: self.0.past_files.problem(),
+            known_groups_problem: self.0.past_files.problem().or_else(|| self.0.fences.problem()),
             apps_digest,
             past_digest,
         }

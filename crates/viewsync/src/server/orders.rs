@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use viewsync_proto::{
-    Epoch, Name, ORDER_LASTS, OrderError, Phase, Plan, SavedNote, Standing, Wait, Why,
+    Epoch, Fence, Name, ORDER_LASTS, OrderError, Phase, Plan, SavedNote, Standing, Wait, Why,
 };
 
 use super::Server;
@@ -31,6 +31,12 @@ impl Server {
         let others =
             state.find_even_if_leaving(group).into_iter().flat_map(|id| state.node.surveyed(id));
         Ok(others.cloned().chain([own]).collect())
+    }
+
+    /// Syncs the records of orders that are about to be given. If any server is silent, call it at every other
+    /// with what [`Plan::fence`] returns, before [`Server::found`]. The silent then cannot go on by themselves later.
+    pub async fn record_orders(&self, fences: Vec<Fence>) -> Result<(), Error> {
+        self.0.fences.add(&self.0.hold, fences).await
     }
 
     /// Carries out a plan whose founder is this server, and waits until it is in the new primary, or that

@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use tokio::sync::watch;
 use viewsync_proto::{AreRivals, Config, Configuration};
 
+use super::fences::FenceFile;
 use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
 use super::roll_call::{self, RollCall};
@@ -104,10 +105,12 @@ impl ServerBuilder {
                 data_dir.as_ref().map(|dir| dir.open(&name)).transpose()?.unwrap_or_default();
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
             let moves = Arc::new(moves.transpose()?.unwrap_or_default());
+            let fences = FenceFile::open(data_dir.as_ref().map(|it| &it.files), are_rivals.clone());
             let past_files = PastFiles::open(data_dir.as_ref().map(|it| &it.files), are_rivals);
-            Ok::<_, Error>((credentials, notes, moves, past_files))
+            Ok::<_, Error>((credentials, notes, moves, past_files, fences))
         });
-        let (credentials, notes, moves, past_files) = read.await.map_err(|_| Error::Stopped)??;
+        let (credentials, notes, moves, past_files, fences) =
+            read.await.map_err(|_| Error::Stopped)??;
         let started_blank = notes.values().all(|it| it.legible().is_none());
 
         let address = spec.listen_address();
@@ -133,6 +136,7 @@ impl ServerBuilder {
         let config = Config { cluster, server: name.clone(), seed, wall_clock, settings };
         let shared = Arc::new(Shared::new(config));
         shared.lock().ok_or(Error::Stopped)?.node.set_rivals(are_rivals.clone());
+        fences.brief(&mut shared.lock().ok_or(Error::Stopped)?.node);
         if let Some(dir) = &data_dir {
             let noted = notes.keys().cloned().collect();
             dir.stores.clone().find_all(shared.clone(), name.clone(), noted).await?;
@@ -171,6 +175,8 @@ impl ServerBuilder {
             tokio::spawn(writer.run());
         }
         tokio::spawn(super::init::answer_for_standings(Hold::weak(shared.clone()), name.clone()));
+        let weak = Hold::weak(shared.clone());
+        tokio::spawn(super::init::record_fences(weak, name.clone(), fences.clone()));
         let hold = Hold::new(shared);
         let server = Server(Arc::new(Inner {
             name,
@@ -183,6 +189,7 @@ impl ServerBuilder {
             started_blank,
             moves,
             past_files,
+            fences,
             news,
             stopped,
         }));

@@ -4,7 +4,7 @@
 //! for allow that, and it may give way if any answer at all would make it.
 
 use crate::mistake::Mistake;
-use crate::options::{Network, Options};
+use crate::options::Options;
 use crate::set::{ServerId, Set};
 use crate::state::{State, ViewId};
 
@@ -49,17 +49,29 @@ impl State {
     pub fn may_resume(&self, options: &Options, server: ServerId) -> bool {
         let Some(id) = self.asks_about(server) else { return false };
         let willing = self.willing_to_answer(options, server);
-        let waits_for_fleet = !self[id].is_durable
-            && !self.is_vouched_for(options, id, willing)
-            && !options.makes(Mistake::NoFleetWait);
-        let reached = match options.asks {
-            _ if waits_for_fleet => options.fleet(),
-            Some(Network::Whole) => self[id].roster,
-            _ => Set::NONE,
+        self.is_vouched_for(options, id, willing)
+            || options.makes(Mistake::NoFleetWait)
+            || self.has_consent(options, server, id)
+    }
+
+    /// Rule 9. A group that does not log needs the consent of the whole fleet.
+    pub(super) fn has_consent(&self, options: &Options, asker: ServerId, id: ViewId) -> bool {
+        let consents = |it| {
+            let knows = self.know_later_epoch(Set::only(it), id);
+            (!knows || options.makes(Mistake::IgnoresLaterEpoch)) && !self.fences(it, asker, id)
         };
-        (willing.covers(reached) || options.makes(Mistake::RefusalIsSilence))
-            && (!self.know_later_epoch(reached & willing, id)
-                || options.makes(Mistake::IgnoresLaterEpoch))
+        let willing = self.willing_to_answer(options, asker);
+        let silent = options.fleet() - willing;
+        let assumed = if options.makes(Mistake::RefusalIsSilence) { silent } else { Set::NONE };
+        let consenting = willing.filter(consents) | assumed;
+        consenting.has(asker)
+            && (consenting == options.fleet()
+                || self[id].is_durable && options.is_quorum(consenting))
+    }
+
+    fn fences(&self, keeper: ServerId, asker: ServerId, view: ViewId) -> bool {
+        let orders = self.servers[keeper].recorded_orders & self.servers[asker].missed_orders;
+        orders >> (self[view].epoch + 1) != 0
     }
 
     /// A primary whose view lists the server is no reason: that may stop before it has dropped it.

@@ -88,6 +88,7 @@ impl State {
             }
             Fault::Restore => {
                 (it.replica, it.note) = it.image.take().expect("it was offered");
+                it.recorded_orders = 0;
                 self.harm(options, server, Harm::Old);
             }
             Fault::Wipe => {
@@ -114,13 +115,12 @@ impl State {
         let file = if options.makes(Mistake::Unspent) { it.replica } else { it.replica.spent() };
         it.file = if has_file { file } else { Replica::default() };
         it.is_active = false;
-        it.is_asking =
-            options.asks.is_some() && (it.replica.in_place || it.replica.ready_for.is_some());
+        it.is_asking = options.asks && (it.replica.in_place || it.replica.ready_for.is_some());
     }
 
     pub(super) fn erase(&mut self, options: &Options, server: ServerId) {
         let it = &mut self.servers[server];
-        (it.replica, it.note) = Default::default();
+        (it.replica, it.note, it.recorded_orders) = Default::default();
         self.harm(options, server, Harm::Empty);
     }
 

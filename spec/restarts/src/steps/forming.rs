@@ -3,11 +3,11 @@
 //! It may happen at any moment, so safety owes nothing to rule 8. Orders are true: a server that is
 //! called gone has stopped.
 
-use super::proofs::Answers;
+use super::proofs::{Answers, Trust};
 use crate::mistake::Mistake;
 use crate::options::{Gone, Options};
 use crate::set::{ServerId, Set};
-use crate::state::{Harm, Replica, State, View};
+use crate::state::{Replica, State, View};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Plan {
@@ -50,7 +50,7 @@ impl State {
                     offer(Plan { roster: Set::only(plan.founder), ..plan });
                 }
             });
-            if options.force.is_some() && self.operator_may_force() {
+            if options.force.is_some() {
                 self.offer_forced(options, participants, &mut offer);
             }
         }
@@ -64,15 +64,23 @@ impl State {
     ) {
         let Some(answers) = Answers::gather(self, options, participants) else { return };
         let roster = self.noted_roster(participants);
-        let proved = answers.founders(false);
+        let has_consent = |it| {
+            !options.asks
+                || self.any_has_stayed(participants)
+                || options.makes(Mistake::LogsFoundUnasked)
+                || self.replica(it).view.is_some_and(|id| self.has_consent(options, it, id))
+        };
+        let proved = answers.founders(Trust::Answers);
         // Otherwise no note may be missing, which might have told of a move. And some state must have
-        // stayed in memory, since a `force` elsewhere would have stopped its server.
+        // stayed in memory, since a `force` elsewhere would have stopped its server. A note may be old,
+        // so the whole fleet must answer.
         let may_guess = options.lossy
             && proved.is_empty()
             && participants.covers(answers.named())
+            && (participants == options.fleet() || options.makes(Mistake::GuessesUnasked))
             && roster.iter().all(|it| self.servers[it].note.is_some())
             && roster.iter().any(|it| self.is_survivor(it));
-        let founders = if may_guess { answers.best() } else { proved };
+        let founders = if may_guess { answers.best() } else { proved.filter(has_consent) };
         for founder in (founders & roster).iter() {
             offer(Plan {
                 founder,
@@ -86,7 +94,9 @@ impl State {
 
     fn offer_forced(&self, options: &Options, participants: Set, offer: &mut impl FnMut(Plan)) {
         let answers = Answers::gather(self, options, participants);
-        let proved = answers.as_ref().map_or(Set::NONE, |it| it.founders(true));
+        let trust =
+            if participants == options.fleet() { Trust::WholeFleet } else { Trust::Nothing };
+        let proved = answers.as_ref().map_or(Set::NONE, |it| it.founders(trust));
         let nothing_lost = !proved.is_empty();
         let founders = match &answers {
             _ if nothing_lost || !options.lossy => proved,
@@ -95,7 +105,7 @@ impl State {
         };
         // Files prove nothing about a `force` that was given while their servers were down.
         let spares_fleet = |it: &Answers| {
-            !it.witnesses(false).is_empty()
+            !it.witnesses(Trust::Answers).is_empty()
                 || nothing_lost && options.makes(Mistake::ForceTrustsFiles)
         };
         let awaited = answers.filter(spares_fleet).map_or(options.fleet(), |it| it.named());
@@ -123,10 +133,11 @@ impl State {
                 ..replica.without_vote()
             };
         }
+        let is_fenced = plan.gone.is_some() && self.record_order(options, plan.participants);
         for server in plan.gone.unwrap_or_default().iter() {
-            match options.force {
-                Some(Gone::Erased) => self.erase(options, server),
-                _ => self.restart(options, server),
+            match options.force == Some(Gone::Erased) || !is_fenced && self.logs(server) {
+                true => self.erase(options, server),
+                false => self.restart(options, server),
             }
             self.servers[server].is_turned_away = options.force == Some(Gone::TurnedAway);
         }
@@ -158,13 +169,24 @@ impl State {
         }
     }
 
-    /// Rule 5 takes the operator's word that no disk was restored. `--in-turn` makes that true.
-    fn operator_may_force(&self) -> bool {
-        self.servers.iter().all(|it| it.harm != Harm::Old)
+    /// Rule 9. Returns whether that keeps the others from a quorum.
+    fn record_order(&mut self, options: &Options, keepers: Set) -> bool {
+        let (silent, order) = (options.fleet() - keepers, 1 << self.epoch);
+        if options.asks && !options.makes(Mistake::NoFence) {
+            keepers.iter().for_each(|it| self.servers[it].recorded_orders |= order);
+            silent.iter().for_each(|it| self.servers[it].missed_orders |= order);
+        }
+        !options.is_quorum(silent) || options.makes(Mistake::HidesOpenFence)
     }
 
     fn noted_roster(&self, servers: Set) -> Set {
         self.newest_known(servers).map_or(Set::NONE, |id| self[id].roster)
+    }
+
+    /// Whether one of these is on their roster, and has either kept its state in memory or been let vote again.
+    pub(super) fn any_has_stayed(&self, servers: Set) -> bool {
+        let votes = |it: ServerId| self.replica(it).in_place && !self.servers[it].is_asking;
+        (servers & self.noted_roster(servers)).iter().any(|it| self.is_survivor(it) || votes(it))
     }
 
     /// Whether its state has stayed in memory.

@@ -16,6 +16,17 @@ pub struct Answers<'a> {
     noted: ViewId,
 }
 
+/// What a proof may take for granted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Trust {
+    /// There is no order.
+    Answers,
+    /// It is forced, and every server answers.
+    WholeFleet,
+    /// It is forced without servers that may have known better.
+    Nothing,
+}
+
 impl<'a> Answers<'a> {
     pub fn gather(state: &'a State, options: &'a Options, from: Set) -> Option<Answers<'a>> {
         let (last, noted) = (state.newest_state(from)?, state.newest_known(from)?);
@@ -23,11 +34,12 @@ impl<'a> Answers<'a> {
     }
 
     /// Who may found an epoch that says "nothing lost".
-    pub fn founders(&self, is_forced: bool) -> Set {
-        if self.whole_roster_answers() {
+    pub fn founders(&self, trust: Trust) -> Set {
+        let may_have_run = trust == Trust::Nothing && !self.state.any_has_stayed(self.from);
+        if self.whole_roster_answers() && !may_have_run {
             self.best()
         } else {
-            self.best() & self.witnesses(is_forced)
+            self.best() & self.witnesses(trust)
         }
     }
 
@@ -88,13 +100,13 @@ impl<'a> Answers<'a> {
     }
 
     /// The witnesses of the last view, if they prove that no later one has run, or else nobody.
-    pub fn witnesses(&self, is_forced: bool) -> Set {
+    pub fn witnesses(&self, trust: Trust) -> Set {
         let Answers { state, options, from, last, noted } = *self;
-        let view = &state[last];
+        let (view, is_forced) = (&state[last], trust != Trust::Answers);
         if last != noted || !is_forced && !from.covers(view.members) {
             return Set::NONE;
         }
-        let placed = self.able_to_testify(is_forced);
+        let placed = self.able_to_testify(trust);
         if is_forced && options.makes(Mistake::ForceMajority) && placed.is_majority_of(view.members)
         {
             return placed;
@@ -103,20 +115,23 @@ impl<'a> Answers<'a> {
             let ready = from.filter(|it| state.replica(it).ready_for == Some(next));
             let (outside, next) = (placed | ready, &state[next]);
             (is_forced || from.covers(self.named()))
-                && (self.are_half(outside, next, is_forced)
-                    || options.makes(Mistake::SavedStillborn) && self.saved_suffice(outside, next))
+                && (self.are_half(outside, next, trust)
+                    || options.makes(Mistake::SavedStillborn)
+                        && self.saved_suffice(outside, next, trust))
         };
         let witnesses =
             placed.filter(|it| state.replica(it).accepted_value().is_none_or(never_ran));
         let suffice =
-            self.are_half(witnesses, view, is_forced) || self.saved_suffice(witnesses, view);
+            self.are_half(witnesses, view, trust) || self.saved_suffice(witnesses, view, trust);
         if suffice { witnesses & state.in_place(last) } else { Set::NONE }
     }
 
     /// A member that has confirmed a founder backs only that process, which has since founded.
-    fn able_to_testify(&self, is_forced: bool) -> Set {
+    fn able_to_testify(&self, trust: Trust) -> Set {
         let Answers { state, options, from, last, .. } = *self;
-        let skips_wait = is_forced || options.makes(Mistake::WitnessSkipsWait);
+        let skips_wait = trust == Trust::WholeFleet
+            || trust == Trust::Nothing && options.makes(Mistake::ForceTrustsFiles)
+            || options.makes(Mistake::WitnessSkipsWait);
         let placed = from & if skips_wait { state.in_place(last) } else { state.voters(last) };
         let founded_before = |it: &View| it.epoch > state[last].epoch && it.members == placed;
         if options.makes(Mistake::BacksResumedFounder) && state.views.iter().any(founded_before) {
@@ -125,21 +140,26 @@ impl<'a> Answers<'a> {
         placed
     }
 
-    /// The half rule. Only an operator's word that no disk is old lets it count the resumed (rule 5).
-    fn are_half(&self, servers: Set, view: &View, is_forced: bool) -> bool {
-        let trusts_disks =
-            is_forced || self.options.makes(Mistake::DiskWitness) && view.members.len() > 1;
+    /// The half rule. It counts no member that has resumed, whatever an operator says (rule 5).
+    fn are_half(&self, servers: Set, view: &View, trust: Trust) -> bool {
+        let trusts_disks = trust != Trust::Answers && self.options.makes(Mistake::ForceVouches)
+            || self.options.makes(Mistake::DiskWitness) && view.members.len() > 1;
         (if trusts_disks { servers } else { servers & view.unresumed }).is_half_of(view.members)
     }
 
     /// Rule 6. If one of these files is old, its server has been resumed in this view ever since it was
-    /// written. So any quorum that it was part of had one of the other witnesses too.
-    fn saved_suffice(&self, servers: Set, view: &View) -> bool {
+    /// written. So any quorum that it was part of had one of the other witnesses too. A log may have been
+    /// copied at any moment, so those must meet every majority in two.
+    fn saved_suffice(&self, servers: Set, view: &View, trust: Trust) -> bool {
         let makes = |mistake| self.options.makes(mistake);
         let saved = servers
             .filter(|it| !self.state.replica(it).entered_resumed || makes(Mistake::LateWitness));
         let are_enough = saved.is_majority_of(view.members)
             || makes(Mistake::SavedHalf) && saved.is_half_of(view.members);
-        !view.is_durable && view.members.len() > 1 && are_enough
+        let spare = u32::from(!makes(Mistake::BareLogs));
+        match view.is_durable {
+            true => trust != Trust::Answers && 2 * saved.len() > view.members.len() + spare,
+            false => view.members.len() > 1 && are_enough,
+        }
     }
 }

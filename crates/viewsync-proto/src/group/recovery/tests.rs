@@ -44,6 +44,7 @@ fn blank(server: &str, file: &str) -> Standing {
         turned_away: Vec::new(),
         highest_round: 0,
         window_bytes: 0,
+        missed_order: None,
     }
 }
 
@@ -61,6 +62,7 @@ fn witness(server: &str, members: &str, roster: &str) -> Standing {
         basis: crate::wire::Basis::Memory,
         complete: true,
         backed: None,
+        once_cleared: None,
     });
     let place =
         Place { view: Some(Arc::new(view)), me: Some(member), testimony, ..Place::default() };

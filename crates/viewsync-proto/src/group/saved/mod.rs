@@ -2,10 +2,8 @@
 //!
 //! [`stop`](super::stop), [`logging`](super::logging) and [`restart`](super::restart) say when, and what follows from it.
 
-mod clearance;
 mod loader;
 mod saver;
 
-pub(super) use self::clearance::Clearance;
 pub(super) use self::loader::{Loaded, Loader, Place};
 pub(super) use self::saver::Saver;

@@ -1,0 +1,67 @@
+//! Having the fleet record an order before its founder is given it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hyper::Method;
+use viewsync::{Name, Plan, Quorum};
+
+use super::{Client, FORMING_TAKES, RequestError, to_body};
+use crate::survey::Survey;
+
+impl Client {
+    /// As [`Client::found`], for plans that rest on an order and on this survey. Every server that has answered
+    /// first syncs a record of them, which keeps those that have not from going on by themselves later.
+    pub async fn order(
+        &self,
+        survey: &Survey,
+        plans: impl IntoIterator<Item = (Name, Plan)>,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
+        let mut plans = BTreeMap::from_iter(plans);
+        let fences = Vec::from_iter(plans.iter_mut().filter_map(|(group, plan)| {
+            let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
+            survey.keeps_fences(&plan.founder).then(|| plan.fence(group, fastrand::u64(..), silent))
+        }));
+        let keepers = survey.answers.keys().filter(|it| survey.keeps_fences(it));
+        let keepers = keepers.filter(|_| !fences.is_empty());
+        let patient = Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() };
+        let replies = patient.ask_each::<()>(keepers, Method::POST, "/fences", to_body(&fences));
+        let failed = replies.await.into_iter().filter_map(|(at, it)| Some((at, it.err()?)));
+        let (failed, mut outcomes) = (BTreeMap::from_iter(failed), BTreeMap::new());
+        if let Some((server, why)) = failed.first_key_value() {
+            let is_spoilt = |group: &Name, plan: &mut Plan| {
+                survey.is_fenced(group, plan, |_| false)
+                    && !survey.is_fenced(group, plan, |it| failed.contains_key(it))
+            };
+            let why = format!("too few servers have recorded the order: {server}: {why}");
+            let refuse = |(group, _)| (group, Err(RequestError::Refused(why.clone())));
+            outcomes.extend(plans.extract_if(.., is_spoilt).map(refuse));
+        }
+        outcomes.extend(self.found(plans).await);
+        outcomes
+    }
+}
+
+impl Survey {
+    /// The servers that have no say in this plan.
+    pub(crate) fn passed_over<'a>(&'a self, group: &Name, plan: &'a Plan) -> BTreeSet<&'a Name> {
+        self.silent_about(group).chain(plan.order.iter().flat_map(|it| it.named())).collect()
+    }
+
+    fn keeps_fences(&self, server: &Name) -> bool {
+        self.vitals.get(server).is_some_and(|it| it.keeps_fences)
+    }
+
+    /// Whether those servers could find no quorum without one that has the record of the order.
+    pub(crate) fn is_fenced(
+        &self,
+        group: &Name,
+        plan: &Plan,
+        has_failed: impl Fn(&Name) -> bool,
+    ) -> bool {
+        let silent = self.passed_over(group, plan);
+        let fleet = BTreeSet::from_iter(self.answers.keys().chain(silent.iter().copied()));
+        let is_unaware = |it: &Name| !self.keeps_fences(it) || has_failed(it);
+        silent.is_empty()
+            || self.keeps_fences(&plan.founder) && !Quorum::new(group, fleet).is_met_by(is_unaware)
+    }
+}

@@ -1,0 +1,229 @@
+//! Asking the fleet: whether a member that has loaded its place may resume it, or a founder go on with no witness.
+//!
+//! While all of a group's servers were down, an operator may have forced it onto others, or started a rival
+//! in its place. Their files cannot tell. So it takes the word of a server that was never down, or else that
+//! of the whole fleet. A durable group must restart beside dead servers, so it needs only a [`Quorum`], and
+//! the servers that the answers name. It waits for those however long they are silent.
+//!
+//! If every member of a large fleet asked all of it, they would need a connection between every two servers.
+//! So there the driver first finds, by one roll call for all groups, which servers have nothing to tell.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::answers::Answers;
+use super::survey::Survey;
+use crate::fence::Quorum;
+use crate::group::context::Context;
+use crate::name::Name;
+use crate::note::{Note, SavedNote};
+use crate::status::{Wait, Why};
+use crate::time::Time;
+use crate::timing::ROLL_WAIT;
+use crate::view::{View, ViewId};
+use crate::wire::{Recovery as Message, Rivals, Standing};
+
+/// How many servers it asks at a time, if it needs them all. Each takes a connection.
+const MOST_ASKED: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Clearance {
+    /// The view that it would go on from, as of the last poll.
+    subject: Option<Note>,
+    /// Those of the orders behind that view.
+    marks: Vec<u64>,
+    /// The servers that have answered, and know of nothing that may have followed the view.
+    cleared_by: BTreeSet<Name>,
+    /// Those that have answered otherwise.
+    objectors: BTreeSet<Name>,
+    /// For each server that has said, whether it gives reason to fear that a rival has run.
+    fears_rival: BTreeMap<Name, bool>,
+    /// Those with a fence against this server, and its mark. The order may have failed, so they only do not consent.
+    fenced_by: BTreeMap<Name, u64>,
+    /// Those that some answer's file puts in the group, or in a rival.
+    leads: BTreeSet<Name>,
+    /// If one will do, with how much of it is asked. That grows for as long as too few consent.
+    quorum: Option<(Quorum, usize)>,
+    asked: Vec<Name>,
+    ask_at: Time,
+    awaits_roll: bool,
+    roll_due_at: Option<Time>,
+    has_had_roll: bool,
+}
+
+impl Clearance {
+    pub fn asked(&self) -> &[Name] {
+        &self.asked
+    }
+
+    pub fn awaits_roll(&self) -> bool {
+        self.awaits_roll
+    }
+
+    /// The mark of an order that is said to have passed this server over.
+    pub fn missed_order(&self) -> Option<u64> {
+        self.fenced_by.values().next().copied()
+    }
+
+    pub fn pass_over(&mut self, strangers: impl Iterator<Item = Name>) {
+        for server in strangers.filter(|it| !self.objectors.contains(it)) {
+            self.fears_rival.entry(server.clone()).or_insert(false);
+            self.cleared_by.insert(server);
+        }
+        (self.awaits_roll, self.has_had_roll) = (false, true);
+    }
+
+    pub fn waiting_for(&self) -> Vec<Wait> {
+        let why = |it| match self.fears_rival.get(it) {
+            Some(true) => Why::KnowsRival,
+            _ if self.objectors.contains(it) || self.fenced_by.contains_key(it) => Why::Remembers,
+            _ => Why::Silent,
+        };
+        self.asked.iter().map(|it| Wait { server: it.clone(), why: why(it) }).collect()
+    }
+
+    pub fn handle_connected(&self, cx: &mut Context, server: &Name) {
+        if self.asked.contains(server) {
+            self.ask(cx, server);
+        }
+    }
+
+    pub fn handle(&mut self, cx: &Context, own: &Standing, from: &Name, message: &Message) {
+        match message {
+            _ if !self.asked.contains(from) => {}
+            Message::Rivals(rivals) => self.record_rivals(cx, from, rivals),
+            Message::Standing(answer) => self.record(own, answer),
+            _ => {}
+        }
+    }
+
+    /// A rival that is only in a file may never have run. Its own servers will say, if this one can ask them.
+    fn record_rivals(&mut self, cx: &Context, from: &Name, rivals: &Rivals) {
+        let are_all_asked = rivals.servers.iter().all(|it| cx.is_in_fleet(it));
+        self.fears_rival.insert(from.clone(), rivals.is_noted || !are_all_asked);
+        self.leads.extend(rivals.servers.iter().cloned());
+        let missed = rivals.fence.filter(|mark| !self.marks.contains(mark));
+        self.fenced_by.extend(missed.map(|mark| (from.clone(), mark)));
+    }
+
+    fn record(&mut self, own: &Standing, answer: &Standing) {
+        let Some(Note { as_of, configuration, .. }) = &self.subject else { return };
+        // A wrong clock can give a later epoch a lower number.
+        let is_earlier = |epoch| epoch == as_of.epoch || own.earlier_epochs().contains(&epoch);
+        let is_sure = answer.note != SavedNote::Illegible
+            && answer.notes().all(|note| is_earlier(note.as_of.epoch));
+        let clears = !knows_of_the_end(answer, *as_of) && (is_sure || configuration.durable);
+        let wanted = answer.wanted.iter().flat_map(|it| &it.roster);
+        self.leads.extend(wanted.filter(|it| !configuration.lists(it)).cloned());
+        let those = if clears { &mut self.cleared_by } else { &mut self.objectors };
+        those.insert(answer.server.clone());
+    }
+
+    fn has_no_objection(&self, server: &Name) -> bool {
+        self.cleared_by.contains(server) && self.fears_rival.get(server) == Some(&false)
+    }
+
+    /// Returns whether this server may vote in `view`.
+    pub fn poll(&mut self, cx: &mut Context, own: &Standing, view: &View, survey: &Survey) -> bool {
+        (self.subject, self.marks) = (Some(Note::of(view)), view.marks().collect());
+        let is_barred = own.note.legible().is_none() && !view.configuration.durable
+            || survey.answers().chain([own]).any(|it| knows_of_the_end(it, view.id));
+        let is_vouched_for = survey.answers().any(|it| vouches_for(it, view));
+        let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
+        let mut unheard = match is_barred || is_vouched_for {
+            true => Vec::new(),
+            false => self.unheard(cx, view.configuration.durable, is_due),
+        };
+        let is_cleared = !is_barred && unheard.is_empty();
+        self.awaits_roll = self.quorum.is_none()
+            && !self.has_had_roll
+            && unheard.len() > MOST_ASKED + view.configuration.roster.len();
+        let roll_due_at = *self.roll_due_at.get_or_insert(cx.now + ROLL_WAIT);
+        match self.awaits_roll {
+            // Late and slowly, in case no roll comes. Every member of the fleet would call the same servers at once.
+            true if !is_due || cx.now < roll_due_at => unheard.clone_from(&self.asked),
+            true => unheard.truncate(1),
+            false => {}
+        }
+        self.ask_all(cx, unheard, is_due);
+        is_cleared
+    }
+
+    /// Returns whether this server may found an epoch on these answers, whose own notes the rules have judged.
+    pub(super) fn poll_as_founder(
+        &mut self,
+        cx: &mut Context,
+        answers: &Answers,
+        needs_all: bool,
+    ) -> bool {
+        let subject = answers.newest_note();
+        if subject != self.subject {
+            *self = Clearance { subject, asked: self.asked.clone(), ..Clearance::default() };
+        }
+        // The rules have judged every epoch that an answer tells of.
+        let inherited = answers.iter().flat_map(|it| &it.place.view).flat_map(|it| it.marks());
+        let noted = answers.iter().flat_map(Standing::notes).map(|it| it.as_of.epoch.nonce);
+        self.marks = inherited.chain(noted).collect();
+        self.fenced_by.retain(|_, mark| !self.marks.contains(mark));
+        self.cleared_by.extend(answers.iter().map(|it| it.server.clone()));
+        let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
+        let unheard = self.unheard(cx, !needs_all, is_due);
+        self.ask_all(cx, unheard, is_due);
+        self.asked.is_empty()
+    }
+
+    /// The servers whose consent it has yet to get. There are none once it has enough.
+    fn unheard(&mut self, cx: &Context, quorum_will_do: bool, is_due: bool) -> Vec<Name> {
+        if is_due || quorum_will_do != self.quorum.is_some() {
+            let length = self.quorum.as_ref().map_or(Quorum::SHORTEST_PREFIX, |it| it.1 + 1);
+            self.quorum = quorum_will_do.then(|| (Quorum::new(cx.group(), cx.fleet()), length));
+        }
+        let consents = |it: &Name| {
+            it == cx.server() || self.has_no_objection(it) && !self.fenced_by.contains_key(it)
+        };
+        let Some((quorum, length)) = &self.quorum else {
+            return cx.fleet().filter(|it| !consents(it)).cloned().collect();
+        };
+        let fearful = self.fears_rival.iter().filter(|(_, fears)| **fears).map(|(it, _)| it);
+        let needed = self.leads.iter().chain(&self.objectors).chain(fearful);
+        let needed = needed.filter(|it| cx.is_in_fleet(it) && !self.has_no_objection(it));
+        let wanted = quorum.prefix(if quorum.is_met_by(consents) { 0 } else { *length });
+        let unheard = BTreeSet::from_iter(needed.chain(wanted).filter(|it| !consents(it)));
+        unheard.into_iter().cloned().collect()
+    }
+
+    fn ask_all(&mut self, cx: &mut Context, mut servers: Vec<Name>, is_due: bool) {
+        if self.quorum.is_none() {
+            servers.truncate(MOST_ASKED);
+        }
+        for server in servers.iter().filter(|it| is_due || !self.asked.contains(it)) {
+            self.ask(cx, server);
+            cx.watch(server);
+        }
+        if servers != self.asked {
+            self.asked = servers;
+            cx.review_peers();
+        }
+    }
+
+    fn ask(&self, cx: &mut Context, server: &Name) {
+        if let Some(subject) = &self.subject {
+            cx.send_recovery(server, Message::Inquire);
+            cx.send_recovery(server, Message::AnyRivals(subject.configuration.clone()));
+        }
+    }
+}
+
+/// The next view is not the end, since it may list this member, or need its vote to be known.
+fn knows_of_the_end(it: &Standing, view: ViewId) -> bool {
+    it.notes().any(|note| note.as_of > view.next())
+        || it.split.as_ref().is_some_and(|split| split.epochs.contains(&view.epoch))
+}
+
+/// Any later epoch needed this server to be stopped, or to answer its founder.
+fn vouches_for(it: &Standing, view: &View) -> bool {
+    let votes = it.place.view.as_ref().is_some_and(|its| {
+        its.id.epoch == view.id.epoch && its.members.iter().any(|member| it.votes_as(member))
+    });
+    let was_left_alone = it.has_state_in_memory() && it.highest_round <= view.id.epoch.round;
+    view.configuration.lists(&it.server) && (votes || was_left_alone)
+}

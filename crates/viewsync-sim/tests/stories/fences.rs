@@ -1,0 +1,75 @@
+//! Servers that an order passed over come back with their disks, and orders are given beside old disks.
+
+use viewsync_proto::{Origin, Why};
+use viewsync_sim::{Disk, Path, SECOND};
+
+use crate::durable::{after_a_sale_in_a_fleet_of, cut_power};
+use crate::stage::Stage;
+
+/// The old roster is switched on again out of reach of the new one, which no other server's file lists.
+fn return_of_the_gone(fleet: usize, disks: [Disk; 2]) -> (Stage, [usize; 2], [usize; 2]) {
+    let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of(fleet), [2, 3]);
+    cut_power(&mut stage, &old);
+    new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &old));
+    stage.until_view_of(&new);
+    stage.send_until_stable(new[0]);
+    stage.set_paths(&old, &new, Path::Cut);
+    old.into_iter().zip(disks).for_each(|(server, disk)| stage.start(server, disk));
+    stage.wait(20 * SECOND);
+    assert!(stage.count("loaded its saved state") > 0);
+    (stage, old, new)
+}
+
+#[test]
+fn the_gone_take_no_silence_for_consent() {
+    let (stage, ..) = return_of_the_gone(4, [Disk::Kept; 2]);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
+}
+
+#[test]
+fn the_gone_get_no_consent_from_outsiders_that_recorded_the_order() {
+    let (mut stage, [a, _], _) = return_of_the_gone(10, [Disk::Kept; 2]);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
+    let waits = stage.status(a, 0).unwrap().waiting_for;
+    assert!(stage.named(&waits).contains(&(9, Why::Remembers)), "{waits:?}");
+}
+
+#[test]
+fn the_gone_found_no_epoch_on_one_log_beside_an_empty_disk() {
+    let (stage, ..) = return_of_the_gone(10, [Disk::Kept, Disk::Empty]);
+    assert_eq!(stage.epochs(), 2);
+}
+
+#[test]
+fn the_gone_report_a_possible_loss_if_they_are_forced_in_their_turn() {
+    for (fleet, calls_them_gone) in [(4, true), (10, true), (10, false)] {
+        let (mut stage, old, new) = return_of_the_gone(fleet, [Disk::Kept; 2]);
+        cut_power(&mut stage, &new);
+        assert!(stage.force_without(0, if calls_them_gone { &new } else { &[] }, &new));
+        stage.until(|stage| stage.epochs() == 3);
+        stage.until_view_of(&old);
+        assert_eq!(stage.view().origin, Origin::MayHaveLost);
+    }
+}
+
+/// One log is an old copy, and the other missed the sale. They look just like two good logs of three.
+#[test]
+fn force_reports_a_possible_loss_beside_one_old_log() {
+    let (mut stage, everyone @ [a, b, c], _) = after_a_sale_in_a_fleet_of(5);
+    let copy = stage.copy_disk(a, 0);
+    cut_power(&mut stage, &[b]);
+    stage.until_view_of(&[a, c]);
+    let sale = stage.send_until_stable(a);
+    cut_power(&mut stage, &[a, c]);
+    stage.start(b, Disk::Kept);
+    stage.start(a, copy);
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().view.unwrap().members.len(), everyone.len());
+    assert_eq!(stage.count("resumed its place"), 2);
+    stage.force_as_printed(&[c]);
+    stage.until_view_of(&[a, b]);
+    assert!(!stage.has(a, sale));
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
