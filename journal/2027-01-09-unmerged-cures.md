@@ -4,7 +4,6 @@ Time ran out before these were merged and tested together. Apply each with `git 
 
 | patch | meant to cure |
 | --- | --- |
-| `2027-01-09-unmerged-recovery.patch` | W19, W34, W50. Unfinished: it fails 20 tests, and has no model or documents |
 | `2027-01-09-unmerged-cache.patch` | W35, W36 |
 | `2027-01-09-unmerged-finds.patch` | W68, W69, W71. It changes two tests' demands. Run `backups::` and `refill::` afterwards |
 

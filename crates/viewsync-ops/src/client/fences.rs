@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hyper::Method;
-use viewsync::{Name, Plan, Quorum};
+use viewsync::{Format, Name, Plan, Quorum};
 
 use super::{Client, FORMING_TAKES, RequestError, to_body};
 use crate::survey::Survey;
@@ -17,6 +17,8 @@ impl Client {
         plans: impl IntoIterator<Item = (Name, Plan)>,
     ) -> BTreeMap<Name, Result<(), RequestError>> {
         let mut plans = BTreeMap::from_iter(plans);
+        let format_limit = survey.format_limit();
+        plans.values_mut().for_each(|plan| plan.format_limit = format_limit);
         let fences = Vec::from_iter(plans.iter_mut().filter_map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
             survey.keeps_fences(&plan.founder).then(|| plan.fence(group, fastrand::u64(..), silent))
@@ -45,6 +47,15 @@ impl Survey {
     /// The servers that have no say in this plan.
     pub(crate) fn passed_over<'a>(&'a self, group: &Name, plan: &'a Plan) -> BTreeSet<&'a Name> {
         self.silent_about(group).chain(plan.order.iter().flat_map(|it| it.named())).collect()
+    }
+
+    /// No order takes a fleet to a newer format, since that would end its way back, and servers
+    /// with an older build could not hear of the epoch. Only a fleet that is seen to be new has no limit.
+    fn format_limit(&self) -> Option<Format> {
+        let groups = self.answers.values().flat_map(|it| &it.groups);
+        let in_use = groups.filter_map(|it| Some(it.configuration.as_ref()?.format)).max();
+        let is_any_silent = !self.unreachable.is_empty() || !self.unlisted.is_empty();
+        in_use.or(is_any_silent.then_some(Format::FIRST))
     }
 
     fn keeps_fences(&self, server: &Name) -> bool {

@@ -8,6 +8,7 @@ mod certificates;
 mod check;
 mod cluster;
 mod dev;
+mod fences;
 mod force;
 mod init;
 mod large_fleet;

@@ -114,6 +114,13 @@ impl World {
         self.servers().find(|it| rollback(it) == Some(Rollback::SavedFile))
     }
 
+    /// An order has passed over this server. The promises count its files as an old disk, so no other is restored.
+    pub(crate) fn leave_behind(&mut self, server: usize, group: usize) {
+        let slot = &mut self.servers[server].slots[group];
+        slot.backups.clear();
+        slot.rollback = slot.rollback.max(slot.drive.has_file().then_some(Rollback::Note));
+    }
+
     /// Deletes a server's saved state of a group that it is not running, and every copy of that.
     pub(crate) fn erase_saved_files(&mut self, server: usize, group: usize) {
         let slot = &mut self.servers[server].slots[group];

@@ -96,6 +96,7 @@ impl World {
             self.servers().partition(|it| self.is_running(*it));
         let fence =
             plan.fence(&group_name(group), self.now(), self.names(&silent).into_iter().collect());
+        self.oracles[group].order_marks.push(fence.mark);
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
             self.servers[server].fences.add(fence.clone(), &are_rivals);
@@ -115,6 +116,34 @@ impl World {
         }
     }
 
+    /// Deletes a server's record of orders.
+    pub fn forget_orders(&mut self, server: usize) {
+        self.servers[server].fences = Default::default();
+        if self.is_alive(server) {
+            self.tell_of_fences(server);
+        }
+    }
+
+    /// Whether an order was recorded, and began no epoch.
+    pub(crate) fn has_an_order_failed(&self) -> bool {
+        self.oracles.iter().any(|oracle| {
+            let began = |mark: &u64| oracle.ordered.iter().any(|it| it.nonce == *mark);
+            !oracle.order_marks.iter().all(began)
+        })
+    }
+
+    /// The promises assume that those who lack the record of an order are no quorum.
+    pub(super) fn others_remember_orders_of(&self, server: usize) -> bool {
+        let lacks_them =
+            |it: usize| it == server || self.servers[it].fences != self.servers[server].fences;
+        self.groups().all(|group| !self.is_quorum(group, lacks_them))
+    }
+
+    fn is_quorum(&self, group: usize, test: impl Fn(usize) -> bool) -> bool {
+        let quorum = Quorum::new(&group_name(group), self.servers.iter().map(|it| &it.name));
+        quorum.is_met_by(|it| test(self.server_named(it)))
+    }
+
     pub(super) fn tell_of_fences(&mut self, server: usize) {
         let fences = self.servers[server].fences.clone();
         self.process(server).node.set_fences(Some(fences));
@@ -122,8 +151,7 @@ impl World {
 
     /// Whether the plan of an order that is given now says that it cannot be fenced.
     pub(crate) fn silent_are_a_quorum(&self, group: usize) -> bool {
-        let quorum = Quorum::new(&group_name(group), self.servers.iter().map(|it| &it.name));
-        quorum.is_met_by(|it| !self.is_running(self.server_named(it)))
+        self.is_quorum(group, |it| !self.is_running(it))
     }
 
     fn all_are_accounted_for(&self, plan: &Plan, absent: &[usize]) -> bool {

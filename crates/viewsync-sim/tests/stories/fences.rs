@@ -73,3 +73,49 @@ fn force_reports_a_possible_loss_beside_one_old_log() {
     assert!(!stage.has(a, sale));
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
+
+#[test]
+#[should_panic(expected = "one-epoch")]
+fn known_issue_the_gone_stay_out_although_most_records_of_the_order_are_lost() {
+    let (mut stage, old, _) = return_of_the_gone(10, [Disk::Kept; 2]);
+    cut_power(&mut stage, &old);
+    for outsider in 4..10 {
+        stage.crash(outsider);
+        stage.forget_orders(outsider);
+        stage.start(outsider, Disk::Empty);
+    }
+    stage.start_all(&old);
+    stage.wait(10 * SECOND);
+}
+
+/// With the copy goes all that any server knew of the forced epoch.
+#[test]
+#[should_panic(expected = "one-epoch")]
+fn known_issue_the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_the_order() {
+    let (mut stage, both @ [a, b], _) = after_a_sale_in_a_fleet_of(2);
+    let copy = stage.copy_disk(a, 0);
+    cut_power(&mut stage, &[b]);
+    stage.force_as_printed(&[b]);
+    stage.until_view_of(&[a]);
+    stage.send_until_stable(a);
+    stage.restart(a, copy);
+    stage.start_all(&both);
+    stage.wait(10 * SECOND);
+}
+
+/// The others cannot tell it from an order whose founder ran, and then lost its disk.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn known_issue_the_record_of_a_failed_order_holds_up_no_later_restart() {
+    let ((mut stage, old, _), founder) = (after_a_sale_in_a_fleet_of::<2>(5), 2);
+    cut_power(&mut stage, &old);
+    [founder, 3].into_iter().for_each(|server| stage.set_roster(server, 0, &[founder, 3]));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &old));
+    stage.restart(founder, Disk::Kept);
+    stage.edit(&old);
+    stage.start_all(&old);
+    stage.wait(20 * SECOND);
+    assert_eq!(stage.epochs(), 1);
+    assert!(stage.count("resumed its place") > 0, "it waits for an operator");
+}

@@ -1,0 +1,40 @@
+//! What an order leaves behind in the fleet, for the servers that it passes over.
+
+use viewsync::{Format, Why};
+
+use crate::cluster::{Cluster, TOLD_TO_START, channel, members};
+
+const DURABLE: &str = "groups.g.durable = true\n";
+
+#[test]
+fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming() {
+    let (fleet, outsiders) = ("abcdefghij", "efghij");
+    let mut cluster = Cluster::formed(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE]);
+    cluster.kill_together("abcd");
+    cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "cd"), DURABLE]);
+    cluster.start_all("cd");
+    cluster.run("reload --no-wait");
+    cluster.run_typing(cluster.advised("g", "force g --gone a,b"), "g\n").expect(0, &[]);
+    let forced = cluster.wait_for("g", |g| members(g) == "cd");
+    assert_eq!(forced.agreed.unwrap().format, Format::FIRST, "the gone may have an older build");
+
+    cluster.kill_together("cdefghij");
+    cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE]);
+    cluster.start_all(outsiders);
+    cluster.start_all("ab");
+    let g = cluster.wait_for("g", |g| {
+        g.has_primary || g.waiting_for.iter().any(|it| it.why == Why::Remembers)
+    });
+    assert!(!g.has_primary);
+}
+
+#[test]
+fn no_order_starts_a_group_in_a_newer_format_than_the_fleet_uses() {
+    let (g, h) = (channel("g", "ab"), channel("h", "ab"));
+    let mut cluster = Cluster::formed("ab", &["format = 6\n", TOLD_TO_START, &g]);
+    cluster.write_fleet("ab", &[TOLD_TO_START, &g, &h]);
+    cluster.run("reload --no-wait");
+    cluster.run("init h").expect(0, &[]);
+    let h = cluster.wait_for("h", |h| members(h) == "ab");
+    assert_eq!(h.agreed.unwrap().format, Format::FIRST);
+}
