@@ -1,7 +1,13 @@
-# W50. A roster that was restored from before a move becomes a second primary
+# W50. A roster that was restored from before a move became a second primary
 
-**Open.** The known issue `a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing` shows it.
+**Found by** the simulator, which then excused it.
 
-**Cause.** A recovery with no witness asks only the servers that its notes and files name.
+**How it showed.** One old server slept through a move, and the others were restored from before it. They recovered the group beside its new roster.
 
-**An unfinished attempt,** made with that for W19. The founder first asked the whole fleet, and that test passed. But one dead server anywhere then holds up such a recovery: `a_note_that_later_ones_of_its_epoch_replace_does_not_keep_a_dead_server_awaited` failed. One of 600 fresh seeds (91000539) missed its five seconds, and was not traced.
+**Cause.** A recovery with no witness asked only the servers that its notes and files name.
+
+**Fix.** Such a founder first needs the consent of the whole fleet. The simulator's excuse is deleted.
+
+**Tests.** `a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing`, which was an expected failure, and planted mistake 273. Two stories recovered with no witness beside dead servers. They now show that it waits, and goes on once those are deleted from the fleet or named in a `force`.
+
+**Cost.** One dead server anywhere in the fleet makes such a recovery wait for `force`. It already reported a possible loss.

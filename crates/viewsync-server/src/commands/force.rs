@@ -27,8 +27,8 @@ pub struct Args {
     /// The servers that are gone for good: switched off, and not just out of reach
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     gone: Vec<Name>,
-    /// Every other server that does not answer, as `status` lists them: your word that neither this
-    /// group nor another with the same data has been started on them. If it may have, use --gone
+    /// Every other server that does not answer, as `status` lists them: your word that they run
+    /// neither this group nor another with the same data. If one was forced onto them, use --gone
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
     // Gains: runs with no terminal. Off because a false order starts a second primary. Turn it on

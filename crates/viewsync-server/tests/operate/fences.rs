@@ -14,7 +14,7 @@ fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming
     cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "cd"), DURABLE]);
     cluster.start_all("cd");
     cluster.run("reload --no-wait");
-    cluster.run_typing(cluster.advised("g", "force g --gone a,b"), "g\n").expect(0, &[]);
+    cluster.run_typing(cluster.advised("g", "force g --absent a,b"), "g\n").expect(0, &[]);
     let forced = cluster.wait_for("g", |g| members(g) == "cd");
     assert_eq!(forced.agreed.unwrap().format, Format::FIRST, "the gone may have an older build");
 
@@ -31,7 +31,7 @@ fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming
 #[test]
 fn no_order_starts_a_group_in_a_newer_format_than_the_fleet_uses() {
     let (g, h) = (channel("g", "ab"), channel("h", "ab"));
-    let mut cluster = Cluster::formed("ab", &["format = 6\n", TOLD_TO_START, &g]);
+    let cluster = Cluster::formed("ab", &["format = 6\n", TOLD_TO_START, &g]);
     cluster.write_fleet("ab", &[TOLD_TO_START, &g, &h]);
     cluster.run("reload --no-wait");
     cluster.run("init h").expect(0, &[]);
