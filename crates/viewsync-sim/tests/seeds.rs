@@ -102,11 +102,3 @@ fn every_server_is_in_or_gone_in_time_beside_a_leaver() {
 fn a_starved_majority_drops_a_member_that_passes_no_data_and_outbids_it_in_time() {
     assert_recovers_in_time(10_400_240_514);
 }
-
-/// Its members give up their places one after another. A change to the protocol may move this to another seed.
-#[test]
-#[should_panic(expected = "clean stops alone led to")]
-fn known_issue_views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
-    let report = run(61_584_792, Options { durable: true, ..Options::default() });
-    assert!(report.violation.is_none(), "{:?}", report.violation);
-}

@@ -30,13 +30,15 @@ impl Client {
         let failed = replies.await.into_iter().filter_map(|(at, it)| Some((at, it.err()?)));
         let (failed, mut outcomes) = (BTreeMap::from_iter(failed), BTreeMap::new());
         if let Some((server, why)) = failed.first_key_value() {
-            let is_spoilt = |group: &Name, plan: &mut Plan| {
+            let is_spoilt = |(group, plan): &(Name, Plan)| {
                 survey.is_fenced(group, plan, |_| false)
                     && !survey.is_fenced(group, plan, |it| failed.contains_key(it))
             };
             let why = format!("too few servers have recorded the order: {server}: {why}");
             let refuse = |(group, _)| (group, Err(RequestError::Refused(why.clone())));
-            outcomes.extend(plans.extract_if(.., is_spoilt).map(refuse));
+            let spoilt: BTreeMap<_, _>;
+            (spoilt, plans) = plans.into_iter().partition(is_spoilt);
+            outcomes.extend(spoilt.into_iter().map(refuse));
         }
         outcomes.extend(self.found(plans).await);
         outcomes

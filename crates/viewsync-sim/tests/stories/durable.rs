@@ -1,7 +1,7 @@
 //! Durable groups: nothing is said before it is on disk, and a power cut needs no operator.
 
 use viewsync_proto::{Delivery, Origin, Phase, Refusal, SendError, Why};
-use viewsync_sim::{Disk, Health, Layout, MS, MessageId, Path, SECOND};
+use viewsync_sim::{Disk, Health, Layout, MS, MessageId, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -607,4 +607,28 @@ fn known_issue_a_group_resumes_in_time_however_long_its_logs_take_to_read() {
     stage.wait(60 * SECOND);
     assert_returns_whole(&mut stage, &everyone, sales[sales.len() - 1]);
     assert!(is_in_time, "there is no view in time");
+}
+
+/// They all give up their places, with states that lead to none of the later views.
+#[test]
+#[should_panic(expected = "nothing was lost")]
+fn known_issue_views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
+    let mut layout = layout(12);
+    layout.servers.iter_mut().for_each(|it| it.group_budget_bytes = 8 << 10);
+    let (mut stage, everyone) = Stage::from::<12>(layout);
+    everyone.iter().for_each(|server| stage.set_pace(*server, 0, NEVER));
+    for &server in &everyone[..5] {
+        stage.send(server);
+        stage.wait(A_MOMENT);
+        stage.crash(server);
+        stage.wait(100 * MS);
+    }
+    assert!(stage.count("gave up its place: the application is too many views behind") > 0);
+    everyone.iter().for_each(|server| stage.set_pace(*server, 0, 0));
+    stage.start(everyone[4], Disk::Empty);
+    stage.start_all(&everyone);
+    stage.wait(20 * SECOND);
+    stage.force(0, &[]);
+    stage.until_view_of(&everyone);
+    assert!(stage.history(0).all(|view| view.origin != Origin::MayHaveLost), "nothing was lost");
 }

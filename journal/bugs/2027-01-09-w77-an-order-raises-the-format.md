@@ -1,0 +1,15 @@
+# W77 and P35. `force` and `restore` raised a group's format
+
+**Found by** two model testers, before the release.
+
+**How it showed.** Half way through an upgrade, a group that was forced from nothing began in format 7. Its old servers, on 0.2.0, dropped the answers that told of that epoch, resumed, and sold every seat again. It also ended the way back to 0.2.0.
+
+**Cause.** A founder took the newest format whenever all notes were blank.
+
+**Fix.** The operator's command puts a limit in the plan: the newest format that any group of the fleet has. If it sees no group, the limit is 6 while any server is silent, and otherwise there is none.
+
+**Tests.** Both in the operator tests' `fences.rs`. The testers' scripts need the programs of 0.2.0.
+
+**Cost.** A new fleet that is started with `--absent` has format 6 until its file names 7.
+
+**What is left.** A fleet that has lost every disk of every group looks new, so a `restore` or `force` there still takes format 7.
