@@ -121,7 +121,13 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
     });
     let ages = few(ages, usize::MAX);
     sentences.extend((!ages.is_empty()).then(|| format!("States were saved at {ages}.")));
-    if participants.only_disks_are_in_doubt(plan) {
+    if participants.missed_an_order() {
+        sentences.push(
+            "An earlier `init` or `force` passed these servers over. Unless it failed, their states \
+             lack all that the group has done since."
+                .to_owned(),
+        );
+    } else if participants.only_disks_are_in_doubt(plan) {
         sentences.push(
             "They have every stable message, unless one of those disks was restored from an older \
              copy, or the group was forced onto other servers while these were down. No server can check that."

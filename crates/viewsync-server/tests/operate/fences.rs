@@ -1,8 +1,8 @@
 //! What an order leaves behind in the fleet, for the servers that it passes over.
 
-use viewsync::{Format, Why};
+use viewsync::Format;
 
-use crate::cluster::{Cluster, TOLD_TO_START, channel, members};
+use crate::cluster::{Cluster, TOLD_TO_START, channel, eventually, members};
 
 const DURABLE: &str = "groups.g.durable = true\n";
 
@@ -22,10 +22,9 @@ fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming
     cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE]);
     cluster.start_all(outsiders);
     cluster.start_all("ab");
-    let g = cluster.wait_for("g", |g| {
-        g.has_primary || g.waiting_for.iter().any(|it| it.why == Why::Remembers)
-    });
-    assert!(!g.has_primary);
+    let is_told = || cluster.run("status").text.contains("passed these servers over");
+    eventually("the gone are told of the order", || is_told().then_some(()));
+    assert!(!cluster.overview().groups[0].has_primary);
 }
 
 #[test]
