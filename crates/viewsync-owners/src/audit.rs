@@ -24,18 +24,25 @@ pub(super) struct Audit {
     limit_bytes: usize,
     /// What has been added since the logs were last measured.
     unmeasured_bytes: usize,
+    /// From a load until the next view. The server's own files may be the only copy, and may have been written
+    /// under a larger budget.
+    pub is_waived: bool,
 }
 
 impl Audit {
     pub fn new(budget_bytes: usize) -> Audit {
         let limit_bytes = budget_bytes.saturating_add(MAX_MEMBERS * MAX_MESSAGE_BYTES);
-        Audit { limit_bytes, unmeasured_bytes: 0 }
+        Audit { limit_bytes, unmeasured_bytes: 0, is_waived: false }
+    }
+
+    fn limit_bytes(&self) -> usize {
+        if self.is_waived { usize::MAX } else { self.limit_bytes }
     }
 
     /// Call it after each entry. The logs are measured only now and then.
     pub fn finds_too_much(&mut self, entry_bytes: usize, logs: &[Log]) -> bool {
         self.unmeasured_bytes += entry_bytes + OVERHEAD_BYTES;
-        if self.unmeasured_bytes < self.limit_bytes / 16 {
+        if self.unmeasured_bytes < self.limit_bytes() / 16 {
             return false;
         }
         self.unmeasured_bytes = 0;
@@ -44,10 +51,10 @@ impl Audit {
 
     /// What a donor's logs may come to. Its own audit may not have seen the last sixteenth.
     pub fn most_donated_bytes(&self) -> usize {
-        self.limit_bytes.saturating_add(self.limit_bytes / 16)
+        self.limit_bytes().saturating_add(self.limit_bytes / 16)
     }
 
     pub fn allows(&self, log_bytes: usize) -> bool {
-        log_bytes <= self.limit_bytes
+        log_bytes <= self.limit_bytes()
     }
 }

@@ -36,6 +36,11 @@ pub trait Network {
         Duration::ZERO
     }
 
+    /// Whether the snapshot that is arriving comes from this server's own disk, and not from a donor.
+    fn is_loading(&self) -> bool {
+        false
+    }
+
     /// Gives up this server's place, or the snapshot that it is being given.
     fn resign(&mut self);
 

@@ -206,6 +206,7 @@ impl Ownership {
             Input::View { view, me } => {
                 // At a group's first start there is a `Reset`, and no snapshot to end.
                 (self.is_restoring, self.is_learning) = (false, false);
+                self.audit.is_waived = false;
                 self.close_logs(view.id);
                 view.rank_of(me).map(|me| self.enter(now, view, me))
             }
@@ -223,6 +224,7 @@ impl Ownership {
             Input::Reset => {
                 (self.logs, self.stay, self.arriving) = (Logs::default(), None, Some(Vec::new()));
                 self.is_restoring = true;
+                self.audit.is_waived = network.is_loading();
                 Some(Update::Reset)
             }
             Input::SnapshotPart(part) => self.handle_snapshot_part(network, part),
@@ -243,7 +245,7 @@ impl Ownership {
         self.ready.pop_front()
     }
 
-    /// Takes another server's [notice](Network::tell). `is_behind` is whether the application has long had a backlog.
+    /// Takes another server's [notice](Network::tell). `is_behind` is whether the application or the disk has long had a backlog.
     pub fn handle_notice(
         &mut self,
         network: &mut dyn Network,

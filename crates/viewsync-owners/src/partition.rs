@@ -38,7 +38,7 @@ pub(super) struct Partition {
     takeover: Option<Takeover>,
     /// `None` in a view's first term.
     turnover: Option<Turnover>,
-    /// The application has long had a backlog.
+    /// The application or the disk has long had a backlog.
     pub is_behind: bool,
 }
 

@@ -39,6 +39,17 @@ impl Sent {
     }
 }
 
+/// That of a piece which was refused at once.
+impl Receipt for Refusal {
+    fn has_reached(&mut self, _: Stage, _: &Waker) -> bool {
+        false
+    }
+
+    fn refusal(&self) -> Option<Refusal> {
+        Some(*self)
+    }
+}
+
 fn pieces(payload: &[u8]) -> usize {
     payload.len().div_ceil(MAX_DECISION_BYTES).max(1)
 }
@@ -175,7 +186,11 @@ impl Tenure {
             let pieces = if index == last.index { last.pieces() as u32 } else { 0 };
             let place = Place { index, settled, kind: Kind::Decision, pieces };
             let piece = &last.payload[start..last.payload.len().min(start + MAX_DECISION_BYTES)];
-            last.receipts.push(out.broadcast(Header::Entry(self.term, place), piece)?);
+            last.receipts.push(match out.broadcast(Header::Entry(self.term, place), piece) {
+                // Disks may stay full, and every read would wait for the rest of this decision.
+                Err(SendError::Refused(why @ Refusal::DiskFull)) if start > 0 => Box::new(why),
+                sent => sent?,
+            });
             (self.last_index, self.sent_at, self.told) = (index, now, self.told.max(settled));
             if last.apply != Apply::OnDelivery {
                 self.held_back = index;
@@ -269,7 +284,11 @@ impl Tenure {
 
     /// Sends what is left of a large decision, and whatever may have been lost. Returns when to call it again.
     pub fn remind(&mut self, out: &mut impl Outlet, log: &Log, now: Time) -> Option<Time> {
+        let before = self.last_index;
         let _ = self.send_pieces(out, now);
+        if self.last_index > before {
+            self.drop_refused();
+        }
         let is_unchecked = self.reads.back().is_some_and(|last| last.check > self.checked);
         if is_unchecked && now >= self.asked_at + REMIND_AFTER {
             self.ask_followers(out, now);

@@ -93,7 +93,7 @@ pub(super) enum Notice {
     Ping,
     #[n(2)]
     Pong,
-    /// In place of a pong, from an owner whose application has long had a backlog.
+    /// In place of a pong, from an owner whose application or disk has long had a backlog.
     #[n(3)]
     Behind,
     /// From an owner that has read, to its followers.

@@ -56,6 +56,9 @@ pub trait File: Debug + Send {
     /// Lengthens it to this many bytes with zeros, and takes the room for them on the disk.
     fn allocate(&mut self, size: u64) -> io::Result<()>;
 
+    /// Asks that writing over it take no new room, if its file system has the choice. Call it while it is empty.
+    fn keep_in_place(&mut self) {}
+
     /// Shortens it to this many bytes.
     fn truncate(&mut self, size: u64) -> io::Result<()>;
 
@@ -73,6 +76,11 @@ pub trait File: Debug + Send {
     fn check_name(&self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Whether a call failed for lack of room.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Reads or writes a file from its start.

@@ -6,6 +6,9 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+use rustix::io::Errno;
+
 use crate::dir::{Dir, File, PAGE_BYTES};
 
 /// A directory on a real disk. It is made along with its first file, and is empty until then.
@@ -87,6 +90,13 @@ impl Dir for RealDir {
     }
 }
 
+fn lengthen_with_zeros(file: &fs::File, size: u64) -> io::Result<()> {
+    let zeros = vec![0; 256 * PAGE_BYTES];
+    (file.size()?..size).step_by(zeros.len()).try_for_each(|offset| {
+        file.write_all_at(&zeros[..(size - offset).min(zeros.len() as u64) as usize], offset)
+    })
+}
+
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -103,7 +113,16 @@ impl File for fs::File {
     }
 
     fn allocate(&mut self, size: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), 0, size)?)
+        match rustix::fs::fallocate(&*self, rustix::fs::FallocateFlags::empty(), 0, size) {
+            // As on ext3, and on NFS before 4.2.
+            Err(Errno::OPNOTSUPP | Errno::NOSYS) => lengthen_with_zeros(self, size),
+            allocated => Ok(allocated?),
+        }
+    }
+
+    fn keep_in_place(&mut self) {
+        // Only btrfs has this flag. Other file systems refuse it.
+        _ = ioctl_getflags(&*self).and_then(|it| ioctl_setflags(&*self, it | IFlags::NOCOW));
     }
 
     fn truncate(&mut self, size: u64) -> io::Result<()> {

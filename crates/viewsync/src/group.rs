@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::task::coop;
@@ -241,6 +242,15 @@ impl Group {
         if let Some(mut state) = self.0.server.lock() {
             state.node.allow_quick_return(self.0.id);
         }
+    }
+
+    pub(crate) fn is_loading(&self) -> bool {
+        self.0.server.lock().is_some_and(|state| state.node.is_loading(self.0.id))
+    }
+
+    pub(crate) fn disk_lag(&self) -> Duration {
+        let server = &self.0.server;
+        server.lock().map_or(Duration::ZERO, |state| state.node.disk_lag(server.now(), self.0.id))
     }
 
     /// As if this server had been excluded.

@@ -52,6 +52,7 @@ impl Step {
 #[derive(Default)]
 struct Void {
     has_resigned: bool,
+    is_loading: bool,
 }
 
 impl crate::Network for Void {
@@ -67,6 +68,10 @@ impl crate::Network for Void {
 
     fn distance(&self, _: &Name) -> Duration {
         Duration::ZERO
+    }
+
+    fn is_loading(&self) -> bool {
+        self.is_loading
     }
 
     fn resign(&mut self) {
@@ -475,6 +480,23 @@ fn a_donor_whose_logs_never_end_is_given_up_on() {
     follower.catch_up(&[Step::Reset], None);
     follower.catch_up(&vec![part; (112 << 20) / MAX_MESSAGE_BYTES], None);
     assert!(follower.network.has_resigned, "it takes logs without end");
+}
+
+#[test]
+fn logs_that_outgrow_the_budget_are_taken_only_from_the_servers_own_disk() {
+    let (mut logs, entry) = (Logs::default(), Bytes::from(vec![1; MAX_MESSAGE_BYTES]));
+    for index in 1..=(112 << 20) / MAX_MESSAGE_BYTES as u64 {
+        let place = Place { index, settled: 0, kind: Kind::Decision, pieces: 1 };
+        logs.reach(0).insert(0, place, entry.clone());
+    }
+    let steps = [Step::Reset, Step::SnapshotPart(logs.encode()), Step::SnapshotPart(Bytes::new())];
+    for is_loading in [false, true] {
+        let (mut follower, _) = Follower::start();
+        follower.network.is_loading = is_loading;
+        follower.catch_up(&steps, None);
+        assert_eq!(follower.network.has_resigned, !is_loading);
+        assert_eq!(follower.owners.logs.reach(0).len() == logs.reach(0).len(), is_loading);
+    }
 }
 
 #[test]

@@ -52,6 +52,8 @@ struct Network {
     /// Those that have yet to pass.
     barriers: Vec<Receipt>,
     is_full: bool,
+    /// What a broadcast with a payload gets while another is waiting.
+    second_piece_gets: Option<SendError>,
 }
 
 impl Outlet for Network {
@@ -63,6 +65,8 @@ impl Outlet for Network {
         assert!(header.encode_with(&[]).len() <= HEADER_BYTES);
         if self.is_full {
             return Err(SendError::Full);
+        } else if !payload.is_empty() && !self.waiting.is_empty() {
+            self.second_piece_gets.map_or(Ok(()), Err)?;
         }
         let receipt = Receipt::default();
         self.waiting.push_back((header, Bytes::copy_from_slice(payload), receipt.clone()));

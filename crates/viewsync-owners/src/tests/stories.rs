@@ -77,6 +77,32 @@ fn a_fence_or_a_reply_that_finds_no_room_is_tried_again_soon() {
 }
 
 #[test]
+fn a_decision_that_is_half_sent_as_the_disks_fill_is_refused_and_holds_up_no_read() {
+    let disk_full = SendError::Refused(Refusal::DiskFull);
+    for (stage, at_first) in [Stage::Committed, Stage::Stable]
+        .into_iter()
+        .flat_map(|stage| [(stage, SendError::Full), (stage, disk_full)])
+    {
+        let mut world = World::settling_at(stage, 0, 3);
+        let Member { partition, log, out, .. } = &mut world.members[0];
+        out.second_piece_gets = Some(at_first);
+        let large = vec![7; 3 * crate::MAX_DECISION_BYTES].into();
+        let write = partition.decide(out, log, large, Apply::OnceSettled, world.now);
+        out.second_piece_gets = Some(disk_full);
+        world.poll(0);
+        let refused = viewsync_proto::Uncommitted::Refused(Refusal::DiskFull);
+        assert_eq!(write.unwrap().unwrap().peek(), Some(Err(refused)));
+
+        for is_write in [false, true] {
+            let verdict = world.request(0, is_write).unwrap();
+            world.run_among(&[0, 1, 2]);
+            assert_eq!(verdict.peek(), Some(Ok(())));
+        }
+        assert!(world.members.iter().all(|it| it.applied == ["1 1"]));
+    }
+}
+
+#[test]
 fn only_a_decision_of_the_present_term_clears_its_owner_of_suspicion() {
     for (heard_from, takes_over) in [(0, true), (1, false)] {
         let mut world = World::new(0, 3);

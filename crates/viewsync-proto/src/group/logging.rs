@@ -5,6 +5,7 @@
 //! it afresh. Until that is written, a restart finds the old state with no place.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tracing::{debug, warn};
@@ -163,6 +164,15 @@ impl Group {
     /// Whether it is a member whose disk does not yet have its view, with the state that leads there.
     pub fn is_view_unsynced(&self) -> bool {
         self.membership().is_some_and(|member| member.unsynced_since().is_some())
+    }
+
+    pub fn disk_lag(&self, now: Time) -> Duration {
+        self.app.inbox.disk_busy_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Whether only its own disk can be giving it a state.
+    pub fn has_no_donor(&self) -> bool {
+        matches!(self.role, Role::Seeker(_))
     }
 
     /// Returns whether the role has anything new to act on.

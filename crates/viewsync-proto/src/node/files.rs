@@ -1,6 +1,7 @@
 //! What a driver tells the node of its disk.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -91,6 +92,11 @@ impl Node {
         self.host.files.get_mut(&key).into_iter().for_each(SavedFile::delete);
     }
 
+    /// Whether a snapshot that the application is being given comes from this server's disk, and not from a donor.
+    pub fn is_loading(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|slot| slot.group.has_no_donor())
+    }
+
     /// Why the group's leave has saved nothing, if it had anything to save.
     pub fn unsaved(&self, group: GroupId) -> Option<Unsaved> {
         self.groups.get(&group)?.group.unsaved()
@@ -107,6 +113,11 @@ impl Node {
     /// Answers the group's [`Action::Append`](crate::Action::Append).
     pub fn handle_append(&mut self, now: Time, group: &Name, result: Result<(), String>) {
         self.file(group).handle_append(now, result);
+    }
+
+    /// How long the member has been waiting for the oldest record that its log has yet to sync.
+    pub fn disk_lag(&self, now: Time, group: GroupId) -> Duration {
+        self.groups.get(&group).map_or(Duration::ZERO, |slot| slot.group.disk_lag(now))
     }
 
     /// Says that the log has grown long. That stands until the next checkpoint is written.

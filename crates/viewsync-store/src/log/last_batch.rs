@@ -7,7 +7,7 @@
 use std::io::{self, ErrorKind, Read};
 
 use super::layout::{self, DRAFT, Layout, Position, segment_kind};
-use crate::dir::Cursor;
+use crate::dir::{Cursor, is_full};
 use crate::files::Files;
 use crate::record::{MAX_RECORD_BYTES, Run, is_damage};
 
@@ -29,7 +29,7 @@ impl LastBatch {
     pub fn write_again(&self, files: &Files, layout: Layout) -> io::Result<()> {
         match self.keep_spare(files, layout) {
             // A server must start on a full disk. A tear is then reported, as damage would be.
-            Err(it) if matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {}
+            Err(it) if is_full(&it) => {}
             kept => kept?,
         }
         self.write(files, layout)

@@ -223,7 +223,12 @@ impl Log {
     /// Removes every file of the log, and makes others. A power cut on the way leaves the old log, or none.
     fn replace(&self, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let Log(files @ Files { dir, .. }) = self;
-        dir.create(&files.name(VOID))?;
+        // On a full XFS disk, not even an empty file can be made.
+        match files.kinds()?.iter().find(|it| is_ours(it)) {
+            _ if files.has(VOID)? => {}
+            Some(kind) => dir.rename(&files.name(kind), &files.name(VOID))?,
+            None => drop(dir.create(&files.name(VOID))?),
+        }
         dir.sync()?;
         files
             .kinds()?

@@ -248,6 +248,7 @@ fn free_by_steps(mut file: Box<dyn File>) -> io::Result<()> {
 pub(super) fn fill_segment(files: &Files, layout: Layout) -> io::Result<()> {
     let name = files.name(NEW_SEGMENT);
     let mut file = files.dir.create(&name)?;
+    file.keep_in_place();
     let filled = file
         .write_at(&vec![0; layout.segment_bytes as usize], 0)
         .and_then(|()| copies::stamp(&mut *file, layout.segment_bytes))

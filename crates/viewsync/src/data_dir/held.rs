@@ -206,6 +206,10 @@ impl File for HeldFile {
         self.change(|it| it.allocate(size))
     }
 
+    fn keep_in_place(&mut self) {
+        self.file.keep_in_place();
+    }
+
     fn truncate(&mut self, size: u64) -> io::Result<()> {
         self.change(|it| it.truncate(size))
     }

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tracing::{debug, error, info, warn};
 use viewsync_proto::{BadRecord, LogSummary, Name};
-use viewsync_store::Dir;
 use viewsync_store::log::{Doubt, Log, Opened, Position, Replay, Room, Upkeep, Writer};
+use viewsync_store::{Dir, is_full};
 
 use super::lock;
 use super::meter::Meter;
@@ -319,8 +319,4 @@ fn records_of(replay: Replay) -> impl Iterator<Item = io::Result<Vec<u8>>> {
 
 fn bytes_in(records: &[Bytes]) -> u64 {
     records.iter().map(|it| it.len() as u64).sum()
-}
-
-fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

@@ -14,7 +14,8 @@ use crate::{
     Barrier, Channel, Error, Event, Events, Group, Inbox, Receipt, Request, Server, SnapshotWriter,
 };
 
-/// An application that has not come to the end of its events for this long is behind.
+/// An application that has not come to the end of its events for this long is behind. So is a member that has
+/// waited as long for its disk.
 const BEHIND_AFTER: Duration = Duration::from_millis(100);
 
 /// A group's events, its members' notes and a timer, for a program that drives [`viewsync_owners::Ownership`] itself
@@ -75,7 +76,7 @@ impl Port {
         Poll::Ready(Some(Heard::Input(input, &mut self.outlet)))
     }
 
-    /// Call it when there is no event. It hands over each note, and whether the application has long had a backlog.
+    /// Call it when there is no event. It hands over each note, and whether the application or the disk has long had a backlog.
     pub fn take_notices(
         &mut self,
         cx: &mut Context<'_>,
@@ -83,11 +84,13 @@ impl Port {
     ) {
         let since = || self.backlog_since.unwrap_or_else(Instant::now);
         self.backlog_since = (!self.events.is_drained()).then(since);
-        let is_behind = self.backlog_since.is_some_and(|since| since.elapsed() >= BEHIND_AFTER);
+        let backlog = self.backlog_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let mut lag = None;
         // Events may have used up the task's turn, and notices must not wait for a backlog to end.
         let notices = poll_fn(|cx| {
             while let Poll::Ready(Some(notice)) = self.notices.poll_next(cx) {
-                each(&mut self.outlet, &notice, is_behind);
+                let lag = *lag.get_or_insert_with(|| backlog.max(self.outlet.group.disk_lag()));
+                each(&mut self.outlet, &notice, lag >= BEHIND_AFTER);
             }
             Poll::Ready(())
         });
@@ -157,6 +160,10 @@ impl Network for Outlet {
 
     fn distance(&self, server: &Name) -> Duration {
         self.channel.distance(server)
+    }
+
+    fn is_loading(&self) -> bool {
+        self.group.is_loading()
     }
 
     fn resign(&mut self) {

@@ -385,6 +385,14 @@ async fn slow_members_and_their_joiners_begin_every_view_with_the_same_replica()
     }
 }
 
+fn entry_that_never_settles(view: ViewId) -> Vec<u8> {
+    // An entry of a term that never opens: the format, its kind, its term, and its place in the log.
+    let head = (1, (0, (Term { view, partition: 0, number: 9 }, (1, 0, 0, 1))));
+    let mut entry = minicbor::to_vec(head).unwrap();
+    entry.resize(250_000, 0);
+    entry
+}
+
 #[tokio::test]
 async fn a_member_whose_logs_outgrow_the_budget_gives_up_its_place() {
     let mut cluster = Cluster::of(&["a", "b"]).with_settings(EVICT_AFTER_MS, 8);
@@ -403,10 +411,7 @@ async fn a_member_whose_logs_outgrow_the_budget_gives_up_its_place() {
     .await;
     tokio::spawn(async move { while events.next().await.is_some() {} });
 
-    // An entry of a term that never opens: the format, its kind, its term, and its place in the log.
-    let head = (1, (0, (Term { view, partition: 0, number: 9 }, (1, 0, 0, 1))));
-    let mut entry = minicbor::to_vec(head).unwrap();
-    entry.resize(250_000, 0);
+    let entry = entry_that_never_settles(view);
     let flood = async {
         for _ in 0..400 {
             let Ok(receipt) = group.send(&entry).await else { return pending().await };
@@ -424,6 +429,24 @@ async fn a_member_whose_logs_outgrow_the_budget_gives_up_its_place() {
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_server_loads_its_own_unsettled_decisions_although_its_budget_has_been_lowered() {
+    let durable = Cluster::of(&["a"]).with(|fleet| fleet.durable(GROUP, true));
+    let mut cluster = durable.with_settings(PATIENT_MS, 64);
+    let mut apps = form(&mut cluster, &["a"], stable).await;
+    let sale = apps[0].decide("sale");
+    assert_eq!(outcome(&mut apps, sale).await, Ok(()));
+    let entry = entry_that_never_settles(apps[0].view().unwrap().id);
+    for _ in 0..160 {
+        let receipt = apps[0].owners.group().try_send(&entry).unwrap();
+        run_until(&mut apps, |_| receipt.peek() == Some(Outcome::Stable)).await;
+    }
+    cluster.crash("a");
+
+    let mut cluster = cluster.with_settings(PATIENT_MS, 1);
+    assert_eq!(form(&mut cluster, &["a"], stable).await[0].applied, ["sale"]);
 }
 
 /// A joiner asks the younger member first, which the faulty `b` becomes by a restart.
