@@ -64,6 +64,12 @@ pub enum Error {
          or set `durable = false` for the group"
     )]
     NoDataDir(Name),
+    /// The group would answer nothing until its state was on the disk.
+    #[error(
+        "group {0} cannot be made durable, since this server's disk has no room for its log: make \
+         room, and reload again"
+    )]
+    NoRoomForLog(Name),
     /// The directory may hold notes, so a server must not start as if it had none.
     #[error("cannot list the data directory {0}, or read a file in it: {1}")]
     UnlistedDataDir(std::path::PathBuf, io::Error),

@@ -9,6 +9,11 @@ const MOST_AHEAD_BYTES: u64 = 16 << 20;
 /// A small state's log may be eight times its size, within these bounds, so that checkpoints cost little.
 const SMALL_LOG_BYTES: [u64; 2] = [4 << 20, 32 << 20];
 
+/// Its first checkpoint, the room for the next, and its first segments.
+pub(super) fn new_log_bytes(state_bytes: u64) -> u64 {
+    state_bytes.saturating_mul(2).saturating_add(8 * u64::from(SEGMENT_BYTES))
+}
+
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Sizes {
     pub checkpoint_bytes: u64,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use viewsync_proto::MAX_MEMBERS;
+use viewsync_proto::{MAX_MEMBERS, Name};
 
 use super::Server;
 use crate::config::{Fleet, Plaintext, ServerSpec};
@@ -83,8 +83,26 @@ impl Server {
             if agreed.chain(wanted).collect::<BTreeSet<_>>().len() > MAX_MEMBERS {
                 return Err(Error::MoveTooLarge(status.group));
             }
+            if status.configuration.is_some_and(|it| !it.durable) {
+                self.check_room_for_log(new, status.group)?;
+            }
         }
         Ok(())
+    }
+
+    /// A member of a durable view does not vote until it has a log, so it could not even undo the change.
+    fn check_room_for_log(&self, new: &Fleet, group: Name) -> Result<(), Error> {
+        let asks_for_log = |fleet: &Fleet| {
+            fleet.groups_of(self.name()).any(|it| it.name == group && it.durable == Some(true))
+        };
+        if !asks_for_log(new) || asks_for_log(&self.fleet()) {
+            return Ok(());
+        }
+        let state_bytes = self.0.hold.lock().ok_or(Error::Stopped)?.snapshot_bytes(&group);
+        match &self.0.data_dir {
+            Some(dir) if dir.lacks_room_for_log(state_bytes) => Err(Error::NoRoomForLog(group)),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -29,7 +29,7 @@ use crate::tls::Credentials;
 pub struct ServerBuilder {
     fleet: Arc<Fleet>,
     name: String,
-    data_dir: Option<DataDir>,
+    pub(crate) data_dir: Option<DataDir>,
     listener: Option<TcpListener>,
     are_rivals: AreRivals,
 }
