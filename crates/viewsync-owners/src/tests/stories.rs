@@ -95,6 +95,7 @@ fn a_decision_that_is_half_sent_as_the_disks_fill_is_refused_and_holds_up_no_rea
 
         for is_write in [false, true] {
             let verdict = world.request(0, is_write).unwrap();
+            world.now = world.now + Duration::from_millis(100);
             world.run_among(&[0, 1, 2]);
             assert_eq!(verdict.peek(), Some(Ok(())));
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
-use viewsync_store::MemoryDir;
+use viewsync_store::{Dir, MemoryDir};
 
 use self::app::App;
 use self::disk::{Fault, Rack};
@@ -39,6 +39,7 @@ struct Lasting {
 struct Running<'a> {
     lasting: &'a mut Lasting,
     rack: Arc<Rack>,
+    mounts: [Arc<dyn Dir>; 4],
     servers: Vec<(Server, Option<App>)>,
     /// For locks and spills.
     homes: Vec<tempfile::TempDir>,
@@ -80,8 +81,7 @@ impl Running<'_> {
         listener: &TcpListener,
     ) -> Result<Server, Error> {
         let home = tempfile::tempdir().unwrap();
-        let (held, files) =
-            (HeldDir::new(home.path().into()), self.rack.mount(&self.lasting.disks[at]));
+        let (held, files) = (HeldDir::new(home.path().into()), self.mounts[at].clone());
         let mut builder = Server::builder(fleet.clone(), SERVERS[at]);
         builder.data_dir = Some(DataDir::with_files(home.path().into(), held.into(), files));
         self.homes.push(home);
@@ -192,7 +192,8 @@ impl Lasting {
     fn run(&mut self, fault: Fault, story: impl AsyncFnOnce(&mut Running)) -> Arc<Rack> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (rack, (servers, homes)) = (Rack::new(fault), Default::default());
-        let mut running = Running { lasting: self, rack: rack.clone(), servers, homes };
+        let mounts = self.disks.each_ref().map(|it| rack.mount(it));
+        let mut running = Running { lasting: self, rack: rack.clone(), mounts, servers, homes };
         let mut is_dead = rack.is_dead.subscribe();
         runtime.block_on(async {
             tokio::select! {

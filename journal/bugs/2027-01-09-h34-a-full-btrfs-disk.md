@@ -1,0 +1,13 @@
+# H34: full btrfs disks stopped reads
+
+**Found by** a model tester, on real processes of 106a1f9c.
+
+**How it showed.** A write was `INDOUBT`, every member left, and reads stopped until there was room.
+
+**Cause.** btrfs needs new room to write over a file, so the segments that a log keeps ahead were no reserve.
+
+**Fix.** A new segment is marked NOCOW. Freeing the next checkpoint's room after a refused write was rejected on paper, since whatever filled the disk would take that too.
+
+**Tests.** `tests/bugs/disks/a-full-btrfs-disk-stops-reads`, on real btrfs. Its FUSE stand-in now has that flag too, and still shows the bug with the earlier build.
+
+**Cost, and what is left.** btrfs keeps no checksums of such a file, and so cannot mend it from a mirror. The log has its own. Segments that 0.2.0 made keep their old kind, and ZFS, or a snapshot of btrfs, still needs room.

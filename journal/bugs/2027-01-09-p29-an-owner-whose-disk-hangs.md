@@ -1,0 +1,13 @@
+# P29: at committed, an owner whose disk hung was not replaced
+
+**Found by** a model tester, on real processes of 106a1f9c.
+
+**How it showed.** All writes waited for the whole 4 s of the hang.
+
+**Cause.** An owner said that it was behind only if its application had a backlog.
+
+**Fix.** A member that has waited 100 ms for its log is behind too. Its successor takes over, unless that is no better off.
+
+**Tests.** `tests/bugs/promises/one-hung-disk-stops-writes-at-committed`, with three servers and with five. The longest write now takes 0.13 s.
+
+**Cost, and what is left.** One more lock for each batch of notices.
