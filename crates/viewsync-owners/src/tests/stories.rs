@@ -99,6 +99,8 @@ fn a_decision_that_is_half_sent_as_the_disks_fill_is_refused_and_holds_up_no_rea
             world.run_among(&[0, 1, 2]);
             assert_eq!(verdict.peek(), Some(Ok(())));
         }
+        world.now = world.now + Duration::from_millis(100);
+        world.run_among(&[0, 1, 2]);
         assert!(world.members.iter().all(|it| it.applied == ["1 1"]));
     }
 }

@@ -166,6 +166,9 @@ impl Log {
                 let (end, layout) = (replay.end(), start.layout);
                 let marked_end = doubt::marked_end(&self.0, layout)?;
                 let doubt = doubt::establish(&self.0, replay.doubt())?;
+                // This one lasts as long as the checkpoint, which cannot safely be added to.
+                let first = layout::segment_kind(layout.segment_of(start.from));
+                upkeep::prepare_segment(&self.0, &first, layout)?;
                 if end > start.committed && end != marked_end {
                     let last = LastBatch::read(&self.0, layout, replay.last_copy(), end)?;
                     last.write_again(&self.0, layout)?;

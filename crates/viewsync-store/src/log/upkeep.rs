@@ -217,7 +217,7 @@ impl Upkeep {
         let (spare, Shared { files, layout, .. }) = (self.take_spare(), &*self.shared);
         // A start does not check the spares.
         let kind = match spare {
-            Some(it) if prepare_spare(files, &it, *layout)? => it,
+            Some(it) if prepare_segment(files, &it, *layout)? => it,
             _ => fill_segment(files, *layout).map(|()| NEW_SEGMENT.into())?,
         };
         self.shared
@@ -227,8 +227,8 @@ impl Upkeep {
     }
 }
 
-/// Returns whether it is fit for use.
-fn prepare_spare(files: &Files, kind: &str, layout: Layout) -> io::Result<bool> {
+/// Stamps a segment that an earlier build has made. Returns whether it is fit for use.
+pub(super) fn prepare_segment(files: &Files, kind: &str, layout: Layout) -> io::Result<bool> {
     let mut file = files.dir.edit(&files.name(kind))?;
     let size = file.size()?;
     if size == layout.segment_bytes {

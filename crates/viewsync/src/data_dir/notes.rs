@@ -20,7 +20,7 @@ const OLD_EXTENSION: &str = "epoch";
 pub(crate) struct Notes {
     path: Arc<Path>,
     dir: Arc<dyn Dir>,
-    /// Those that have been taken since the server started.
+    /// Those that were found at the start, or have been taken since.
     latest: Mutex<BTreeMap<Name, Latest>>,
     /// A group's is held while its file is changed, so that an older note never lands on top of a newer one.
     turns: Mutex<BTreeMap<Name, Arc<Mutex<()>>>>,
@@ -76,6 +76,11 @@ impl Notes {
             warn!(path = %self.path(group).display(), "cannot read a note, which is empty or corrupt; the group's files show only that it has run");
             SavedNote::Illegible
         }))
+    }
+
+    /// Call it for each that is found at the start, so that it can be written again if its file goes.
+    pub(super) fn adopt(&self, group: &Name, note: Note) {
+        lock(&self.latest).insert(group.clone(), Latest { note, is_written: true, problem: None });
     }
 
     /// Makes this the note that [`Notes::write`] writes next.
@@ -158,7 +163,7 @@ impl Notes {
             && self.latest(group).is_none_or(|it| it.is_written)
     }
 
-    /// The groups of which a note has been taken since the server started.
+    /// The groups of which this process has a note.
     pub(super) fn taken(&self) -> Vec<Name> {
         lock(&self.latest).keys().cloned().collect()
     }

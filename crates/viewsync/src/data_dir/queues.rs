@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use viewsync_proto::{FileError, FileRequest, Name};
 
 use super::log::GroupLog;
@@ -22,6 +22,8 @@ const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 const TEND_EVERY: Duration = Duration::from_secs(5);
 /// A log that has had no append for this long has its end marked, which costs one sync.
 const IDLE_AFTER: Duration = Duration::from_millis(200);
+/// A busy one has that done so often, or older files could be copied over it unnoticed.
+const MARK_EVERY: Duration = Duration::from_secs(1);
 
 /// With whoever waits for it, if that is not the node.
 type Request = (Store, FileRequest, Option<oneshot::Sender<Outcome>>);
@@ -39,7 +41,7 @@ struct Lines {
     group: Name,
     log: Arc<GroupLog>,
     needs_tending: Notify,
-    is_idle: Notify,
+    needs_end_mark: Notify,
 }
 
 impl Queues {
@@ -49,7 +51,7 @@ impl Queues {
             group,
             log: log.clone(),
             needs_tending: Notify::new(),
-            is_idle: Notify::new(),
+            needs_end_mark: Notify::new(),
         });
         lines.needs_tending.notify_one();
         let (requests, requested) = mpsc::unbounded_channel();
@@ -95,7 +97,7 @@ impl Lines {
                 biased;
                 () = self.needs_tending.notified(), if self.log.has_room() => None,
                 next = requests.recv() => Some(next?),
-                _ = timeout(rest, self.is_idle.notified()) => {
+                _ = timeout(rest, self.needs_end_mark.notified()) => {
                     let log = self.log.clone();
                     spawn_blocking(move || log.mark_end()).await.ok()?;
                     None
@@ -130,16 +132,21 @@ impl Lines {
         self: Arc<Self>,
         mut appends: mpsc::UnboundedReceiver<(Vec<Bytes>, bool)>,
     ) -> Option<()> {
+        let mut mark_at = Instant::now() + MARK_EVERY;
         loop {
             let (records, is_marked) = match timeout(IDLE_AFTER, appends.recv()).await {
                 Ok(next) => next?,
                 Err(_) => {
-                    self.is_idle.notify_one();
+                    self.needs_end_mark.notify_one();
                     appends.recv().await?
                 }
             };
             let outcome = self.append_whole(records, is_marked).await?.map_err(|it| it.to_string());
             self.tell_node(|it| it.node.handle_append(self.shared.now(), &self.group, outcome));
+            if Instant::now() >= mark_at {
+                mark_at = Instant::now() + MARK_EVERY;
+                self.needs_end_mark.notify_one();
+            }
         }
     }
 

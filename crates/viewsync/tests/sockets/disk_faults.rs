@@ -147,6 +147,18 @@ async fn a_log_that_fails_while_it_is_idle_is_written_afresh() {
 }
 
 #[tokio::test]
+async fn a_log_that_is_written_afresh_after_a_restart_gets_its_note_back() {
+    let (mut cluster, _a) = running(Cluster::of(&["a"])).await;
+    stop(&mut cluster).await;
+    let a = assert_restarts_with(&mut cluster, 10).await;
+    fs::remove_file(cluster.path("a/g.note")).unwrap();
+    a.send_stable(10..30, 250_000).await;
+    eventually(|| cluster.server("a").status().disks[GROUP].checkpoints > 0).await;
+    cluster.crash("a");
+    assert_restarts_with(&mut cluster, 30).await;
+}
+
+#[tokio::test]
 async fn damage_to_the_last_write_is_reported_after_a_stop_or_a_crash() {
     for is_stopped in [true, false] {
         let (mut cluster, a) = running(Cluster::of(&["a"])).await;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use viewsync_store::{Dir, MemoryDir};
 
 use self::app::App;
@@ -24,7 +24,7 @@ const SERVERS: [&str; 4] = ["a", "b", "c", "d"];
 /// With two servers, every write needs both disks.
 const ROSTERS: [[usize; 2]; 2] = [[0, 1], [2, 3]];
 /// Most of a life is spent waiting for timers.
-const LIVES_AT_ONCE: usize = 16;
+const LIVES_AT_ONCE: usize = 32;
 /// Only ever reached by a test that is failing.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -89,7 +89,8 @@ impl Running<'_> {
     }
 
     async fn stop(&mut self) {
-        join_all(self.servers.iter().map(|(server, _)| server.shutdown())).await;
+        let stops = join_all(self.servers.iter().map(|(server, _)| server.shutdown()));
+        timeout(TIMEOUT, stops).await.expect("a stop never ends");
         self.servers.clear();
     }
 
