@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 ROOM, FILES = 1 << 30, 256
+STAMP_BYTES = 20
 
 
 def _noted_roster(note: Path) -> list[str] | None:
@@ -91,7 +92,9 @@ class Disks:
                 case "deleted":
                     file.unlink()
                 case "truncated":
-                    file.write_bytes(contents[:at])
+                    # Without just its stamp, it would be a sound file of 0.2.0.
+                    is_only_stamp = contents.endswith(b"was born") and len(contents[at:]) == STAMP_BYTES
+                    file.write_bytes(contents[: at - is_only_stamp])
                 case "flipped":
                     contents[at] ^= 1 << rng.randrange(8)
                     file.write_bytes(contents)

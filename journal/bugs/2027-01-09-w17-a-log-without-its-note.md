@@ -11,3 +11,5 @@
 **Tests.** `nothing_is_committed_until_the_groups_note_is_on_the_disk` in `crates/viewsync/tests/sockets/disk_faults.rs`, and the tester's two scripts.
 
 **Cost, and what is left.** A durable group commits nothing until its first note is synced. A group in memory still waits only one second for its note, so a crash before that can leave no sign that it ran.
+
+**A hole in the first cure.** A model tester deleted the files of a server that had been restarted. It wrote its log again without a note, since it only secured notes that it had taken since its start. It now keeps those that it found too. `tests/bugs/recovery/a-log-rebuilt-after-a-restart-has-no-note` shows it.

@@ -13,3 +13,7 @@
 **Cost, and what is left.** A lone server whose directory is moved needs `force`. Each segment takes one more block. Snapshots of whole disks, files of 0.2.0, and file systems without birth times cannot be told.
 
 **Failed runs.** A copied saved file was first renamed to `.spent`, which `another_servers_file_is_set_aside` noticed. It now keeps its name. The new test first demanded another origin after a later restart, but a resumed epoch keeps its origin. A test that cuts the last byte off a saved file now cut only the stamp, which went unnoticed. A broken stamp now counts as damage to a saved file.
+
+**Holes in the first cure.** A model tester copied old files over a log that was never idle, and so had no recent end mark, and copied a directory whose files were still those of 0.2.0 (`tests/bugs/recovery/a-copy-still-passes-for-the-original`). A busy log is now marked every second, for one more sync of the directory, and a start stamps the first segment. A copy that was taken in the last second before a crash, and is put back over the same files, still passes.
+
+The outside check then flipped a bit in a checkpoint's stamp, which nothing noticed. That stamp is now inside the first record, under its checksum, and the others have a checksum of their own. A saved file that has lost exactly its stamp is a sound file of 0.2.0, so the check cuts one more byte in that case.

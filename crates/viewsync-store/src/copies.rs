@@ -1,14 +1,15 @@
 //! Telling the file that a server wrote from an older one.
 //!
 //! A copy may lack what its server did afterwards, so it is a state, and never a vote or a proof. To give itself
-//! away, each file of records ends with a **stamp**: the time of its own birth, which no copy inherits. Device and
+//! away, each file of records has a **stamp**: the time of its own birth, which no copy inherits. Device and
 //! inode numbers would not do, since some file systems change them at a mount, and others reuse them at once.
 //!
 //! ```text
-//! stamp = nanoseconds:u128 "was born"
+//! stamp = nanoseconds:u64 checksum:u32 "was born"
 //! ```
 //!
-//! It lies beyond the records, where no reader of those looks. A file without one is taken for the original.
+//! It lies beyond the records, where 0.2.0 does not look. A checkpoint has a shorter one in its first record.
+//! A file without one is taken for the original.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -27,9 +28,22 @@ pub fn mark_outdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<()> {
     Files { dir, group: group.into() }.mark(OUTDATED)
 }
 
-fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
+fn birth_of(file: &dyn File) -> io::Result<Option<[u8; 8]>> {
     let age = file.birth()?.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    Ok(age.map(|it| [&it.as_nanos().to_le_bytes(), SUFFIX].concat()))
+    Ok(age.map(|it| (it.as_nanos() as u64).to_le_bytes()))
+}
+
+fn stamp_for(birth: [u8; 8]) -> Vec<u8> {
+    [&birth[..], &crc32fast::hash(&birth).to_le_bytes(), SUFFIX].concat()
+}
+
+fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
+    Ok(birth_of(file)?.map(stamp_for))
+}
+
+/// Less than a whole number, which 0.2.0 ignores at the end of a checkpoint's first record. It may be empty.
+pub(crate) fn short_stamp_of(file: &dyn File) -> io::Result<Vec<u8>> {
+    Ok(birth_of(file)?.map_or(Vec::new(), |it| it[..7].to_vec()))
 }
 
 /// Stamps a file whose records end here. The caller syncs it.
@@ -41,7 +55,8 @@ pub(crate) fn stamp(file: &mut dyn File, end: u64) -> io::Result<()> {
 pub(crate) fn check_stamp(rest: impl Read) -> io::Result<()> {
     let mut found = Vec::new();
     rest.take(PAGE_BYTES as u64).read_to_end(&mut found)?;
-    let is_whole = found.is_empty() || found.get(size_of::<u128>()..) == Some(SUFFIX);
+    let is_whole =
+        found.is_empty() || found.first_chunk().is_some_and(|&it| stamp_for(it) == found);
     if is_whole { Ok(()) } else { Err(damage("its end is cut short or garbled")) }
 }
 

@@ -24,17 +24,26 @@ pub(crate) struct Draft {
     writer: BufWriter<Cursor>,
     /// `None` once a write has failed, so that a file with a gap can never be finished.
     run: Option<Run>,
+    ends_with_stamp: bool,
 }
 
 impl Draft {
-    pub fn create(files: &Files, kind: &'static str) -> io::Result<Draft> {
-        Draft::over(files.dir.create(&files.name(kind))?, files, kind)
+    pub fn stamped(files: &Files, kind: &'static str) -> io::Result<Draft> {
+        let mut draft = Draft::over(files.dir.create(&files.name(kind))?, files, kind)?;
+        draft.ends_with_stamp = true;
+        Ok(draft)
     }
 
     /// Writes over the file of that kind, so as to use the room that it has.
     pub fn over(file: Box<dyn File>, files: &Files, kind: &'static str) -> io::Result<Draft> {
         let writer = BufWriter::with_capacity(BUFFER_BYTES, Cursor::new(file));
-        let mut draft = Draft { files: files.clone(), kind, writer, run: Some(Run::new(SALT)) };
+        let mut draft = Draft {
+            files: files.clone(),
+            kind,
+            writer,
+            run: Some(Run::new(SALT)),
+            ends_with_stamp: false,
+        };
         draft.append(format!("viewsync {VERSION} {}", files.group).as_bytes())?;
         Ok(draft)
     }
@@ -61,7 +70,9 @@ impl Draft {
         self.writer.flush()?;
         let Cursor { file, offset } = self.writer.get_mut();
         file.truncate(*offset)?;
-        copies::stamp(&mut **file, *offset)?;
+        if self.ends_with_stamp {
+            copies::stamp(&mut **file, *offset)?;
+        }
         file.sync()?;
         self.files.dir.rename(&self.files.name(self.kind), &self.files.name(kind))
     }

@@ -89,7 +89,7 @@ impl SavedFile {
 
     /// Begins a new file. Any old one stays until the new one is finished.
     pub fn begin(&self) -> io::Result<Saving> {
-        Ok(Saving { file: self.clone(), draft: Draft::create(&self.0, DRAFT)? })
+        Ok(Saving { file: self.clone(), draft: Draft::stamped(&self.0, DRAFT)? })
     }
 
     /// Marks the file as spent, if there is one. Once this has succeeded, no power cut undoes it.

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use super::layout::{self, CHECKPOINT, Layout, Position, segment_kind};
+use super::layout::{self, Layout, Position, segment_kind};
 use crate::copies::{self, OUTDATED};
 use crate::files::Files;
 
@@ -34,7 +34,7 @@ pub(super) fn establish(files: &Files, found: Option<Doubt>) -> io::Result<Optio
         Some(Doubt::Outdated) => files.mark(OUTDATED)?,
         None => {}
     }
-    let mut is_outdated = files.has(OUTDATED)? || copies::is_copy(files, CHECKPOINT)?;
+    let mut is_outdated = files.has(OUTDATED)? || layout::is_checkpoint_a_copy(files)?;
     for segment in layout::segments(files)? {
         is_outdated = is_outdated || copies::is_copy(files, &segment_kind(segment))?;
     }

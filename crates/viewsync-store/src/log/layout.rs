@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 
+use crate::copies;
 use crate::dir::{File, PAGE_BYTES};
 use crate::files::Files;
 use crate::record::{FRAME_BYTES, Run, damage};
@@ -106,7 +107,14 @@ impl Layout {
     }
 }
 
-/// A checkpoint's first record.
+pub(super) fn is_checkpoint_a_copy(files: &Files) -> io::Result<bool> {
+    let own = copies::short_stamp_of(&*files.dir.open(&files.name(CHECKPOINT))?)?;
+    let first = Records::open(files, CHECKPOINT)?.require()?;
+    let (_, found) = first.as_chunks::<{ size_of::<u64>() }>();
+    Ok(!own.is_empty() && !found.is_empty() && own != found)
+}
+
+/// A checkpoint's first record, but for the stamp at its end.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Start {
     pub layout: Layout,
@@ -123,8 +131,9 @@ impl Start {
 
     pub fn begin_checkpoint(self, file: Box<dyn File>, files: &Files) -> io::Result<Draft> {
         let numbers = [self.layout.salt, self.layout.segment_bytes, self.from.0, self.committed.0];
+        let stamp = copies::short_stamp_of(&*file)?;
         let mut draft = Draft::over(file, files, DRAFT)?;
-        draft.append(numbers.map(u64::to_le_bytes).as_flattened())?;
+        draft.append(&[numbers.map(u64::to_le_bytes).as_flattened(), &stamp].concat())?;
         Ok(draft)
     }
 
