@@ -43,6 +43,24 @@ fn a_crash_beside_slow_disks_leads_to_a_view() {
 }
 
 #[test]
+fn a_leaver_is_not_kept_in_place_of_a_member_with_a_slow_disk() {
+    for (sync, limit) in SYNCS {
+        for (leaver, step) in (0..3).flat_map(|it| [(it, 1), (it, 2)]) {
+            let (mut stage, ..) = after_a_sale::<3>();
+            let stayers = [(leaver + step) % 3, (leaver + 3 - step) % 3];
+            stage.set_sync_time(stayers[0], sync);
+            stage.leave(leaver, 0);
+            assert_next_view_within(&mut stage, sync, limit);
+            stage.crash(leaver);
+            stage.wait(5 * sync);
+            let sale = stage.send(stayers[1]);
+            stage.wait(3 * sync);
+            assert!(stage.is_stable(sale), "{leaver} left, with syncs of {} ms", sync / MS);
+        }
+    }
+}
+
+#[test]
 fn disks_that_are_unequally_slow_stop_nothing() {
     let (mut stage, all, _) = after_a_sale::<3>();
     all.into_iter().zip([500, 600, 700]).for_each(|(it, ms)| stage.set_sync_time(it, ms * MS));
