@@ -37,7 +37,9 @@ impl SharedRouter {
     }
 
     pub fn open(&self, handshake: Handshake) -> Client {
-        Client { id: self.lock().router.open(clock::now(), handshake), shared: self.clone() }
+        let connected_at =
+            clock::now() - handshake.connected_at.map(|it| it.elapsed()).unwrap_or_default();
+        Client { id: self.lock().router.open(connected_at, handshake), shared: self.clone() }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -73,6 +74,8 @@ pub struct Handshake {
     transaction: Transaction,
     /// What `HELLO` has chosen.
     pub protocol: Protocol,
+    /// For a [`Conversation`](crate::Conversation): when the kernel took it, which may be long before it was accepted.
+    pub connected_at: Option<Instant>,
 }
 
 impl Handshake {
@@ -101,6 +104,7 @@ impl Handshake {
             on_admitted: Some(on_admitted),
             transaction: Transaction::default(),
             protocol: Protocol::Resp2,
+            connected_at: None,
         };
         // If there is no room, it may yet prove to be the operator. A client is told at its first command.
         let _ = handshake.admit_if_open();

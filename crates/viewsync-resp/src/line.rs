@@ -21,6 +21,8 @@ use crate::limits::{STRANGER_BYTES, STRANGER_BYTES_PER_TURN};
 const HANG_UP_CHECK: Duration = Duration::from_millis(250);
 /// How often a socket that is neither read nor written is asked about its far end.
 const FAR_END_CHECK: Duration = Duration::from_secs(1);
+/// The kernel counts an age in whole ticks, of at most this length, so a new connection can seem one tick old.
+const KERNEL_TICK: Duration = Duration::from_millis(10);
 /// A full socket holds at least this much.
 const FULL_BYTES: usize = 32 << 10;
 
@@ -44,6 +46,11 @@ pub(crate) trait RawSocket: Socket {
     fn may_be_full(&self) -> bool {
         false
     }
+
+    /// How long ago the kernel took the connection. Ask before anything is written. Only TCP can tell.
+    fn age(&self) -> io::Result<Duration> {
+        Ok(Duration::ZERO)
+    }
 }
 
 impl RawSocket for TcpStream {
@@ -63,6 +70,30 @@ impl RawSocket for TcpStream {
     fn may_be_full(&self) -> bool {
         let unread = SockRef::from(self).peek(&mut [MaybeUninit::uninit(); FULL_BYTES]);
         unread.is_ok_and(|bytes| bytes == FULL_BYTES)
+    }
+
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code)]
+    fn age(&self) -> io::Result<Duration> {
+        let socket = std::os::fd::AsRawFd::as_raw_fd(self);
+        let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
+        let mut size = size_of_val(&info) as libc::socklen_t;
+        // SAFETY: the socket is open while it is borrowed, the kernel writes at most `size` bytes, and any bytes are
+        // a `tcp_info`.
+        let (status, info) = unsafe {
+            let to = info.as_mut_ptr().cast();
+            (
+                libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &mut size),
+                info.assume_init(),
+            )
+        };
+        match status {
+            0 => {
+                Ok(Duration::from_millis(info.tcpi_last_data_sent.into())
+                    .saturating_sub(KERNEL_TICK))
+            }
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 }
 

@@ -138,9 +138,11 @@ impl Listener {
         for id in 1.. {
             let accepted = poll_fn(|cx| self.poll_accept(cx)).await;
             while connections.try_join_next().is_some() {}
-            match accepted {
-                Ok((socket, source)) => {
-                    connections.spawn(serve(Caller::new(socket, source, id, &self.admission)));
+            match accepted
+                .and_then(|(socket, source)| Caller::new(socket, source, id, &self.admission))
+            {
+                Ok(caller) => {
+                    connections.spawn(serve(caller));
                     // Let it start, and a displaced one close, before taking another descriptor.
                     tokio::task::yield_now().await;
                 }

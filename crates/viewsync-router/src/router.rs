@@ -108,10 +108,9 @@ impl Router {
 
 /// Clients.
 impl Router {
-    /// A client has connected.
-    pub fn open(&mut self, now: Time, handshake: Handshake) -> ClientId {
-        self.net.clock.set(now);
-        self.clients.open(handshake, now)
+    /// A client has connected. If this server has been paused, that may have been long ago.
+    pub fn open(&mut self, connected_at: Time, handshake: Handshake) -> ClientId {
+        self.clients.open(handshake, connected_at)
     }
 
     /// One read of its socket. `is_behind` says that more was waiting there.

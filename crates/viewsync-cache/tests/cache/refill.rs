@@ -671,3 +671,20 @@ fn a_refill_with_a_failed_line_opens_nothing_unless_that_was_for_another_group()
     );
     fleet.client(1).transcript("SET g:seat bob NX GET => ann");
 }
+
+#[test]
+fn a_connection_that_waited_at_a_paused_server_is_older_than_a_halt_since() {
+    let fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    let resume = fleet.resume(0, "g");
+    drop(operator(&fleet, 3));
+    let address = ("127.0.0.1", fleet.port(3));
+    fleet.signal(3, "STOP");
+    let mut abandoned = TcpStream::connect(address).unwrap();
+    write!(abandoned, "AUTH operator operator-secret\n{resume}\n").unwrap();
+    std::thread::sleep(Duration::from_millis(100));
+    operator(&fleet, 0).transcript(&format!("{} => OK", resume.replace("RESUME", "HALT")));
+    fleet.signal(3, "CONT");
+    let reply = BufReader::new(abandoned).lines().nth(1).unwrap().unwrap();
+    assert!(reply.contains("since this connection was opened"), "{reply}");
+}

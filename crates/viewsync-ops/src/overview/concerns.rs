@@ -37,6 +37,8 @@ pub struct Concern {
 
 enum Test {
     Server(fn(&ServerStatus, &Vitals) -> Option<String>),
+    /// Of a server beside the file that the fleet is judged by.
+    File(fn(&ServerStatus, &Fleet) -> Option<String>),
     Group(fn(&GroupOverview, &Fleet) -> Option<String>),
 }
 
@@ -88,6 +90,11 @@ const WARNINGS: &[(&str, Test, &str)] = &[
         "It may not start with that file. `viewsync reload SERVER` says why.",
     ),
     (
+        "other_file",
+        Test::File(other_file),
+        "It may have missed a reload, and lack a group. Give every server the newest file, and reload.",
+    ),
+    (
         "nearly_out_of_places",
         Test::Server(nearly_out_of_places),
         "Spread clients over more servers, or shrink their pools.",
@@ -110,14 +117,18 @@ impl Concern {
         servers: &[&Name],
     ) -> Vec<Concern> {
         let concern = |((kind, test, advice), hurts): (&(&str, Test, &str), bool)| {
-            let cases = match test {
-                Test::Group(test) => Vec::from_iter(
-                    groups.iter().filter_map(|it| Some((it.group.clone(), test(it, fleet)?))),
-                ),
-                Test::Server(test) => Vec::from_iter(servers.iter().filter_map(|&it| {
-                    Some((it.clone(), test(survey.answers.get(it)?, survey.vitals.get(it)?)?))
-                })),
-            };
+            let cases =
+                match test {
+                    Test::Group(test) => Vec::from_iter(
+                        groups.iter().filter_map(|it| Some((it.group.clone(), test(it, fleet)?))),
+                    ),
+                    Test::File(test) => Vec::from_iter(servers.iter().filter_map(|&it| {
+                        Some((it.clone(), test(survey.answers.get(it)?, fleet)?))
+                    })),
+                    Test::Server(test) => Vec::from_iter(servers.iter().filter_map(|&it| {
+                        Some((it.clone(), test(survey.answers.get(it)?, survey.vitals.get(it)?)?))
+                    })),
+                };
             let (kind, advice) = (kind.to_string(), advice.to_string());
             let is_of_groups = matches!(test, Test::Group(_));
             (!cases.is_empty()).then_some(Concern { kind, hurts, is_of_groups, cases, advice })
@@ -153,6 +164,11 @@ fn refusing_clients(_: &ServerStatus, vitals: &Vitals) -> Option<String> {
     let clients = vitals.clients.filter(|it| it.refused > 0)?;
     let (refused, limit) = (clients.refused, clients.limit);
     Some(format!("turned away {refused} in {}, at its limit of {limit} clients", lately(vitals)))
+}
+
+fn other_file(status: &ServerStatus, fleet: &Fleet) -> Option<String> {
+    (status.layout_digest != fleet.layout_digest())
+        .then(|| "its file has other servers, groups or rosters".into())
 }
 
 fn nearly_out_of_places(_: &ServerStatus, vitals: &Vitals) -> Option<String> {

@@ -389,3 +389,17 @@ fn a_newer_format_is_offered_only_once_every_server_is_seen_to_have_it() {
     survey.lose::<()>(name("e"), &"it is down");
     assert_eq!(Overview::of(&fleet, &survey).unused_format, None);
 }
+
+#[test]
+fn a_server_whose_file_lacks_a_group_is_named() {
+    let file = || Fleet::builder("c").server("a", "a:1").server("b", "b:1").group("g", ["a"]);
+    let (old, new) = (file().build().unwrap(), file().group("h", ["a"]).build().unwrap());
+    let mut survey = survey(&[("ab", status(Phase::Primary, 2, "ab", &[]))]);
+    for (server, file) in [("a", &new), ("b", &old)] {
+        survey.answers.get_mut(server).unwrap().layout_digest = file.layout_digest();
+        survey.vitals.insert(name(server), Default::default());
+    }
+    let concerns = Overview::of(&new, &survey).concerns;
+    let cases = concerns.iter().filter(|it| it.kind == "other_file").flat_map(|it| &it.cases);
+    assert!(cases.map(|it| &it.0).eq([&name("b")]));
+}
