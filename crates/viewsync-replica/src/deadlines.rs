@@ -35,10 +35,8 @@ impl Deadlines {
         let is_doubtful = |it: &Stamp| {
             self.stamp.is_none() && it.by != me && (it.is_alone || time.was_always_alone)
         };
-        let since = |it: Stamp| Step {
-            by_ms: now.latest_ms.saturating_sub(it.at_ms),
-            to_ms: now.latest_ms,
-        };
+        let to_ms = time.of_deadlines(now);
+        let since = |it: Stamp| Step { by_ms: to_ms.saturating_sub(it.at_ms), to_ms };
         let unseen =
             state.stamp.filter(is_doubtful).map(since).filter(|it| it.by_ms >= LEAST_STEP_MS);
         let larger =
@@ -68,10 +66,9 @@ impl Deadlines {
 
     /// When the owner has to take the time, though no request needs it.
     pub fn due_at(&self, state: &State) -> Time {
-        match self.stamp.or(state.stamp) {
-            Some(stamp) if stamp.is_alone && state.engine.next_deadline_ms().is_some() => {
-                self.stamped_at + STAMP_EVERY
-            }
+        let is_alone = self.stamp.iter().chain(&state.stamp).any(|it| it.is_alone);
+        match state.engine.next_deadline_ms() {
+            Some(_) if is_alone => self.stamped_at + STAMP_EVERY,
             _ => Time::NEVER,
         }
     }

@@ -156,6 +156,8 @@ pub struct GroupTime {
     known: Reading,
     /// Whether deadlines may have been set by that.
     is_relied_on: bool,
+    /// How far its latest reading is ahead of the earliest time by which any may have been set.
+    slack_ms: i64,
     step: Option<Step>,
     /// Whether it rests on no other clock, and whether it always has.
     pub is_alone: bool,
@@ -172,6 +174,7 @@ impl GroupTime {
             peers: Vec::new(),
             known,
             is_relied_on: false,
+            slack_ms: 0,
             step: None,
             is_alone: true,
             was_always_alone: true,
@@ -211,7 +214,7 @@ impl GroupTime {
 
     /// No key has a deadline, so no step matters, and a server that is alone can go back to its wall clock.
     pub fn forget_steps(&mut self, now: Moment) {
-        self.step = None;
+        (self.step, self.slack_ms) = (None, 0);
         if self.peers.iter().all(|it| !it.is_member && !matches!(it.heard, Heard::Reading(_))) {
             self.known = Reading { lead: Lead::default(), at: now };
         }
@@ -219,6 +222,11 @@ impl GroupTime {
 
     pub fn step(&self) -> Option<Step> {
         self.step
+    }
+
+    /// The earliest time by which a deadline may have been set, once they have all followed any step.
+    pub fn of_deadlines(&self, now: Now) -> i64 {
+        now.latest_ms - self.slack_ms
     }
 
     /// An owner has brought the deadlines into line with this time.
@@ -267,9 +275,12 @@ impl GroupTime {
         })
     }
 
+    /// Keys expire by the earliest time. So clocks that merely disagree are no step, unless that moves on too.
     fn adopt(&mut self, lead: Lead, now: Moment) {
-        let to_ms = lead.at(now).latest_ms;
-        let moved_ms = to_ms - self.guess(now).latest_ms;
+        let (from_ms, time) = (self.of_deadlines(self.guess(now)), lead.at(now));
+        let to_ms = from_ms.max(time.earliest_ms).min(time.latest_ms);
+        let moved_ms = to_ms - from_ms;
+        self.slack_ms = if self.is_relied_on { time.latest_ms - to_ms } else { 0 };
         if self.is_relied_on && moved_ms.abs() >= LEAST_STEP_MS {
             let by_ms = moved_ms + self.step.map_or(0, |it| it.by_ms);
             self.step = (by_ms >= LEAST_STEP_MS).then_some(Step { by_ms, to_ms });

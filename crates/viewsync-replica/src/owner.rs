@@ -273,7 +273,7 @@ impl Owner {
         match self.deadlines.owed(turn.state, turn.time, time, turn.seed) {
             None => {
                 turn.time.note_stamp(time.latest_ms);
-                self.deadlines.stamp = Some(turn.stamp(time.latest_ms));
+                self.deadlines.stamp = Some(turn.stamp(turn.time.of_deadlines(time)));
             }
             // Reads go on, by the time from before the step.
             Some(step) if !self.may_write_unasked(turn) => time.earliest_ms -= step.by_ms,
