@@ -167,7 +167,8 @@ fn refusing_clients(_: &ServerStatus, vitals: &Vitals) -> Option<String> {
 }
 
 fn other_file(status: &ServerStatus, fleet: &Fleet) -> Option<String> {
-    (status.layout_digest != fleet.layout_digest())
+    // A build that gives no digest counts as 0.
+    (status.layout_digest != 0 && status.layout_digest != fleet.layout_digest())
         .then(|| "its file has other servers, groups or rosters".into())
 }
 
