@@ -1,10 +1,103 @@
 //! No client's request takes more of a server's memory or time than the manual says.
 
-use crate::fleet::{Client, Fleet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use crate::failures::StopOnDrop;
+use crate::fleet::{Client, Fleet, eventually};
 
 fn send(client: &mut Client, line: &str) {
     let command = redis::Cmd::new().arg(Vec::from_iter(line.split(' '))).get_packed_command();
     client.0.send_packed_command(&command).unwrap();
+}
+
+/// Each limit on one request: just under it, and well over it, with how the reply begins.
+fn requests_around_each_limit() -> Vec<(String, &'static str)> {
+    let text = |kib: usize| "x".repeat(kib << 10);
+    let mset = |mib| format!("MSET{}", format!(" large {}", text(1023)).repeat(mib));
+    let heap = |mib| format!("EVAL local\tt={{}}for\tn=1,{mib}\tdo\tt[n]=('x'):rep(2^20-n)end 0");
+    let stack = |count| format!("EVAL return#{{unpack({{}},1,{count})}}>=0 0");
+    let depth = |count| format!("EVAL local\tt=1;for\t_=1,{count}\tdo\tt={{t}}end;return(t) 0");
+    vec![
+        (format!("SET {} v", text(8)), "OK"),
+        (format!("SET {} v", text(800)), "ERR key is larger"),
+        (format!("SET large {}", text(1024)), "OK"),
+        (format!("SET large {}", text(10 << 10)), "ERR value is larger"),
+        (mset(12), "OK"),
+        (mset(15), "ERR request writes more"),
+        (mset(100), "ERR command is larger"),
+        (format!("MGET{}", " large".repeat(16)), "xxx"),
+        (format!("MGET{}", " large".repeat(10_000)), "ERR reply is larger"),
+        (depth(99), ":1"),
+        (depth(10_000), "ERR reply is nested"),
+        (format!("EVAL return--{} 0", text(255)), "nil"),
+        (format!("EVAL return--{} 0", text(2560)), "ERR script is larger"),
+        (heap(30), "nil"),
+        (heap(3000), "ERR script uses more"),
+        (stack(7900), ":1"),
+        (stack(1_000_000), "ERR script ran out of stack"),
+        ("EVAL repeat\tuntil(false) 0".into(), TOO_LONG),
+        ("SADD set member".into(), ":1"),
+        ("SRANDMEMBER set -1000000000".into(), TOO_LONG),
+        (format!("SUBSCRIBE {}", text(1)), "subscribe"),
+        (format!("SUBSCRIBE {}", text(1000)), "ERR a channel or a pattern"),
+        (
+            format!("SUBSCRIBE{}", String::from_iter((0..15_000).map(|it| format!(" {it:01000}")))),
+            "ERR this server has no room",
+        ),
+        (
+            format!(
+                "CLIENT TRACKING ON BCAST{}",
+                String::from_iter((0..64).map(|it| format!(" PREFIX {it}:")))
+            ),
+            "OK",
+        ),
+        (
+            format!(
+                "CLIENT TRACKING ON BCAST{}",
+                String::from_iter((0..6400).map(|it| format!(" PREFIX {it}:")))
+            ),
+            "ERR a connection can track",
+        ),
+        ("EVAL for\tn=1,62\tdo\tredis.call('copy','large',n)end 0".into(), "nil"),
+        ("EVAL for\tn=63,6000\tdo\tredis.call('copy','large',n)end 0".into(), "OOM"),
+    ]
+}
+
+/// On a busy machine, any large request may pass this limit first.
+const TOO_LONG: &str = "ERR request takes too long";
+
+#[test]
+fn requests_under_and_over_each_limit_leave_a_buyer_alone() {
+    let toml = "groups.g = { roster = ['s0', 's1', 's2'], app.max_memory_mib = 64 }";
+    let fleet = Fleet::start(4, &format!("{toml}\nsettings.evict_after_ms = 2000"));
+    fleet.until(0..3, "members=3");
+    let view = || {
+        fleet.client(0).say("INFO").split(',').find(|it| it.starts_with("view=")).map(String::from)
+    };
+    let (first_view, stop) = (view().unwrap(), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let (_stop, mut buyer) = (StopOnDrop(stop), fleet.client(3));
+        scope.spawn(move || {
+            for sold in (1..).take_while(|_| !stop.load(Relaxed)) {
+                assert_eq!(buyer.say("INCR sold"), format!(":{sold}"));
+                std::thread::sleep(Duration::from_millis(2));
+            }
+        });
+        for (request, expected) in requests_around_each_limit() {
+            eventually("a request to fit in its time", || {
+                let reply = fleet.client(3).say(&request);
+                assert!(
+                    reply.starts_with(expected) || reply.starts_with(TOO_LONG),
+                    "{request:.60}: {reply:.200}"
+                );
+                reply.starts_with(expected)
+            });
+        }
+    });
+    assert_eq!(view().unwrap(), first_view);
+    let peaks = [0, 1, 2, 3].map(|it| fleet.peak_memory_mib(it));
+    assert!(peaks.iter().all(|it| *it < 400), "{peaks:?}");
 }
 
 #[test]
