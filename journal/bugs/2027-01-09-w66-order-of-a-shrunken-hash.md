@@ -10,4 +10,4 @@
 
 **Test.** `a_hash_that_shrinks_after_a_snapshot_is_listed_in_order_of_arrival` in the engine's tests, which failed before the fix, and the script in `tests/bugs`.
 
-**Cost.** The thread that makes a snapshot sorts each large hash, with 16 bytes a member, and the loader inserts its members in no useful order.
+**Cost.** The thread that makes a snapshot sorts each large hash, with 16 bytes a member, and the loader inserts its members in no useful order. An empty server joined a group with one set of five million members in 10.4 s, against 6.8 s before (one run each, debug builds).

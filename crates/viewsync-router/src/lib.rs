@@ -24,6 +24,7 @@ mod timing;
 pub mod wire;
 #[cfg(test)]
 mod wire_tests;
+mod work;
 
 pub use feed::Audience;
 pub use interface::{

@@ -49,6 +49,8 @@ pub(crate) const PASSES: usize = 1 << 14;
 pub(crate) const TOPIC_BYTES: usize = 1 << 10;
 /// All of them at one server, with 64 bytes more for each subscription.
 pub(crate) const ALL_TOPICS_BYTES: usize = 8 << 20;
+/// The copies of those that every group is sent. With 150 groups, that is a pattern of 40 bytes for every client.
+pub(crate) const COPIED_TOPICS_BYTES: usize = 32 << 20;
 /// The keys that one server tracks, counted likewise. Beyond it some are invalidated early.
 pub(crate) const TRACKED_BYTES: usize = 64 << 20;
 /// The latest changes that every member keeps, so that followers miss nothing when it becomes the owner.

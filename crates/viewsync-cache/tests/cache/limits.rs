@@ -100,12 +100,35 @@ fn requests_under_and_over_each_limit_leave_a_buyer_alone() {
     assert!(peaks.iter().all(|it| *it < 400), "{peaks:?}");
 }
 
-#[test]
-fn the_copies_of_a_command_for_every_group_wait_for_room() {
+fn thirty_groups() -> Fleet {
     let groups =
         (0..30).map(|it| format!("groups.g{it} = {{ roster = ['s0'], durable = false }}\n"));
     let fleet = Fleet::start(2, &String::from_iter(groups));
     fleet.until_ready([0]);
+    fleet
+}
+
+#[test]
+fn a_pattern_counts_once_for_each_group() {
+    let fleet = thirty_groups();
+    let names = |first| String::from_iter((first..first + 1000).map(|it| format!(" {it:01000}")));
+    let (mut first, mut second) = (fleet.client(1), fleet.client(1));
+    assert!(first.say(&format!("PSUBSCRIBE{}", names(0))).starts_with("psubscribe"));
+    assert!(
+        second
+            .say(&format!("PSUBSCRIBE{}", names(1000)))
+            .starts_with("ERR this server has no room")
+    );
+    assert!(second.say(&format!("SUBSCRIBE{}", names(1000))).starts_with("subscribe"));
+    drop(first);
+    eventually("room again", || {
+        fleet.client(1).say(&format!("PSUBSCRIBE{}", names(1000))).starts_with("psubscribe")
+    });
+}
+
+#[test]
+fn the_copies_of_a_command_for_every_group_wait_for_room() {
+    let fleet = thirty_groups();
     let mut clients = Vec::from_iter((0..120).map(|_| fleet.client(1)));
     clients[0].transcript("DBSIZE => :0");
     let script = format!("SCRIPT LOAD return(1)--{}", "x".repeat(200_000));
@@ -131,4 +154,41 @@ fn news_that_is_too_large_to_send_is_a_gap_and_later_news_arrives() {
     assert_eq!(tracker.hear(), "message,__redis__:invalidate,nil");
     writer.transcript("SET seat ann => OK");
     assert!(tracker.hear() == "message,__redis__:invalidate,seat");
+}
+
+#[test]
+fn a_costly_pattern_costs_only_its_own_client() {
+    let fleet = Fleet::start(2, "groups.g.roster = ['s0']");
+    fleet.until([0], "state=serving");
+    let [mut costly, mut plain, mut other] = [1; 3].map(|it| fleet.client(it));
+    let (pattern, channel) = (format!("*{}b", "a".repeat(1000)), "a".repeat(100_000));
+    costly.say(&format!("PSUBSCRIBE {pattern}"));
+    plain.say("PSUBSCRIBE a*");
+    other.say(&format!("PUBLISH {channel} hello"));
+    assert!(plain.hear() == format!("pmessage,a*,{channel},hello"));
+    assert!(redis::cmd("PING").exec(&mut costly.0).is_err());
+
+    (0..100).for_each(|it| drop(plain.say(&format!("SUBSCRIBE {it:a>1000}"))));
+    other.transcript(&format!(
+        "
+        PUBSUB CHANNELS *{}b => ERR request takes too long...
+        PUBSUB CHANNELS {channel} => ERR a channel or a pattern is larger...
+        CONFIG GET {channel} => ERR the patterns...
+        PUBSUB CHANNELS *a7 => {:a>1000}
+        ",
+        &channel[..500],
+        7
+    ));
+}
+
+#[test]
+fn news_that_takes_many_turns_to_match_arrives_whole_and_in_order() {
+    let fleet = Fleet::start(2, "groups.g.roster = ['s0']");
+    fleet.until([0], "state=serving");
+    let mut subscriber = fleet.client(1);
+    subscriber.pipeline((0..200).map(|it| format!("PSUBSCRIBE *:{it}")));
+    fleet.client(0).pipeline((0..3000).map(|it| format!("PUBLISH basket:{} {it}", it % 400)));
+    for it in (0..3000).filter(|it| it % 400 < 200) {
+        assert_eq!(subscriber.hear(), format!("pmessage,*:{0},basket:{0},{it}", it % 400));
+    }
 }

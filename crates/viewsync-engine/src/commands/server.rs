@@ -7,6 +7,7 @@ use crate::error::{Error, Result};
 use crate::format::edit::Edit;
 
 pub fn publish(call: &mut Call, words: &Words, is_sharded: bool) -> Result {
+    call.budget.time_item()?;
     call.reply.integer(call.host.subscribers(words[1], is_sharded));
     call.edit(Edit::Publish { channel: words[1], message: words[2], is_sharded })
 }

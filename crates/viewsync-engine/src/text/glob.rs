@@ -3,13 +3,26 @@
 use crate::error::Result;
 use crate::limits::Budget;
 
-/// Whether a name fits a pattern of `KEYS` or `PSUBSCRIBE`. The work is at most the product of their lengths.
-pub fn matches_pattern(pattern: &[u8], text: &[u8]) -> bool {
-    matches_paying(pattern, text, |_| Ok(())) == Ok(true)
+const COMPARISONS_PER_STEP: usize = 4;
+
+/// Whether a name fits a pattern of `KEYS` or `PSUBSCRIBE`. That can take as many comparisons as the product of
+/// their lengths, so each is taken from `allowed`, and the answer is `None` if those run out.
+pub fn matches_pattern(pattern: &[u8], text: &[u8], allowed: &mut usize) -> Option<bool> {
+    let spend = |work| {
+        let left = allowed.checked_sub(work);
+        *allowed = left.unwrap_or(0);
+        left.map(drop).ok_or(())
+    };
+    matches_paying(pattern, text, spend).ok()
 }
 
 pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool> {
-    matches_paying(pattern, text, |steps| budget.spend(steps))
+    let mut unpaid = 0;
+    matches_paying(pattern, text, |work| {
+        let owed = unpaid + work;
+        unpaid = owed % COMPARISONS_PER_STEP;
+        budget.spend(owed / COMPARISONS_PER_STEP)
+    })
 }
 
 /// What every name that fits must begin with.
@@ -27,11 +40,11 @@ pub fn literal_prefix(mut pattern: &[u8]) -> Vec<u8> {
 }
 
 /// On a mismatch only the last star takes more.
-fn matches_paying(
+fn matches_paying<E>(
     pattern: &[u8],
     text: &[u8],
-    mut spend: impl FnMut(usize) -> Result,
-) -> Result<bool> {
+    mut spend: impl FnMut(usize) -> std::result::Result<(), E>,
+) -> std::result::Result<bool, E> {
     if text.is_empty() {
         // In Redis, two stars do not match an empty name.
         return Ok(matches!(pattern, b"" | b"*"));
@@ -41,8 +54,8 @@ fn matches_paying(
     let mut work = 0;
     let is_match = loop {
         work += 1;
-        if work > 4096 {
-            spend(std::mem::take(&mut work) / 4)?;
+        if work >= 64 {
+            spend(std::mem::take(&mut work))?;
         }
         let (fits, after) = match (rest, text.get(at)) {
             ([b'*'], _) | ([], None) => break true,
@@ -71,7 +84,7 @@ fn matches_paying(
             None => break false,
         }
     };
-    spend(work / 4)?;
+    spend(work)?;
     Ok(is_match)
 }
 

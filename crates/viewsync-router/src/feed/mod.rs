@@ -10,11 +10,12 @@
 //! group is invalidated as soon as it is answered.
 
 mod keyspace;
+mod patterns;
 mod source;
 mod topics;
 mod tracking;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 pub use keyspace::EventFilter;
@@ -26,15 +27,17 @@ use viewsync_proto::Time;
 use viewsync_replica::{Position, Term};
 
 use crate::ClientId;
-use crate::limits::ALL_TOPICS_BYTES;
+use crate::limits::{ALL_TOPICS_BYTES, COPIED_TOPICS_BYTES};
 use crate::net::{GroupId, Net, Purpose};
 use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
 use crate::wire::{Event, Follow, Interest, Question, Reply};
+use crate::work::{Ration, STEPS_PER_ITEM};
 
 /// Something to tell a client unasked.
 #[derive(Clone, Copy)]
 pub enum Push<'a> {
-    Message(&'a [&'a [u8]]),
+    /// Its first words, and its last.
+    Message(&'a [&'a [u8]], &'a Bytes),
     /// With no keys, it is for all.
     Invalidate(&'a [Bytes]),
     /// The connection that its invalidations go to has ended.
@@ -50,6 +53,11 @@ pub struct Feeds {
     pub topics: Topics,
     pub tracking: Tracking,
     feeds: BTreeMap<GroupId, Feed>,
+    /// A feed asks for no more while it has news here. So if clients want more than the server can do, it is lost.
+    undelivered: VecDeque<Undelivered>,
+    delivering: Ration,
+    /// For `PUBSUB CHANNELS`.
+    pub listing: Ration,
     /// Rises whenever what clients want does, and then the version that the feeds have been given.
     version: u64,
     applied_version: u64,
@@ -58,6 +66,12 @@ pub struct Feeds {
     holders: Vec<GroupId>,
     revised_at: u64,
     needs_every_group: bool,
+}
+
+struct Undelivered {
+    id: GroupId,
+    decision: Position,
+    events: std::vec::IntoIter<Event>,
 }
 
 /// One group that this server follows.
@@ -146,9 +160,19 @@ impl Feeds {
         lost.find(|id| topics.iter().any(|topic| needs(net, kind, topic, *id)))
     }
 
-    pub fn has_room_for(&self, topics: impl Iterator<Item = impl AsRef<[u8]>>) -> bool {
-        let more = topics.map(|it| topics::size(it.as_ref())).sum::<usize>();
+    /// Tracked prefixes count as patterns.
+    pub fn has_room_for(
+        &self,
+        net: &Net,
+        kind: Kind,
+        topics: impl Iterator<Item = impl AsRef<[u8]>> + Clone,
+    ) -> bool {
+        let more = topics.clone().map(|it| topics::size(it.as_ref())).sum::<usize>();
+        let more_copied = topics.map(|it| topics::copied_size(kind, it.as_ref())).sum::<usize>();
+        let copied =
+            self.topics.copied_bytes() + self.tracking.distinct_prefix_bytes() + more_copied;
         self.topics.bytes() + self.tracking.prefix_bytes() + more <= ALL_TOPICS_BYTES
+            && (more_copied == 0 || copied * net.groups.holders().len() <= COPIED_TOPICS_BYTES)
     }
 
     pub fn handle_reply(
@@ -174,29 +198,57 @@ impl Feeds {
         if has_gap {
             self.tell_of_loss(net, id, true, sink);
         }
-        let mut decision = news.to;
-        news.events.iter().for_each(|event| self.deliver(id, &mut decision, event, sink));
-        self.tracking.broadcast(sink);
+        if !news.events.is_empty() {
+            self.undelivered.push_back(Undelivered {
+                id,
+                decision: news.to,
+                events: news.events.into_iter(),
+            });
+            self.deliver_some(net, sink);
+        }
     }
 
-    fn deliver(&mut self, id: GroupId, decision: &mut Position, event: &Event, sink: Sink) {
+    /// Passes news on in the order that it came, for as long as the server can spare.
+    fn deliver_some(&mut self, net: &mut Net, sink: Sink) {
+        while let Some(mut news) = self.undelivered.pop_front() {
+            while self.delivering.is_open(&mut net.clock)
+                && let Some(event) = news.events.next()
+            {
+                let mut pushes = 0;
+                let steps =
+                    self.deliver(news.id, &mut news.decision, event, &mut |client, push| {
+                        pushes += 1;
+                        sink(client, push)
+                    });
+                self.delivering.pay(&net.clock, steps + (1 + 2 * pushes) * STEPS_PER_ITEM);
+            }
+            if news.events.len() > 0 {
+                return self.undelivered.push_front(news);
+            }
+            self.tracking.broadcast(sink);
+        }
+    }
+
+    /// Returns the steps that patterns took.
+    fn deliver(&mut self, id: GroupId, decision: &mut Position, event: Event, sink: Sink) -> usize {
         match event {
             Event::Decision(next) => {
                 self.tracking.broadcast(sink);
-                *decision = *next;
+                *decision = next;
             }
             Event::Changed(key, author) => {
-                self.tracking.note_change(id, key, *author, *decision, sink)
+                self.tracking.note_change(id, &key, author, *decision, sink)
             }
-            Event::Keyspace(event, key) => self.topics.publish_event(event, key, sink),
+            Event::Keyspace(event, key) => return self.topics.publish_event(event, key, sink),
             Event::Flushed => self.tracking.invalidate_group(id, sink),
             Event::Published { channel, message, is_sharded: true } => {
-                self.topics.publish_sharded(channel, message, sink);
+                self.topics.publish_sharded(&channel, &message, sink);
             }
             Event::Published { channel, message, .. } => {
-                self.topics.publish(Origin::Publishers, channel, message, sink);
+                return self.topics.pass_on(Origin::Publishers, &channel, &message, sink);
             }
         }
+        0
     }
 
     pub fn poll(&mut self, net: &mut Net, sink: Sink) {
@@ -209,6 +261,7 @@ impl Feeds {
         if self.applied_version != self.version {
             self.apply_interests(net);
         }
+        self.deliver_some(net, sink);
         self.tracking.make_room(sink);
         let mut lost = Vec::new();
         self.feeds.retain(|&id, feed| {
@@ -221,7 +274,7 @@ impl Feeds {
             }
             let is_known = feed.is_lost || feed.answered.0 == feed.version;
             let stays = !is_known || feed.interest != Interest::default();
-            if stays {
+            if stays && self.undelivered.iter().all(|it| it.id != id) {
                 feed.ask(net, id);
             }
             stays

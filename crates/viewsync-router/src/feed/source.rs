@@ -4,18 +4,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use viewsync_engine::{Effect, effects, matches_pattern};
+use viewsync_engine::{Effect, effects};
 use viewsync_proto::{Name, Time};
 use viewsync_replica::{Changes, Position, Share};
 
 use super::keyspace;
+use super::patterns::candidates;
 use crate::limits::{
     BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES, MAX_PEER_MESSAGE_BYTES,
 };
 use crate::net::{Asker, GroupId, Net};
 use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
 use crate::wire::{Event, Follow, Interest, News, Reply};
+use crate::work::{MOST_STEPS, Work};
 
+/// A fraction of a millisecond, since one request can publish thousands of messages.
+const COUNTING_STEPS: usize = 100_000;
 const MOST_NEWS_BYTES: usize = MAX_PEER_MESSAGE_BYTES - (1 << 20);
 
 /// The subscribers at the servers that follow one group, for its replica to answer `PUBLISH` with.
@@ -37,9 +41,10 @@ pub struct Source {
 }
 
 impl Audience {
-    /// How many subscriptions a message to this channel reaches.
+    /// How many subscriptions a message to this channel reaches. Patterns count only while that is quick.
     pub fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
-        self.followers().values().map(|it| it.interest.subscribers(channel, is_sharded)).sum()
+        let work = &mut Work::up_to(COUNTING_STEPS);
+        self.followers().values().map(|it| it.interest.subscribers(channel, is_sharded, work)).sum()
     }
 
     fn followers(&self) -> MutexGuard<'_, BTreeMap<Name, Follower>> {
@@ -47,18 +52,37 @@ impl Audience {
     }
 }
 
+/// It errs towards yes once the work is spent. The follower then finds out for itself, at its own pace.
+fn may_fit(patterns: &BTreeMap<Bytes, u32>, channel: &[u8], work: &mut Work) -> bool {
+    candidates(patterns, channel)
+        .any(|(it, _)| work.is_spent() || work.matches(it, channel) != Some(false))
+}
+
 impl Interest {
-    fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
+    fn named(&self, channel: &[u8], is_sharded: bool) -> usize {
         let named = if is_sharded { &self.shard_channels } else { &self.channels };
-        let patterns =
-            self.patterns.iter().filter(|(it, _)| !is_sharded && matches_pattern(it, channel));
-        patterns.map(|it| it.1).chain(named.get(channel)).map(|&count| count as usize).sum()
+        named.get(channel).map_or(0, |&count| count as usize)
     }
 
-    fn has_listeners(&self, event: &str, key: &[u8]) -> bool {
+    fn subscribers(&self, channel: &[u8], is_sharded: bool, work: &mut Work) -> usize {
+        let counts = candidates(&self.patterns, channel).map_while(|(it, &count)| {
+            let fits = (!is_sharded && !work.is_spent()).then(|| work.matches(it, channel))??;
+            Some(if fits { count as usize } else { 0 })
+        });
+        self.named(channel, is_sharded) + counts.sum::<usize>()
+    }
+
+    fn may_track(&self, key: &[u8], work: &mut Work) -> bool {
+        self.prefixes.iter().any(|it| {
+            work.steps += 1 + it.len() / 32;
+            work.is_spent() || key.starts_with(it)
+        })
+    }
+
+    fn may_have_listeners(&self, event: &str, key: &[u8], work: &mut Work) -> bool {
         let is_wanted = |channel: &Vec<u8>| {
             self.event_channels.contains_key(&channel[..])
-                || self.event_patterns.keys().any(|it| matches_pattern(it, channel))
+                || may_fit(&self.event_patterns, channel, work)
         };
         self.event_channels.len() + self.event_patterns.len() > 0
             && keyspace::channels(event, key).iter().any(is_wanted)
@@ -70,6 +94,7 @@ impl Interest {
         effect: Effect,
         changes: &Changes,
         share: Option<&Share>,
+        work: &mut Work,
     ) {
         let is_foreign =
             |channel| self.foreign_channels && share.is_none_or(|it| !it.contains(channel));
@@ -77,17 +102,18 @@ impl Interest {
         match effect {
             Effect::Changed { key, event, author } => {
                 let is_told = matches!(to.last(), Some(Event::Changed(it, by)) if (&it[..], *by) == (key, author));
-                if !is_told && self.prefixes.iter().any(|it| key.starts_with(it)) {
+                if !is_told && self.may_track(key, work) {
                     to.push(Event::Changed(keep(key), author));
                 }
-                if self.has_listeners(event, key) {
+                if self.may_have_listeners(event, key, work) {
                     to.push(Event::Keyspace(event.into(), keep(key)));
                 }
             }
             Effect::Flushed if !self.prefixes.is_empty() => to.push(Event::Flushed),
             Effect::Published { channel, message, is_sharded }
-                if self.subscribers(channel, is_sharded) > 0
-                    || !is_sharded && is_foreign(channel) =>
+                if self.named(channel, is_sharded) > 0
+                    || !is_sharded
+                        && (is_foreign(channel) || may_fit(&self.patterns, channel, work)) =>
             {
                 to.push(Event::Published {
                     channel: keep(channel),
@@ -155,7 +181,8 @@ impl Source {
             return net.reply(asker, Reply::Declined);
         };
         if is_new {
-            net.reply(asker, Reply::News(self.news(net, id, &interest, from)));
+            let news = self.news(net, id, &interest, from);
+            net.reply(asker, Reply::News(news));
         }
         let waiting = (!is_new).then_some((asker, from));
         followers
@@ -189,7 +216,7 @@ impl Source {
         of_replica.unwrap_or_default()
     }
 
-    fn news(&self, net: &Net, id: GroupId, interest: &Interest, from: Position) -> News {
+    fn news(&self, net: &mut Net, id: GroupId, interest: &Interest, from: Position) -> News {
         let (latest, share) = (self.position(net, id), net.groups[id].agreed_share());
         let mut news = News { has_gap: false, events: Vec::new(), to: from };
         // A new owner may have yet to apply what the last one has passed on.
@@ -201,9 +228,12 @@ impl Source {
             return News { has_gap: true, to: latest, ..news };
         }
         let mut bytes = 0;
+        let mut work =
+            Work::up_to(if net.filtering.is_open(&mut net.clock) { MOST_STEPS } else { 0 });
         for changes in self.kept.range(first..) {
             news.events.push(Event::Decision(changes.to));
-            let add = |effect| interest.add_events(&mut news.events, effect, changes, share);
+            let add =
+                |effect| interest.add_events(&mut news.events, effect, changes, share, &mut work);
             news.has_gap |= effects(&changes.edits, add).is_err();
             news.events.pop_if(|last| matches!(last, Event::Decision(_)));
             (news.to, bytes) = (changes.to, bytes + changes.edits.len());
@@ -211,6 +241,7 @@ impl Source {
                 break;
             }
         }
+        net.filtering.pay(&net.clock, work.steps);
         // One edit can be three events, each with its key. News that cannot be sent would be asked for for ever.
         if news.events.iter().map(event_bytes).sum::<usize>() > MOST_NEWS_BYTES {
             return News { has_gap: true, events: Vec::new(), ..news };

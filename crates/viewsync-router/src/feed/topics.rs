@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use viewsync_engine::matches_pattern;
 
 use super::keyspace::{self, EventFilter};
+use super::patterns::candidates;
 use super::{Push, Sink};
 use crate::ClientId;
+use crate::work::{MOST_STEPS, STEPS_PER_ITEM, Work};
 
 pub const INVALIDATIONS: &[u8] = b"__redis__:invalidate";
 pub const SWITCH_MASTER: &[u8] = b"+switch-master";
@@ -55,6 +56,7 @@ pub struct Topics {
     /// For each kind and client, its topics.
     topics: [BTreeMap<ClientId, BTreeSet<Bytes>>; 3],
     bytes: usize,
+    copied_bytes: usize,
     pub event_filter: EventFilter,
 }
 
@@ -63,7 +65,17 @@ pub(super) fn size(topic: &[u8]) -> usize {
     topic.len() + OVERHEAD_BYTES
 }
 
+/// The same, if every group is sent it.
+pub(super) fn copied_size(kind: Kind, topic: &[u8]) -> usize {
+    let is_copied = kind == Kind::Pattern || Origin::of(kind, topic) == Origin::Keyspace;
+    if is_copied { size(topic) } else { 0 }
+}
+
 impl Topics {
+    pub(super) fn copied_bytes(&self) -> usize {
+        self.copied_bytes
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.bytes
     }
@@ -73,6 +85,9 @@ impl Topics {
         let topic = Bytes::copy_from_slice(topic);
         if self.topics[kind as usize].entry(client).or_default().insert(topic.clone()) {
             self.bytes += size(&topic);
+            if !self.all(kind).contains_key(&topic) {
+                self.copied_bytes += copied_size(kind, &topic);
+            }
             self.subscribers[kind as usize].entry(topic).or_default().insert(client, false);
         }
     }
@@ -93,6 +108,7 @@ impl Topics {
         self.bytes -= size(topic);
         if subscribers[topic].is_empty() {
             subscribers.remove(topic);
+            self.copied_bytes -= copied_size(kind, topic);
         }
         if topics[&client].is_empty() {
             topics.remove(&client);
@@ -121,28 +137,57 @@ impl Topics {
     }
 
     pub fn publish(&self, origin: Origin, channel: &[u8], message: &[u8], sink: Sink) {
-        send(self.all(Kind::Channel).get(channel), &[b"message", channel, message], sink);
-        for (pattern, clients) in self.all(Kind::Pattern) {
-            if self.may_hear(pattern, &origin) && matches_pattern(pattern, channel) {
-                send(Some(clients), &[b"pmessage", pattern, channel, message], sink);
+        self.pass_on(origin, channel, &Bytes::copy_from_slice(message), sink);
+    }
+
+    /// Returns the steps that its patterns took. One that takes too many has its subscribers closed.
+    pub(super) fn pass_on(
+        &self,
+        origin: Origin,
+        channel: &[u8],
+        message: &Bytes,
+        sink: Sink,
+    ) -> usize {
+        send(
+            self.all(Kind::Channel).get(channel),
+            Push::Message(&[b"message", channel], message),
+            sink,
+        );
+        let mut work = Work::up_to(MOST_STEPS);
+        for (pattern, clients) in candidates(self.all(Kind::Pattern), channel) {
+            match self.may_hear(pattern, &origin).then(|| work.matches(pattern, channel)) {
+                Some(Some(true)) => send(
+                    Some(clients),
+                    Push::Message(&[b"pmessage", pattern, channel], message),
+                    sink,
+                ),
+                Some(Some(false)) => {}
+                Some(None) => send(Some(clients), Push::Close, sink),
+                None => work.steps += STEPS_PER_ITEM,
             }
         }
+        work.steps
     }
 
-    pub(super) fn publish_sharded(&self, channel: &[u8], message: &[u8], sink: Sink) {
-        send(self.all(Kind::Shard).get(channel), &[b"smessage", channel, message], sink);
+    pub(super) fn publish_sharded(&self, channel: &[u8], message: &Bytes, sink: Sink) {
+        send(
+            self.all(Kind::Shard).get(channel),
+            Push::Message(&[b"smessage", channel], message),
+            sink,
+        );
     }
 
-    pub(super) fn publish_event(&self, event: &str, key: &[u8], sink: Sink) {
-        let both = keyspace::channels(event, key).into_iter().zip([event.as_bytes(), key]);
-        for ((channel, message), _) in both.zip(self.event_filter.passes(event)).filter(|it| it.1) {
-            self.publish(Origin::Keyspace, &channel, message, sink);
-        }
+    pub(super) fn publish_event(&self, event: String, key: Bytes, sink: Sink) -> usize {
+        let (channels, passes) =
+            (keyspace::channels(&event, &key), self.event_filter.passes(&event));
+        let both = channels.into_iter().zip([event.into(), key]).zip(passes).filter(|it| it.1);
+        both.map(|((channel, message), _)| self.pass_on(Origin::Keyspace, &channel, &message, sink))
+            .sum()
     }
 }
 
-fn send(clients: Option<&BTreeMap<ClientId, bool>>, words: &[&[u8]], sink: Sink) {
+fn send(clients: Option<&BTreeMap<ClientId, bool>>, push: Push, sink: Sink) {
     for (&client, _) in clients.into_iter().flatten().filter(|(_, is_confirmed)| **is_confirmed) {
-        sink(client, Push::Message(words));
+        sink(client, push);
     }
 }

@@ -110,6 +110,10 @@ impl Tracking {
         self.broadcasts.keys().cloned().collect()
     }
 
+    pub(super) fn distinct_prefix_bytes(&self) -> usize {
+        self.broadcasts.keys().map(|it| topics::size(it)).sum()
+    }
+
     pub(super) fn prefix_bytes(&self) -> usize {
         self.prefix_bytes
     }

@@ -27,6 +27,7 @@ use viewsync_replica::{Answer, Batch, Placement, Route, Term};
 
 use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
 use crate::wire::{Question, Reply, Sender, encode};
+use crate::work::Ration;
 use crate::{Action, AskFailure, Config, FiledServers, Layout};
 
 /// What a question was asked for.
@@ -71,6 +72,8 @@ pub struct Net {
     introduced: BTreeMap<Name, String>,
     paths: Paths,
     pub passes: Passes,
+    /// For choosing which changes each follower is sent.
+    pub filtering: Ration,
     allowance: Allowance,
     searches: BTreeMap<Goal, Search>,
     /// When each lookup last ended, and whether for lack of time.
@@ -101,6 +104,7 @@ impl Net {
             introduced,
             paths,
             passes: Passes::default(),
+            filtering: Ration::default(),
             allowance: Allowance::default(),
             searches,
             looked_up,

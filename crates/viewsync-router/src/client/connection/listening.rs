@@ -1,17 +1,19 @@
 //! The commands for subscriptions and tracking, and what their clients are sent unasked.
 
 use std::collections::BTreeMap;
+use std::fmt::Write;
 
 use bytes::{Bytes, BytesMut};
-use viewsync_engine::{Command, matches_pattern};
+use viewsync_engine::Command;
 use viewsync_replica::Touched;
-use viewsync_resp::{Protocol, Value, encode_command};
+use viewsync_resp::{Protocol, Value};
 
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
 use crate::ClientId;
 use crate::feed::{Feeds, INVALIDATIONS, Kind, Push, Seen, Tracker};
 use crate::limits::{TOPIC_BYTES, UNREAD_PUSH_BYTES};
 use crate::net::GroupId;
+use crate::work::{MOST_STEPS, STEPS_PER_ITEM, Work};
 
 const MOST_PREFIXES: usize = 64;
 const WHILE_SUBSCRIBED: [&str; 9] = [
@@ -25,6 +27,7 @@ const WHILE_SUBSCRIBED: [&str; 9] = [
     "quit",
     "reset",
 ];
+const TOPIC_TOO_LARGE: &str = "ERR a channel or a pattern is larger than 1 KiB";
 
 #[derive(Default)]
 pub struct Listening {
@@ -150,7 +153,7 @@ impl Connection {
         if !self.only_listens() || words.len() > 2 {
             return self.greet(cx, words);
         }
-        self.receive_push(Push::Message(&[b"pong", words.get(1).unwrap_or(&&b""[..])]));
+        self.receive_push(Push::Message(&[b"pong"], &words[1..].concat().into()));
         Ok(())
     }
 
@@ -165,8 +168,8 @@ impl Connection {
         self.once_settled()?;
         if self.listening.awaited_version.is_none() {
             if topics.iter().any(|it| it.len() > TOPIC_BYTES) {
-                return fail("ERR a channel or a pattern is larger than 1 KiB");
-            } else if !cx.feeds.has_room_for(topics.iter()) {
+                return fail(TOPIC_TOO_LARGE);
+            } else if !cx.feeds.has_room_for(cx.net, kind, topics.iter()) {
                 return fail("ERR this server has no room for more subscriptions");
             }
         }
@@ -224,24 +227,48 @@ impl Connection {
     }
 }
 
-/// `PUBSUB`, which speaks only of this server's clients.
-pub fn describe_topics(cx: &Context, verb: &[u8], args: &Words) -> Outcome<Value> {
-    let verb = verb.to_ascii_lowercase();
-    let topics =
-        cx.feeds.topics.all(if verb.starts_with(b"shard") { Kind::Shard } else { Kind::Channel });
-    let count = |topic: &[u8]| Value::Integer(topics.get(topic).map_or(0, |it| it.len() as i64));
-    Ok(match (&verb[..], args) {
-        (b"channels" | b"shardchannels", [] | [_]) => {
-            let listed =
-                topics.keys().filter(|it| args.iter().all(|pattern| matches_pattern(pattern, it)));
-            Value::array(listed.cloned().map(Value::Bulk))
+impl Connection {
+    fn list_channels(&self, cx: &mut Context, kind: Kind, pattern: &[u8]) -> Outcome<Value> {
+        if pattern.len() > TOPIC_BYTES {
+            return fail(TOPIC_TOO_LARGE);
+        } else if !cx.feeds.listing.is_open(&mut cx.net.clock) {
+            return self.await_turn(cx);
         }
-        (b"numsub" | b"shardnumsub", _) => {
-            Value::array(args.iter().flat_map(|it| [bulk(it), count(it)]))
+        let (mut work, mut listed) = (Work::up_to(MOST_STEPS), Vec::new());
+        let outcome = cx.feeds.topics.all(kind).keys().try_for_each(|it| {
+            work.matches(pattern, it).map(|fits| listed.extend(fits.then(|| it.clone())))
+        });
+        let reply_steps = listed.iter().map(|it| STEPS_PER_ITEM + it.len()).sum::<usize>();
+        cx.feeds.listing.pay(&cx.net.clock, work.steps + reply_steps);
+        match outcome {
+            Some(()) => Ok(Value::array(listed.into_iter().map(Value::Bulk))),
+            None => fail("ERR request takes too long: use a simpler pattern"),
         }
-        (b"numpat", []) => Value::Integer(cx.feeds.topics.all(Kind::Pattern).len() as i64),
-        _ => return fail("ERR syntax error"),
-    })
+    }
+
+    /// `PUBSUB`, which speaks only of this server's clients.
+    pub(super) fn describe_topics(
+        &self,
+        cx: &mut Context,
+        verb: &[u8],
+        args: &Words,
+    ) -> Outcome<Value> {
+        let verb = verb.to_ascii_lowercase();
+        let kind = if verb.starts_with(b"shard") { Kind::Shard } else { Kind::Channel };
+        let topics = cx.feeds.topics.all(kind);
+        let count =
+            |topic: &[u8]| Value::Integer(topics.get(topic).map_or(0, |it| it.len() as i64));
+        Ok(match (&verb[..], args) {
+            (b"channels" | b"shardchannels", [] | [_]) => {
+                self.list_channels(cx, kind, args.first().copied().unwrap_or(b"*"))?
+            }
+            (b"numsub" | b"shardnumsub", _) => {
+                Value::array(args.iter().flat_map(|it| [bulk(it), count(it)]))
+            }
+            (b"numpat", []) => Value::Integer(cx.feeds.topics.all(Kind::Pattern).len() as i64),
+            _ => return fail("ERR syntax error"),
+        })
+    }
 }
 
 impl Tracking {
@@ -369,7 +396,7 @@ impl Connection {
         if new.mode == Mode::Broadcast {
             let is_new = |prefix: &&Bytes| old.iter().all(|it| !it.prefixes.contains(prefix));
             if self.listening.awaited_version.is_none()
-                && !cx.feeds.has_room_for(new.prefixes.iter().filter(is_new))
+                && !cx.feeds.has_room_for(cx.net, Kind::Pattern, new.prefixes.iter().filter(is_new))
             {
                 return fail("ERR this server has no room for more prefixes");
             }
@@ -429,7 +456,7 @@ impl Connection {
                 self.push_values([Value::bulk("tracking-redir-broken"), Value::Integer(to as i64)])
             }
             (Push::Close | Push::RedirectBroken(_), _) => self.stage = Stage::Finishing,
-            (Push::Message(words), _) => self.push_array(|_, out| encode_command(words, out)),
+            (Push::Message(words, last), _) => self.push_message(words, last),
             (Push::Invalidate(keys), Some(None)) => self.invalidate(keys),
             (Push::Invalidate(keys), Some(Some(to))) => self.outbox.push_redirect(to, keys.into()),
         }
@@ -452,6 +479,16 @@ impl Connection {
 
     fn push_values(&mut self, values: impl IntoIterator<Item = Value>) {
         self.push_array(|protocol, out| Value::array(values).encode(protocol, out));
+    }
+
+    fn push_message(&mut self, words: &Words, last: &Bytes) {
+        self.push_array(|protocol, out| {
+            let _ = write!(out, "*{}\r\n", words.len() + 1);
+            words.iter().for_each(|word| bulk(word).encode(protocol, out));
+            let _ = write!(out, "${}\r\n", last.len());
+        });
+        self.outbox.push(last);
+        self.outbox.push(b"\r\n");
     }
 
     /// In RESP3 a push is an array with another first byte.

@@ -3,14 +3,15 @@
 use std::fmt::Write;
 use std::sync::LazyLock;
 
-use viewsync_engine::{COMMANDS, matches_pattern};
+use viewsync_engine::COMMANDS;
 use viewsync_replica::{Route, Stage};
 use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
 
-use super::listening::describe_topics;
 use super::{Connection, Context, Outcome, Words, fail, number};
 use crate::feed::{EventFilter, Feeds, Kind};
+use crate::limits::MODEST_BYTES;
 use crate::net::{GroupId, Net};
+use crate::work::{MOST_STEPS, Work};
 
 /// Each has its name, its arity as Redis counts it, its syntax and its summary.
 const OWN: &[(&str, i64, &str, &str)] = &[
@@ -108,7 +109,7 @@ impl Connection {
             "resume" => return self.order(cx, "RESUME", words),
             "halt" => return self.order(cx, "HALT", words),
             "refill" => self.refill(cx, args)?,
-            "pubsub" => describe_topics(cx, args[0], &args[1..])?,
+            "pubsub" => self.describe_topics(cx, args[0], &args[1..])?,
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
             "info" => Value::bulk(info(cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown)),
             "config" => config(cx.feeds, args[0], &args[1..])?,
@@ -173,8 +174,13 @@ fn copies_in(net: &Net, id: GroupId) -> Option<i64> {
 fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {
     match (&verb.to_ascii_lowercase()[..], args) {
         (b"get", [_, ..]) => {
-            let is_asked = |name: &str| {
-                args.iter().any(|it| matches_pattern(&it.to_ascii_lowercase(), name.as_bytes()))
+            if args.iter().map(|it| it.len() + 1).sum::<usize>() > MODEST_BYTES {
+                return fail("ERR the patterns of CONFIG GET are larger than 16 KiB");
+            }
+            let mut work = Work::up_to(MOST_STEPS);
+            let mut is_asked = |name: &str| {
+                args.iter()
+                    .any(|it| work.matches(&it.to_ascii_lowercase(), name.as_bytes()) == Some(true))
             };
             let fixed = SETTINGS.into_iter().map(|(name, value)| (name, Value::bulk(value)));
             let all =

@@ -1,0 +1,64 @@
+//! Bounds the time that a router spends on its clients' patterns and messages. While it works, its server is silent.
+
+use std::time::Duration;
+
+use viewsync_engine::matches_pattern;
+use viewsync_proto::Time;
+
+use crate::timing::Clock;
+
+/// A step is one comparison of a pattern's byte. It takes a few nanoseconds, so the rest of this is left for others.
+const NANOSECONDS_PER_STEP: u64 = 8;
+const BURST: Duration = Duration::from_millis(20);
+/// The most for one message, one command or one reply to a follower.
+pub const MOST_STEPS: usize = 8 << 20;
+/// Beyond the most, a pattern still gets this many, so that a plain one does not suffer for a costly one.
+const SPARE_STEPS: usize = 128;
+/// To come to a pattern, an event or a client.
+pub const STEPS_PER_ITEM: usize = 20;
+
+/// The steps of one task.
+pub struct Work {
+    pub steps: usize,
+    most: usize,
+}
+
+impl Work {
+    pub fn up_to(most: usize) -> Work {
+        Work { steps: 0, most }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.steps >= self.most
+    }
+
+    /// `None` if that takes too long to tell.
+    pub fn matches(&mut self, pattern: &[u8], name: &[u8]) -> Option<bool> {
+        let allowed = self.most.saturating_sub(self.steps).max(SPARE_STEPS);
+        let mut left = allowed;
+        let is_match = matches_pattern(pattern, name, &mut left);
+        self.steps += STEPS_PER_ITEM + allowed - left;
+        is_match
+    }
+}
+
+/// One kind of task's share of the whole server's time.
+#[derive(Default)]
+pub struct Ration {
+    paid_at: Time,
+    /// What is owed beyond that, which is less than its microsecond.
+    nanoseconds: u64,
+}
+
+impl Ration {
+    /// If not, the router is polled when it is.
+    pub fn is_open(&self, clock: &mut Clock) -> bool {
+        clock.has_reached(self.paid_at - BURST)
+    }
+
+    pub fn pay(&mut self, clock: &Clock, steps: usize) {
+        let owed = self.nanoseconds + steps as u64 * NANOSECONDS_PER_STEP;
+        self.nanoseconds = owed % 1000;
+        self.paid_at = self.paid_at.max(clock.running) + Duration::from_micros(owed / 1000);
+    }
+}
