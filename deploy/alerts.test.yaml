@@ -51,6 +51,16 @@ tests:
       - { expr: *firing, eval_time: 70m }
       - { expr: *firing, eval_time: 85m, exp_samples: *loss }
 
+  - name: a loss is reported in a group that has only just been seen
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_epoch{instance="a", group="g"}', values: 1x2 2x40 }
+      - { series: 'viewsync_group_may_have_lost{instance="a", group="g"}', values: 0x2 1x40 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 2m }
+      - { expr: *firing, eval_time: 5m, exp_samples: *loss }
+      - { expr: *firing, eval_time: 30m }
+
   - name: housekeeping
     interval: 1m
     input_series:

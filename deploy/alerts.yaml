@@ -105,11 +105,14 @@ groups:
 
       - alert: ViewsyncFormedAnewWithLoss
         # Fires for a while after each such epoch begins, though the gauge stays up throughout it.
+        # With no earlier sample to compare, the epoch counts as new.
         expr: |
           max by (group) (viewsync_group_epoch and viewsync_group_may_have_lost == 1)
           > max by (group) (max_over_time(viewsync_group_epoch[1d] offset 15m))
           or max by (group) (viewsync_group_may_have_lost)
           > max by (group) (max_over_time(viewsync_group_may_have_lost[1h] offset 15m))
+          or max by (group) (viewsync_group_may_have_lost) == 1
+          unless max by (group) (max_over_time(viewsync_group_may_have_lost[1d] offset 15m))
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.group }} was formed anew, and may have lost stable messages"

@@ -1,6 +1,6 @@
 # The seat cache, as one durable group of three pods. See docs/operations.md.
 # Clients name cache-0.cache, cache-1.cache and cache-2.cache, port 6379, as their Sentinels for `seats`, with TLS
-# and client.token. Replace the image, save the fleet file below as
+# and client.token. Needs Kubernetes 1.29 or later. Replace the image, save the fleet file below as
 # fleet/fleet.toml, and then:
 #
 #   viewsync certs --fleet fleet/fleet.toml
@@ -9,7 +9,7 @@
 #   kubectl create secret generic cache-token --from-file=token
 #   kubectl apply -f kubernetes-cache.yaml
 #
-# After a change to the pods, apply it again and run `./rollout cache`.
+# After a change to the pods, apply it again and run `./rollout cache`. To renew certificates, only update their Secret.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -87,6 +87,8 @@ spec:
   template:
     metadata:
       labels: { app: cache }
+      # The cluster autoscaler would kill a server ten minutes into its stop, whatever the grace period below.
+      annotations: { cluster-autoscaler.kubernetes.io/safe-to-evict: "false" }
     spec:
       # A server exits as soon as it has saved its state. One that cannot may hold the last copy, and waits:
       # this is your time to make room on its disk.
@@ -110,6 +112,47 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: { app: cache }
+      initContainers:
+        # Gives the server its own key alone, so that it cannot vote as another, and follows the Secret when that
+        # is renewed. A subPath would not do, since Kubernetes empties it at the Secret's first change.
+        - name: certs
+          image: viewsync:0.2.0
+          restartPolicy: Always
+          workingDir: /etc/viewsync/certs
+          command:
+            - bash
+            - -ec
+            - |
+              trap 'exit 0' TERM
+              own=../all-certs/$POD_NAME
+              # The files change together, through the link `current`. A copy that the kubelet disturbs is made again.
+              ln -sf current/ca.pem "current/$POD_NAME".{pem,key} .
+              while true; do
+                if ! diff -r "$own" current &>/dev/null; then
+                  copy=$(mktemp -d copy-XXXXXX)
+                  cp -L "$own"/* "$copy" && diff -qr "$own" "$copy" && ln -sfn "$copy" next && mv -T next current
+                  find . -maxdepth 1 -name 'copy-*' ! -name "$(readlink current)" -exec rm -r {} +
+                fi
+                sleep 1
+              done
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: { fieldPath: metadata.name }
+          startupProbe:
+            exec: { command: [test, -e, /etc/viewsync/certs/ca.pem] }
+            periodSeconds: 1
+            failureThreshold: 60
+          resources:
+            requests: { cpu: 10m, memory: 32Mi }
+            limits: { memory: 32Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: all-certs, mountPath: /etc/viewsync/all-certs }
+            - { name: certs, mountPath: /etc/viewsync/certs }
       containers:
         - name: viewsync
           image: viewsync:0.2.0 # from deploy/Dockerfile
@@ -149,9 +192,7 @@ spec:
           volumeMounts:
             - { name: fleet, mountPath: /etc/viewsync/fleet }
             - { name: token, mountPath: /etc/viewsync/token }
-            # Each pod sees its own key alone, so that it cannot vote as another. Kubernetes does
-            # not refresh such a mount: renew certificates with `kubectl rollout restart` and ./rollout.
-            - { name: certs, mountPath: /etc/viewsync/certs, subPathExpr: $(POD_NAME) }
+            - { name: certs, mountPath: /etc/viewsync/certs, readOnly: true }
             - { name: data, mountPath: /var/lib/viewsync }
       volumes:
         - name: fleet
@@ -159,6 +200,8 @@ spec:
         - name: token
           secret: { secretName: cache-token }
         - name: certs
+          emptyDir: { medium: Memory }
+        - name: all-certs
           secret:
             secretName: cache-certs
             items:

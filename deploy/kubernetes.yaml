@@ -8,7 +8,7 @@
 #   kubectl create secret generic seats-token --from-file=token
 #   kubectl apply -f kubernetes.yaml
 #
-# After a change to the pods, apply it again and run `./rollout seats`.
+# After a change to the pods, apply it again and run `./rollout seats`. To renew certificates, only update their Secret.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -83,6 +83,8 @@ spec:
   template:
     metadata:
       labels: { app: seats }
+      # The cluster autoscaler would kill a server ten minutes into its stop, whatever the grace period below.
+      annotations: { cluster-autoscaler.kubernetes.io/safe-to-evict: "false" }
     spec:
       # A server exits as soon as it has saved its state. One that cannot may hold the last copy, and waits:
       # this is your time to make room on its disk. Your application must exit on SIGTERM, or it uses all of it.
@@ -109,6 +111,46 @@ spec:
           # Request all that it uses. A node that is short of memory evicts pods that use more, despite the budget.
           resources:
             requests: { memory: 512Mi }
+        # Gives the server its own key alone, so that it cannot vote as another, and follows the Secret when that
+        # is renewed. A subPath would not do, since Kubernetes empties it at the Secret's first change.
+        - name: certs
+          image: viewsync:0.2.0
+          restartPolicy: Always
+          workingDir: /etc/viewsync/certs
+          command:
+            - bash
+            - -ec
+            - |
+              trap 'exit 0' TERM
+              own=../all-certs/$POD_NAME
+              # The files change together, through the link `current`. A copy that the kubelet disturbs is made again.
+              ln -sf current/ca.pem "current/$POD_NAME".{pem,key} .
+              while true; do
+                if ! diff -r "$own" current &>/dev/null; then
+                  copy=$(mktemp -d copy-XXXXXX)
+                  cp -L "$own"/* "$copy" && diff -qr "$own" "$copy" && ln -sfn "$copy" next && mv -T next current
+                  find . -maxdepth 1 -name 'copy-*' ! -name "$(readlink current)" -exec rm -r {} +
+                fi
+                sleep 1
+              done
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: { fieldPath: metadata.name }
+          startupProbe:
+            exec: { command: [test, -e, /etc/viewsync/certs/ca.pem] }
+            periodSeconds: 1
+            failureThreshold: 60
+          resources:
+            requests: { cpu: 10m, memory: 32Mi }
+            limits: { memory: 32Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: all-certs, mountPath: /etc/viewsync/all-certs }
+            - { name: certs, mountPath: /etc/viewsync/certs }
       containers:
         - name: viewsync
           image: viewsync:0.2.0 # from deploy/Dockerfile
@@ -148,9 +190,7 @@ spec:
           volumeMounts:
             - { name: fleet, mountPath: /etc/viewsync/fleet }
             - { name: token, mountPath: /etc/viewsync/token }
-            # Each pod sees its own key alone, so that it cannot vote as another. Kubernetes does
-            # not refresh such a mount: renew certificates with `kubectl rollout restart` and ./rollout.
-            - { name: certs, mountPath: /etc/viewsync/certs, subPathExpr: $(POD_NAME) }
+            - { name: certs, mountPath: /etc/viewsync/certs, readOnly: true }
             - { name: data, mountPath: /var/lib/viewsync }
       volumes:
         - name: fleet
@@ -158,6 +198,8 @@ spec:
         - name: token
           secret: { secretName: seats-token }
         - name: certs
+          emptyDir: { medium: Memory }
+        - name: all-certs
           secret:
             secretName: seats-certs
             items:

@@ -19,7 +19,32 @@ for unit in viewsync viewsync-cache; do
     # It only warns of a misspelt setting, so any output about the unit is a failure.
     complaints=$(systemd-analyze verify "$work/$unit.service" 2>&1) || fail "$complaints"
     ! grep viewsync <<<"$complaints" || fail "systemd-analyze has complaints"
+    command=$(sed -n '/^ExecStart=/{s///; s|/usr/local/bin/[a-z-]*|echo|; s/\$\$/$/g; p}' "deploy/$unit.service")
+    [[ $(sh -c "$command") == "serve --name $(hostname -s) "* ]] || fail "$unit does not take the host's present name"
+    [[ $(VIEWSYNC_NAME=other sh -c "$command") == "serve --name other "* ]] || fail "$unit ignores VIEWSYNC_NAME"
 done
+
+echo "== a rollout evicts nothing without a budget, or beside a dead node's pod that still counts as ready"
+mkdir "$work/stand-in"
+install /dev/stdin "$work/stand-in/kubectl" <<'END'
+#!/usr/bin/env bash
+case $* in
+    *metadata.generation*) mkdir "$RUN/asked" 2>/dev/null && echo 2,2,new,3,2,3 ;; # A second pass ends the rollout.
+    "get pods"*) echo cache-0,uid ;;
+    "get poddisruptionbudget"*) echo "$COVERED" ;;
+    "exec $DEAD "*) exit 1 ;;
+    create*) touch "$RUN/evicted" ;;
+esac
+END
+# evicts COVERED_PODS DEAD_POD
+evicts() {
+    run=$(mktemp -d -p "$work")
+    RUN=$run COVERED=$1 DEAD=$2 PATH=$work/stand-in:$PATH KUBECONFIG=/dev/null deploy/rollout cache || true
+    [ -e "$run/evicted" ]
+}
+evicts 3 none || fail "it does not evict a healthy group's pod"
+! evicts "" none || fail "it evicts with no budget"
+! evicts 3 cache-2 || fail "it evicts beside a dead node"
 
 echo "== Kubernetes manifests, and the fleet files in them"
 # check_manifest FILE DIRECTORY

@@ -13,9 +13,19 @@ package=$(deploy/build-deb)
 dpkg-deb --extract "$package" "$elsewhere"
 cd "$elsewhere"
 for unit in usr/lib/systemd/system/viewsync{,-cache}.service; do
-  program=$(sed -n 's/^ExecStart=\([^ ]*\).*/\1/p' "$unit")
+  program=$(sed -n 's/^ExecStart=.*exec \([^ ]*\).*/\1/p' "$unit")
   ".$program" --version
 done
+# Neither an upgrade nor needrestart stops a server, but removal does.
+perl -e 'do "./etc/needrestart/conf.d/viewsync.conf"; %rule = %{$nrconf{override_rc}};
+  for $unit (@ARGV) { grep { $unit =~ $_ && !$rule{$_} } keys %rule or die $unit }' viewsync{,-cache}.service
+dpkg-deb --control "$package" control
+mkdir stand-in && printf '#!/bin/sh\necho "$@"\n' | install /dev/stdin stand-in/systemctl
+unshare --map-root-user --mount bash -euc '
+  mount -t tmpfs none /run && mkdir -p /run/systemd/system
+  PATH=$PWD/stand-in
+  [ -z "$(control/prerm upgrade 9)" ]
+  [ "$(control/prerm remove)" = "disable --now viewsync.service viewsync-cache.service" ]'
 unshare --map-root-user --net --pid --fork --mount-proc timeout 60 bash -euc '
   ip link set lo up
   usr/bin/viewsync-cache dev --servers 3 --port 7100 &
