@@ -8,6 +8,7 @@ import argparse
 import sys
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import redis
 
@@ -41,26 +42,34 @@ class Checkout:
             raise ValueError("a hold must last a millisecond or more")
         sources = {step: Path(__file__).with_name(f"{step}.lua").read_text() for step in STEPS}
         self.scripts = {step: cache.register_script(source) for step, source in sources.items()}
-        self.hold_ms = hold_ms
+        self.cache, self.hold_ms = cache, hold_ms
+
+    def _run(self, step: str, keys: list[str], args: list[str | int]) -> Any:
+        """redis-py would answer NOSCRIPT with SCRIPT LOAD, which a full cache refuses. EVAL needs no room."""
+        script = self.scripts[step]
+        try:
+            return self.cache.evalsha(script.sha, len(keys), *keys, *args)
+        except redis.exceptions.NoScriptError:
+            return self.cache.eval(script.script, len(keys), *keys, *args)
 
     def hold(self, basket: Basket) -> str:
         """Returns "held", or "taken" if any of the seats is, or if the basket is over."""
         answer: int | str = 0
         while isinstance(answer, int):  # the number of the attempt to make
-            answer = self.scripts["hold"](basket.seat_keys(), [basket.name, self.hold_ms, answer])
+            answer = self._run("hold", basket.seat_keys(), [basket.name, self.hold_ms, answer])
         return answer
 
     def extend(self, basket: Basket) -> str:
         """Starts the hold's time again. Returns "held" or "lapsed"."""
-        return self.scripts["extend"](basket.seat_keys(), [basket.name, self.hold_ms])
+        return self._run("extend", basket.seat_keys(), [basket.name, self.hold_ms])
 
     def release(self, basket: Basket) -> int:
         """Returns how many seats were freed, which is none once they have lapsed or been bought."""
-        return self.scripts["release"](basket.seat_keys(), [basket.name])
+        return self._run("release", basket.seat_keys(), [basket.name])
 
     def buy(self, basket: Basket) -> str:
         """Returns "bought" or "lapsed", and either is final."""
-        return self.scripts["buy"]([basket.key("order", basket.name), *basket.seat_keys()], [basket.name])
+        return self._run("buy", [basket.key("order", basket.name), *basket.seat_keys()], [basket.name])
 
 
 def main() -> int | str:

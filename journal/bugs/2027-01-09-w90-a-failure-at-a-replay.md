@@ -6,6 +6,6 @@
 
 **Fix.** By [the rule for doubts](../2027-01-09-replicas-in-doubt.md), the log has a note of each such rejection, and a founder in doubt passes on its log. The first attempt did only the second, and failed: a lone founder agreed with itself.
 
-**Test.** `tests/bugs/clients/a-failure-at-a-replay-loses-a-confirmed-sale` (also with `WAY=all`), `one-local-error-in-a-replay-loses-a-sale-at-every-replica`, and a test with real sidecars in each language.
+**Test.** `tests/bugs/clients/a-failure-at-a-replay-loses-a-confirmed-sale` (also with `WAY=all`), and a test with real sidecars in each language. `one-local-error-in-a-replay-loses-a-sale-at-every-replica` passed without the fix too, in one run.
 
 **Cost.** A group that stops wholly between such an error and its note is halted. So is one whose log from 0.2.0 has a command that panics.

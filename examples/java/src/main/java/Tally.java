@@ -30,14 +30,18 @@ public final class Tally {
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ConnectionPool pool;
+  // Counts can wait for a snapshot, so they must not be able to take its connection.
+  private final ConnectionPool snapshotPool;
   private final SortedMap<String, Long> counts = new TreeMap<>();
   private boolean inPrimary;
 
   private Tally(int port) {
     // No timeout: NEXT waits until there is something to say.
     var config = DefaultJedisClientConfig.builder().socketTimeoutMillis(0).build();
-    pool = new ConnectionPool(new HostAndPort("127.0.0.1", port), config);
+    var address = new HostAndPort("127.0.0.1", port);
+    pool = new ConnectionPool(address, config);
     pool.setMaxTotal(64);
+    snapshotPool = new ConnectionPool(address, config);
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -111,7 +115,7 @@ public final class Tally {
   }
 
   private void give(Object snapshot, List<String> parts) {
-    try (Connection connection = pool.getResource()) {
+    try (Connection connection = snapshotPool.getResource()) {
       parts.forEach(part -> call(connection, "SNAPSHOT", snapshot, "PART", part));
       call(connection, "SNAPSHOT", snapshot, "END", parts.size());
     } catch (JedisDataException error) {
