@@ -14,4 +14,6 @@ The rule now asks for evidence. A doubt ends only when a right copy has a record
 
 A `PermissionError` with no `errno` needs no note, since only the application raises one.
 
-Two gaps remain, by reading. The same error with the same text at every member is taken to have struck at the same step, unless it is a `MemoryError`. And if the only member that applied a command answers and dies in the moment before the others ask, they reject it.
+One gap remains, by reading. The same error with the same text at every member is taken to have struck at the same step, unless it is a `MemoryError`.
+
+A second gap was left as too narrow to hit, and a model tester hit it at the first try (W95).

@@ -122,6 +122,9 @@ func (r *Replica[State, Command, Result]) hear(sent message, told *answer) {
 	if sent.Failed != nil {
 		r.loss = ""
 	}
+	if sent.Yields != "" {
+		r.witnesses = slices.DeleteFunc(r.witnesses, func(member any) bool { return member == sent.Yields })
+	}
 	isHalted := l.Halted || l.hasOldDoubts()
 	if sent.Client == r.client {
 		if _, isOpen := r.open[sent.Number]; isOpen {

@@ -130,7 +130,7 @@ func rightFailure(judges []reply, position uint64) (right string) {
 	return right
 }
 
-// loss gives the first failure, if any, of a command whose outcome at the time no member saw.
+// loss gives the first failure, if any, of a command whose outcome may be known only to a member that has gone.
 func (l *ledger) loss(found verdict, heard []reply) string {
 	for _, position := range found.shared {
 		saw := func(it reply) bool { return !it.isSilent && it.Inherited < position }

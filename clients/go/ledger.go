@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -20,7 +21,7 @@ const (
 	mostFailures = 1024
 	unreadable   = "it cannot read a command that another replica sent"
 	deliberate   = "apply itself raised"
-	ownCopy      = " (only in copy "
+	stateLeft    = ", which left the state "
 )
 
 // With neither a command nor an epoch to resume, a message only takes a place in the order, for a read or a review.
@@ -40,8 +41,10 @@ type message struct {
 	Review bool `json:"review,omitempty"`
 	// A note for the log: these commands failed at every member, with errors of these digests.
 	Failed map[uint64]string `json:"failed,omitempty"`
-	// They may have been answered before a recovery.
+	// They may have been answered by a member that has gone.
 	Halts bool `json:"halts,omitempty"`
+	// This member is going to replace its copy, so its going hides nothing.
+	Yields string `json:"yields,omitempty"`
 }
 
 // A read despite a halt shows whatever this copy holds.
@@ -77,7 +80,7 @@ type ledger struct {
 	Failures map[uint64]string `json:"failures"`
 	// The doubts that a note has named.
 	Noted []uint64 `json:"noted,omitempty"`
-	// How many commands this copy had when it last came into a view from outside.
+	// How many commands this copy had when it last came into a view, or lost a member.
 	Inherited uint64 `json:"inherited"`
 	// Why this copy is known to lack a command.
 	Differs string `json:"differs"`
@@ -175,7 +178,7 @@ func (l *ledger) trusted() uint64 {
 
 func (l *ledger) hasOldDoubts() bool { return l.trusted() < l.Inherited }
 
-// mayBeLost says whether a command that fails at every member now may have succeeded when it was sent.
+// mayBeLost says whether a command that fails at every member now may have succeeded at one that has gone.
 func (l *ledger) mayBeLost(position uint64) bool {
 	return position <= l.Inherited && !slices.Contains(l.Noted, position) && !strings.HasPrefix(l.Doubts[position], deliberate)
 }
@@ -200,6 +203,8 @@ func (l *ledger) takeNote(note message) {
 	for position, failure := range note.Failed {
 		if l.Doubts[position] != "" && l.errorAt(position) == failure && !slices.Contains(l.Noted, position) {
 			l.Noted = append(l.Noted, position)
+		} else if l.failure(position) == "" && l.forgotten() < position && position <= l.Commands {
+			l.Doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
 		}
 	}
 	if note.Halts {
@@ -207,8 +212,16 @@ func (l *ledger) takeNote(note message) {
 	}
 }
 
+// Failures before this position may have been dropped.
+func (l *ledger) forgotten() uint64 {
+	if len(l.Failures) < mostFailures {
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Keys(l.Failures)))
+}
+
 func (l *ledger) errorAt(position uint64) string {
-	why, _, _ := strings.Cut(l.Doubts[position], ownCopy)
+	why, _, _ := strings.Cut(l.Doubts[position], stateLeft)
 	return digest(why)
 }
 
@@ -225,13 +238,15 @@ func (l *ledger) settle(position uint64) {
 	l.Failures[position] = l.failure(position)
 	delete(l.Doubts, position)
 	if l.forgetNote(position); len(l.Failures) > mostFailures {
-		delete(l.Failures, slices.Min(slices.Collect(maps.Keys(l.Failures))))
+		delete(l.Failures, l.forgotten())
 	}
 }
+
+var address = regexp.MustCompile("0x[0-9a-f]{6,}")
 
 func digest(why string) string {
 	if strings.HasPrefix(why, unreadable) {
 		return "unread"
 	}
-	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(why)))
+	return fmt.Sprintf("%.8x", sha256.Sum256(address.ReplaceAll([]byte(why), nil)))
 }

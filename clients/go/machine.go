@@ -100,25 +100,27 @@ func (m *machine[State, Command, Result]) capture() func() ([]byte, error) {
 		return checked
 	}
 	data, err := checked()
-	if errors.Is(err, errChanged) && m.becomePlain() == nil {
-		// The group may have no other copy. Any other will replace this one, and if there is none, it is halted.
-		slog.Error("viewsync: a group that starts from this snapshot will be halted", "error", err)
-		m.Ledger.distrust(err)
-		return m.captureState()
+	if err != nil && m.Ledger.Differs == "" {
+		data, err = m.lastResort(err)
 	}
 	return func() ([]byte, error) { return data, err }
 }
 
-func (m *machine[State, Command, Result]) becomePlain() error {
+// The group may have no other copy. Any other will replace this one, and if there is none, it is halted.
+func (m *machine[State, Command, Result]) lastResort(why error) ([]byte, error) {
 	plain, err := plainCopy(&m.State)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	state, err := decode[State](plain.State, plain.Patch)
-	if err == nil {
-		m.State = state
+	state, err := decode[State](plain.State, cmp.Or(plain.Patch, &patch{}))
+	if err != nil {
+		return nil, err
 	}
-	return err
+	slog.Error("viewsync: a group that starts from this snapshot will be halted", "error", why)
+	m.Ledger.distrust(why)
+	m.State, plain.Ledger = state, new(*m.Ledger)
+	plain.Ledger.Format = secondFormat
+	return encode(plain)
 }
 
 func (m *machine[State, Command, Result]) captureState() func() ([]byte, error) {
@@ -147,12 +149,6 @@ func (m *machine[State, Command, Result]) captureState() func() ([]byte, error) 
 }
 
 func (m *machine[State, Command, Result]) restore(data []byte) error {
-	err := m.load(data)
-	m.source = &source{Snapshot: data}
-	return err
-}
-
-func (m *machine[State, Command, Result]) load(data []byte) error {
 	read := snapshot{Ledger: &ledger{Failures: map[uint64]string{}}}
 	l := read.Ledger
 	if err := json.Unmarshal(data, &read); err != nil {
@@ -162,13 +158,14 @@ func (m *machine[State, Command, Result]) load(data []byte) error {
 	} else if read.Source != nil {
 		return m.replay(read.Source)
 	}
-	state, err := decode[State](read.State, read.Patch)
+	state, err := decode[State](read.State, cmp.Or(read.Patch, &patch{}))
 	if err != nil {
 		return err
 	}
 	if l.Format = format; l.Doubts == nil {
 		l.History, l.Doubts = l.Epoch, map[uint64]string{}
 	}
+	m.source = &source{Snapshot: data}
 	m.Ledger, m.State, m.repairSeen = l, state, cmp.Or(m.repairSeen, l.Repair)
 	return nil
 }
@@ -176,7 +173,7 @@ func (m *machine[State, Command, Result]) load(data []byte) error {
 func (m *machine[State, Command, Result]) replay(from *source) error {
 	err := m.reset()
 	if err == nil && len(from.Snapshot) > 0 {
-		err = m.load(from.Snapshot)
+		err = m.restore(from.Snapshot)
 	}
 	if err == nil {
 		for _, it := range from.Steps {
@@ -186,12 +183,13 @@ func (m *machine[State, Command, Result]) replay(from *source) error {
 				m.deliver(it.Message)
 			}
 		}
+		m.source = from
 	}
 	return err
 }
 
-func (m *machine[State, Command, Result]) enter(epoch, origin string) {
-	if !m.isInView {
+func (m *machine[State, Command, Result]) enter(epoch, origin string, hasLostAMember bool) {
+	if hasLostAMember || !m.isInView {
 		m.isInView, m.Ledger.Inherited = true, m.Ledger.Commands
 	}
 	if m.source != nil && epoch != m.Ledger.Epoch {

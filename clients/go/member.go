@@ -23,7 +23,10 @@ const (
 	rejoinAfter     = 100 * time.Millisecond
 )
 
-var errLeft = errors.New("it has left the group")
+var (
+	errLeft     = errors.New("it has left the group")
+	errReplaced = errors.New("it takes another replica's state")
+)
 
 // A membership lasts from one JOIN until its connection ends.
 type membership struct {
@@ -47,7 +50,7 @@ func (r *Replica[State, Command, Result]) run() {
 	for r.closing.Err() == nil {
 		err := r.takePart()
 		r.change(func() {
-			if err != errLeft && r.view != "" {
+			if err != errLeft && !errors.Is(err, errReplaced) && r.view != "" {
 				r.unsaved = err
 			}
 			if (err.Error() != logged || r.view != "") && r.closing.Err() == nil {
@@ -135,7 +138,7 @@ func (r *Replica[State, Command, Result]) handleAll(ctx context.Context, m *memb
 		}
 	}
 	if m.replaceable == r.machine.Ledger {
-		return errors.New(cmp.Or(r.machine.Ledger.Differs, "a command failed at each member in another way"))
+		return fmt.Errorf("%w: %s", errReplaced, cmp.Or(r.machine.Ledger.Differs, "a command failed at each member in another way"))
 	} else if r.view != "" && len(r.machine.Ledger.Doubts) > 0 && !m.isSettling {
 		m.isSettling = true
 		go r.settleDoubts(ctx, m)
@@ -148,9 +151,12 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 	case "message", "replay":
 		r.hear(r.machine.deliver([]byte(fields[1].(string))))
 	case "view":
-		r.view, r.viewSize, r.viewProblem, r.unsaved = fields[0].(string), len(fields[3].([]any)), nil, nil
+		members := fields[3].([]any)
+		isGone := func(member any) bool { return !slices.Contains(members, member) }
+		r.view, r.viewProblem, r.unsaved = fields[0].(string), nil, nil
 		r.me, r.loss = fields[1].(string), ""
-		r.machine.enter(epochOf(r.view), fields[2].(string))
+		r.machine.enter(epochOf(r.view), fields[2].(string), slices.ContainsFunc(r.witnesses, isGone))
+		r.witnesses, r.viewSize = members, len(members)
 		if fields[4] != "total" {
 			r.viewProblem = fmt.Errorf(`the fleet file must say groups.%s.order = "total"`, r.group)
 		}
@@ -192,7 +198,7 @@ func (r *Replica[State, Command, Result]) capture(ctx context.Context) func() ([
 	return func() ([]byte, error) {
 		for {
 			r.lock.Lock()
-			isTrusted, changed := l.trusted() >= position || slices.Contains(l.Noted, l.trusted()+1), r.changed
+			isTrusted, changed := l.trusted() >= position || slices.Contains(l.Noted, l.trusted()+1) || r.loss != "", r.changed
 			isHopeless := l.Differs != "" || l != r.machine.Ledger || !r.machine.isInView
 			r.lock.Unlock()
 			if isTrusted {
@@ -266,14 +272,13 @@ func (r *Replica[State, Command, Result]) ask(ctx context.Context, m *membership
 		return false
 	}
 	var note []byte
+	var rejoins bool
 	judged := map[uint64]string{}
 	r.change(func() {
 		heard := replies(outcomes)
 		found := l.judge(asked, heard, members)
 		loss := l.loss(found, heard)
-		if l.mayRejoin(found, r.me, heard, members) {
-			m.replaceable = l
-		}
+		rejoins = l.mayRejoin(found, r.me, heard, members)
 		if loss != "" && !r.acceptsLoss {
 			if r.view == view {
 				r.loss = mayBeLost + loss
@@ -282,16 +287,26 @@ func (r *Replica[State, Command, Result]) ask(ctx context.Context, m *membership
 		} else if r.loss = ""; found.needsNote {
 			note, _ = encode(l.noteOf(found.shared, loss != ""))
 		}
+		if found.yielding != "" || slices.ContainsFunc(heard, func(it reply) bool { return it.Trusted > l.trusted() }) {
+			r.machine.source = nil // Its reader might fail anew, and never get a right copy.
+		}
+		if rejoins {
+			note, _ = encode(message{Client: "note", Yields: r.me})
+		}
+		if found.yielding != "" {
+			return
+		}
 		for _, position := range found.shared {
-			if found.yielding == "" {
-				judged[position] = l.Doubts[position]
-			}
+			judged[position] = l.Doubts[position]
 		}
 	})
 	if note != nil && m.asking.Do(ctx, "SEND", r.group, note, "VIEW", view).Err() != nil {
 		return false
 	}
 	r.change(func() {
+		if rejoins {
+			m.replaceable = l
+		}
 		for position, why := range judged {
 			if why != "" && l.Doubts[position] == why {
 				l.settle(position)

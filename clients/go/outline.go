@@ -76,6 +76,8 @@ type span struct {
 type holder struct {
 	at    *place
 	level int
+	// A slice's capacity beyond its length.
+	room int
 }
 
 type outline struct {
@@ -98,7 +100,7 @@ func outlineOf(root any) *outline {
 	links := 0
 	for _, memory := range slices.SortedFunc(maps.Keys(o.spans), func(a, b span) int { return cmp.Compare(a.start, b.start) }) {
 		if memory.start < end {
-			o.overlap = fmt.Errorf("a %v of %v points into another value: keep an index or a copy", memory.kind, memory.of)
+			o.overlap = fmt.Errorf("viewsync: a %v of %v points into another value: keep an index or a copy", memory.kind, memory.of)
 		}
 		if end = memory.start + memory.size; len(o.spans[memory]) > 1 {
 			links++
@@ -106,6 +108,7 @@ func outlineOf(root any) *outline {
 				p := it.at.within(&o.patch)
 				p.Links = append(p.Links, make([]int, max(0, it.level+1-len(p.Links)))...)
 				p.Links[it.level], p.Slice = links, memory.kind == reflect.Slice && it.level == 0
+				p.Room = max(p.Room, it.room)
 			}
 		}
 	}
@@ -113,25 +116,18 @@ func outlineOf(root any) *outline {
 	return o
 }
 
-// A copy can be read, but is not the same as the value.
-var errChanged = errors.New("viewsync: JSON would change a value")
+var errChanged = errors.New("viewsync: JSON would change a value: look for a key with a time that is not in UTC, " +
+	"a pointer to nil, or a MarshalJSON that leaves something out")
 
 // checkCopy makes sure that the data, with the outline's patch, gives back the value that was outlined.
 func checkCopy[T any](live *outline, data []byte) error {
-	copied, err := decode[T](data, nil)
-	if err != nil {
-		return err
-	}
-	err = cmp.Or(live.overlap, guarded(func() error {
-		if err := live.patch.apply(&copied); err != nil || outlineOf(&copied).sum == live.sum {
-			return err
+	return cmp.Or(live.overlap, guarded(func() error {
+		copied, err := decode[T](data, cmp.Or(live.patch, &patch{}))
+		if err == nil && outlineOf(&copied).sum != live.sum {
+			return errChanged
 		}
-		return errors.New("look for a key with a time that is not in UTC, a pointer to nil, or a MarshalJSON that leaves something out")
+		return err
 	}))
-	if err != nil {
-		return fmt.Errorf("%w: %w", errChanged, err)
-	}
-	return nil
 }
 
 func (o *outline) add(v reflect.Value, at *place, level, depth int) {
@@ -179,7 +175,11 @@ func (o *outline) add(v reflect.Value, at *place, level, depth int) {
 func (o *outline) note(v reflect.Value, at *place, level int) {
 	if size := sizeBehind(v); size > 0 {
 		memory := span{v.Pointer(), size, v.Kind(), v.Type().Elem()}
-		o.spans[memory] = append(o.spans[memory], holder{at, level})
+		own := holder{at: at, level: level}
+		if v.Kind() == reflect.Slice {
+			own.room = v.Cap() - v.Len()
+		}
+		o.spans[memory] = append(o.spans[memory], own)
 	}
 	switch kind := v.Kind(); {
 	case v.CanInt():
@@ -227,11 +227,13 @@ func (o *outline) noteBytes(v reflect.Value, at *place) {
 func (o *outline) noteTime(moment time.Time, at *place) {
 	name, offset := moment.Zone()
 	start, end := moment.ZoneBounds()
+	// An offset with no name is what JSON gives, unless it is this machine's. The reader then gets what it would from a command.
+	_, local := moment.Local().Zone()
 	if zone := moment.Location(); zone == time.Local {
 		at.within(&o.patch).Zone = "Local"
 	} else if !start.IsZero() || !end.IsZero() {
 		at.within(&o.patch).Zone = zone.String()
-	} else if zone != time.UTC {
+	} else if zone != time.UTC && (name != "" || offset == 0 || offset == local) {
 		at.within(&o.patch).OffsetName = &name
 	}
 	o.sum += mix(mix(at.hash, name), [4]int64{moment.Unix(), int64(moment.Nanosecond()), int64(offset), end.Unix()})

@@ -22,6 +22,8 @@ type patch struct {
 	// That is a Python object which cannot change, so it need not be shared here.
 	Frozen bool `json:"frozen,omitempty"`
 	Slice  bool `json:"slice,omitempty"`
+	// Its capacity beyond its length, which decides whether an append here shows in the other places.
+	Room int `json:"room,omitempty"`
 	// NaN or an infinity.
 	Number string `json:"number,omitempty"`
 	// A time's zone in the IANA database or "Local", or else the name of its fixed offset.
@@ -70,17 +72,60 @@ func putBackUnwritable(v reflect.Value, p *patch, _ int) error {
 	return nil
 }
 
+// Even an empty patch takes the spare capacity off slices, since the program may rely on one being full.
 func (p *patch) apply(root any) error {
 	if p == nil {
 		return nil
 	}
-	r := restorer{map[int]reflect.Value{}, map[string]*time.Location{}}
+	r := restorer{map[int]reflect.Value{}, map[string]*time.Location{}, map[int]int{}, map[*patch]bool{}}
+	r.survey(p)
+	clip(reflect.ValueOf(root).Elem())
 	return editor(r.putBack).edit(reflect.ValueOf(root).Elem(), p, 0)
 }
 
 type restorer struct {
 	shared map[int]reflect.Value
 	zones  map[string]*time.Location
+	// The most room that any holder of each shared slice has.
+	rooms   map[int]int
+	isOfKey map[*patch]bool
+}
+
+func (r restorer) survey(p *patch) {
+	for _, link := range p.Links {
+		r.rooms[link] = max(r.rooms[link], p.Room)
+	}
+	for _, inner := range p.Keys {
+		r.isOfKey[inner] = true
+	}
+	for _, inner := range p.Parts {
+		r.survey(inner)
+	}
+}
+
+func clip(v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		clip(v.Elem())
+	case reflect.Array, reflect.Slice:
+		if v.Kind() == reflect.Slice {
+			v.SetCap(v.Len())
+		}
+		for i := 0; i < v.Len() && !isBytes(v.Type()); i++ {
+			clip(v.Index(i))
+		}
+	case reflect.Struct:
+		for _, field := range fieldsOf(v.Type()) {
+			clip(v.Field(field.index))
+		}
+	case reflect.Map:
+		item := reflect.New(v.Type().Elem()).Elem()
+		for entry := v.MapRange(); entry.Next(); {
+			item.SetIterValue(entry)
+			clip(item)
+			v.SetMapIndex(entry.Key(), item)
+		}
+	}
 }
 
 func (r restorer) putBack(v reflect.Value, p *patch, level int) (err error) {
@@ -95,7 +140,13 @@ func (r restorer) putBack(v reflect.Value, p *patch, level int) (err error) {
 				return err
 			}
 		}
-		v.Set(reflect.ValueOf(v.Interface().(time.Time).In(r.zones[p.Zone])))
+		// Local is another zone on another machine, and JSON gives it to any time that has its offset.
+		moment := v.Interface().(time.Time)
+		if moved := moment.In(r.zones[p.Zone]); p.Zone != "Local" || moved.Format(time.RFC3339) == moment.Format(time.RFC3339) {
+			v.Set(reflect.ValueOf(moved))
+		} else if r.isOfKey[p] {
+			return fmt.Errorf("a snapshot has the key %v in another machine's local zone: give all replicas one TZ", moment)
+		}
 	case v.Kind() == reflect.Pointer && v.IsNil() && p.Number != "": // Python writes null for it.
 		v.Set(reflect.New(v.Type().Elem()))
 	case v.Kind() == reflect.Slice && p.Nil:
@@ -107,11 +158,17 @@ func (r restorer) putBack(v reflect.Value, p *patch, level int) (err error) {
 	}
 	if level < len(p.Links) && p.Links[level] != 0 && !p.Frozen && sizeBehind(v) > 0 {
 		if first, has := r.shared[p.Links[level]]; !has {
+			if v.Kind() == reflect.Slice {
+				v.Grow(r.rooms[p.Links[level]])
+			}
 			r.shared[p.Links[level]] = reflect.ValueOf(v.Interface())
 		} else if first.CanConvert(v.Type()) {
 			v.Set(first.Convert(v.Type()))
 		} else {
 			return fmt.Errorf("a snapshot has one object as both a %v and a %v", first.Type(), v.Type())
+		}
+		if v.Kind() == reflect.Slice {
+			v.SetCap(v.Len() + p.Room)
 		}
 	}
 	return putBackUnwritable(v, p, level)

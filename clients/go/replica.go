@@ -56,6 +56,8 @@ type Replica[State, Command, Result any] struct {
 	arriving []byte
 	view, me string
 	viewSize int
+	// The members whose word on a command may be needed.
+	witnesses []any
 	// Why it cannot send, if it cannot.
 	problem, viewProblem error
 	// What no member could restore, and so halts the group; and whether the application has begun to repair that.

@@ -151,6 +151,22 @@ func TestWhatJSONLosesComesBackAndStaysAtTheDonor(t *testing.T) {
 	}
 }
 
+func TestASliceHasRoomOnlyIfItIsSharedAndHadRoom(t *testing.T) {
+	roomy := make([]int, 3, 9)
+	got, err := copyOf(t, map[string][]int{"alone": {1, 2, 3}, "full": roomy[:3:3], "roomy": roomy})
+	if err != nil || cap(got["alone"]) != 3 || cap(got["full"]) != 3 || cap(got["roomy"]) != 9 || &got["full"][0] != &got["roomy"][0] {
+		t.Fatal(got, err)
+	}
+}
+
+func TestAKeyInAnotherMachinesLocalZoneIsRefused(t *testing.T) {
+	const key = `"2027-02-01T20:00:00+01:07"`
+	data := `{"ledger":{"format":1},"state":{` + key + `:1},"patch":{"keys":{` + key + `:{"zone":"Local"}}}}`
+	if err := machineOf[map[time.Time]int](t).restore([]byte(data)); !strings.Contains(fmt.Sprint(err), "one TZ") {
+		t.Fatal(err)
+	}
+}
+
 func TestTheInitialStateSharesNothing(t *testing.T) {
 	m, row := machineOf[[][]string](t), []string{""}
 	expect(t, m.start([][]string{row, row}), nil)

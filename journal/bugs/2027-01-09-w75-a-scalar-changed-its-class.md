@@ -6,6 +6,6 @@
 
 **Fix.** It compares classes and zones too, and each difference becomes one of the [patches](../2027-01-09-snapshot-patches.md).
 
-**Test.** `tests/bugs/clients/python-snapshot-check-passes-values-that-change-type`, and `test_a_scalar_keeps_its_class_and_its_zone`.
+**Test.** `tests/bugs/clients/python-snapshot-check-passes-values-that-change-type`, and `test_a_value_keeps_its_class_and_its_zone`.
 
 **Cost.** A patch for each such value. The program that loads it needs the class.

@@ -4,7 +4,7 @@
 
 **Cause.** A reply did not say how the member had failed.
 
-**Fix.** By [the rule for doubts](../2027-01-09-replicas-in-doubt.md), it has a digest of the error. No two `MemoryError`s count as the same.
+**Fix.** By [the rule for doubts](../2027-01-09-replicas-in-doubt.md), it has a digest of the error. A `MemoryError` can strike anywhere, so its digest covers the state too. At first no two counted as the same, and each cost two rejoins.
 
 **Test.** `tests/bugs/clients/a-local-failure-beside-a-rejection-leaves-replicas-different`, and `test_members_that_fail_at_different_steps_end_with_one_state`.
 

@@ -53,7 +53,7 @@ class WithSidecars(unittest.TestCase):
         self.replicas = self.enterContext(ExitStack())
         self.fleet = self.enterContext(Fleet(settings))
         replicas = [self.join(n, functions[n]) for n in SERVERS]
-        for replica in replicas if settings == ORDERED else ():
+        for replica in replicas if settings.startswith(ORDERED) else ():
             replica.read(len, PATIENCE_S)
         return replicas
 
@@ -212,8 +212,11 @@ class WithSidecars(unittest.TestCase):
 
             return apply
 
-        replicas = self.start(ORDERED, [failing_after(n, MemoryError()) for n in SERVERS])
+        replicas = self.start(DURABLE, [failing_after(n, MemoryError()) for n in SERVERS])
         self.assertRaises(Rejected, replicas[0].execute, "some", PATIENCE_S)
+        self.assertEqual(len({it.read(len, PATIENCE_S) for it in replicas}), 1)
+        self.fleet.signal(EVERYONE, SIGSTOP)
+        self.fleet.restart(EVERYONE, SIGKILL)
         self.assertEqual(len({it.read(len, PATIENCE_S) for it in replicas}), 1)
 
     def crash_and_return_with(self, replicas, apply):
@@ -246,7 +249,7 @@ class WithSidecars(unittest.TestCase):
 
     def test_a_state_that_json_would_change_outlives_a_stop_but_is_halted(self):
         def keep(lines: dict[int, Any], line: str) -> int:
-            return append(lines, tuple(line))
+            return append(lines, set(line))
 
         replicas = self.start(ORDERED, [keep] * 3)
         replicas[0].execute("a", PATIENCE_S)

@@ -2,11 +2,13 @@
 
 import math
 import unittest
-from collections import defaultdict
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Sequence, Set
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from decimal import Decimal
 from enum import IntEnum, StrEnum
+from functools import cached_property
 from typing import Any, NamedTuple
 from zoneinfo import ZoneInfo
 
@@ -108,12 +110,19 @@ class Values(unittest.TestCase):
         self.assertEqual(repr(copy(dict[str, Seat], seats)), repr(seats))
         self.assertEqual(copy(list[float | None], [None, -math.inf, 1]), [None, -math.inf, 1])
 
-    def test_a_scalar_keeps_its_class_and_its_zone(self):
+    def test_a_value_keeps_its_class_and_its_zone(self):
         london = ZoneInfo("Europe/London")
         repeated, skipped = datetime(2027, 10, 31, 1, 30, tzinfo=london), datetime(2027, 3, 28, 1, 30, tzinfo=london)
         for annotation, value in [
             (dict[str, str], {"A1": Status.SOLD, Status.SOLD: "sold"}),
             (set[str], {Status.SOLD}),
+            (set[tuple[float, frozenset[str]]], {(0, frozenset({Status.SOLD}))}),
+            (dict[float, int], {0: 1, 0.5: 2}),
+            (list[Sequence[int]], [(1, 2), [3], ()]),
+            (list[Set[int]], [frozenset({1}), {2}]),
+            (Any, (1, 2)),
+            (list[dict[str, int]], [Counter("aab"), OrderedDict(b=1, a=Tier.STALLS)]),
+            (datetime, datetime.min.replace(tzinfo=london)),
             (Sale, Sale(Status.SOLD)),
             (tuple[int, float, float, Hold], (Tier.STALLS, 2**60 + 1, -0.0, Hold(Status.SOLD))),
             (Any, {1: b"ann", 2: Decimal("1.10")}),
@@ -128,6 +137,19 @@ class Values(unittest.TestCase):
         self.assertIs(*copy(list[Hold], [Hold("ann")] * 2))
         shared = []
         self.assertIs(*dict(copy(list[tuple[int, list[int]]], [(1, shared), (2, shared)])).values())
+
+    def test_a_cached_property_comes_back_as_it_was_even_if_stale(self):
+        @dataclass
+        class Row:
+            seats: list[str]
+            size = cached_property(lambda self: len(self.seats))
+            index = cached_property(lambda self: set(self.seats))
+
+        rows = [Row(["A1"]), Row([]), Row([])]
+        self.assertEqual((rows[0].index, rows[1].size), ({"A1"}, 0))
+        rows[1].seats.append("B1")
+        wanted = [{"seats": ["A1"], "index": {"A1"}}, {"seats": ["B1"], "size": 0}, {"seats": []}]
+        self.assertEqual([list(map(vars, it)) for it in (copy(list[Row], rows), rows)], [wanted] * 2)
 
     def test_the_initial_state_shares_nothing(self):
         self.assertIsNot(*machine(list[list[str]], [[""]] * 2).state)
@@ -146,7 +168,7 @@ class Values(unittest.TestCase):
         for annotation, value in [
             (Seat, Box()),
             (Seat, marked),
-            (Any, (1, 2)),
+            (Any, {1, 2}),
             (dict[str, int], defaultdict(int)),
             (datetime, datetime(2027, 1, 1, tzinfo=SummerTime())),
         ]:

@@ -4,7 +4,7 @@ import dis
 import re
 from collections.abc import Iterator
 from functools import partial
-from typing import Any
+from typing import Any, get_origin
 
 from msgspec import Raw, ValidationError, json
 from msgspec import inspect as kinds
@@ -63,7 +63,7 @@ def _check_part_of_state(kind: kinds.Type) -> None:
         keys = type(kind.key_type).__name__.removesuffix("Type").lower()
         raise TypeError(f"a snapshot cannot carry a dict with {keys} keys: use str or int")
     if isinstance(kind, RECORDS):
-        for base in kind.cls.__mro__:
+        for base in (get_origin(kind.cls) or kind.cls).__mro__:
             for name in "__post_init__", "__attrs_post_init__":
                 hook = vars(base).get(name)
                 if hook and any(step.opname in ("STORE_ATTR", "STORE_SUBSCR") for step in dis.get_instructions(hook)):

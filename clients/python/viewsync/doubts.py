@@ -84,7 +84,7 @@ def judge(ledger: Ledger, asked: Question, heard: dict[bytes, Reply | None], mem
 
 
 def loss(ledger: Ledger, verdict: Verdict, heard: dict[bytes, Reply | None]) -> str:
-    """The first failure, if any, of a command whose outcome at the time no member saw."""
+    """The first failure, if any, of a command whose outcome may be known only to a member that has gone."""
     unseen = min((it.inherited for it in heard.values() if it), default=0) if verdict.needs_note else -1
     return next((ledger.doubts[at] for at in verdict.shared if at <= unseen and ledger.may_be_lost(at)), "")
 

@@ -4,7 +4,7 @@ Messages and the ledger are JSON, and the Go client's are the same. A client of 
 that it lacks, so none of those may decide whether a command is applied.
 """
 
-import secrets
+import re
 from hashlib import sha256
 
 from msgspec import Raw, Struct
@@ -13,7 +13,8 @@ MOST_SESSIONS = 1024
 MOST_FAILURES = 1024
 UNREADABLE = "it cannot read a command that another replica sent"
 DELIBERATE = "apply itself raised"
-OWN_COPY = " (only in copy "
+STATE_LEFT = ", which left the state "
+ADDRESS = re.compile("0x[0-9a-f]{6,}")
 NOTHING = Raw()
 
 
@@ -30,7 +31,8 @@ class Message(Struct, omit_defaults=True):
     repair: str = ""  # the history in which the repair began, as far as its sender knows
     review: bool = False  # asks whether this halt has been repaired
     failed: dict[int, str] = {}  # a note for the log: these commands failed at every member, with errors of these digests
-    halts: bool = False  # they may have been answered before a recovery
+    halts: bool = False  # they may have been answered by a member that has gone
+    yields: str = ""  # this member is going to replace its copy, so its going hides nothing
 
 
 class Answer(Struct, omit_defaults=True):
@@ -58,7 +60,7 @@ class Ledger(Struct):
     doubts: dict[int, str] = {}  # why commands failed here that may not have failed elsewhere, by position
     failures: dict[int, str] = {}  # digests of the latest doubts that the group turned out to share
     noted: set[int] = set()  # the doubts that a note has named
-    inherited: int = 0  # how many commands this copy had when it last came into a view from outside
+    inherited: int = 0  # how many commands this copy had when it last came into a view, or lost a member
     differs: str = ""  # why this copy is known to lack a command
 
     def enter(self, epoch: str, origin: str) -> None:
@@ -118,12 +120,8 @@ class Ledger(Struct):
         return self.trusted() < self.inherited
 
     def may_be_lost(self, position: int) -> bool:
-        """Whether a command that fails at every member now may have succeeded when it was sent."""
+        """Whether a command that fails at every member now may have succeeded at one that has gone."""
         return position <= self.inherited and position not in self.noted and not self.doubts[position].startswith(DELIBERATE)
-
-    def fails_anew_each_time(self) -> bool:
-        """Whether the first doubt is one that all have had, and that would leave each reader of the log with its own state."""
-        return (first := self.trusted() + 1) in self.noted and OWN_COPY in self.doubts[first]
 
     def failure(self, position: int) -> str | None:
         """The same at two copies only if the command left both in the same state."""
@@ -133,12 +131,17 @@ class Ledger(Struct):
         return Message("note", 0, 0, failed={at: self._error(at) for at in positions}, halts=halts)
 
     def take_note(self, message: Message) -> None:
-        self.noted.update(at for at, error in message.failed.items() if at in self.doubts and self._error(at) == error)
+        forgotten = min(self.failures) if len(self.failures) == MOST_FAILURES else 0
+        for position, error in message.failed.items():
+            if position in self.doubts and self._error(position) == error:
+                self.noted.add(position)
+            elif forgotten < position <= self.commands and not self.failure(position):
+                self.doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
         if message.halts:
             self._halt()
 
     def _error(self, position: int) -> str:
-        return _digest(self.doubts[position].partition(OWN_COPY)[0])
+        return _digest(self.doubts[position].partition(STATE_LEFT)[0])
 
     def distrust(self, why: str) -> None:
         self.doubts[self.commands] = f"a snapshot changed the state: {why} {self.doubts.get(self.commands, '')}".strip()
@@ -151,9 +154,5 @@ class Ledger(Struct):
             del self.failures[min(self.failures)]
 
 
-def unlike_any_other(why: str) -> str:
-    return f"{why}{OWN_COPY}{secrets.token_hex(8)})"
-
-
 def _digest(why: str) -> str:
-    return "unread" if why.startswith(UNREADABLE) else sha256(why.encode()).hexdigest()[:16]
+    return "unread" if why.startswith(UNREADABLE) else sha256(ADDRESS.sub("", why).encode()).hexdigest()[:16]

@@ -2,16 +2,18 @@
 
 import inspect
 import logging
+import secrets
 from collections.abc import Callable
 from contextlib import suppress
+from hashlib import sha256
 from typing import Generic, TypeVar, get_type_hints
 
 from msgspec import DecodeError, Raw, Struct, json, structs
 
 from .codec import Codec
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
-from .ledger import DELIBERATE, UNREADABLE, Answer, Ledger, Message, unlike_any_other
-from .outline import Changed, Outline
+from .ledger import DELIBERATE, STATE_LEFT, UNREADABLE, Answer, Ledger, Message
+from .outline import Outline
 from .patch import Patch, SharedSliceError, patched
 
 State = TypeVar("State")
@@ -56,7 +58,7 @@ class Machine(Generic[State, Command, Result]):
             raise TypeError("annotate apply(state, command) and its result: the types say how to read JSON")
         self._states, self.commands, self.results = (Codec(hints[it], is_state=it == names[0]) for it in names)
         # The initial state is what its JSON says, so `[[""] * 2] * 3` is three rows.
-        self._initial = Raw(json.encode(initial)), Outline("state", initial).patch_of_numbers()
+        self._initial = self._plain(initial)
         self._apply, self.is_in_view = apply, False
         self.repair_seen = ""  # the ledger's `repair`, which this remembers for it through a loss
         self.reset()
@@ -79,13 +81,24 @@ class Machine(Generic[State, Command, Result]):
             return self._capture_state()
         try:
             data = self._capture_state()()
-        except Changed as error:
-            # The group may have no other copy. Any other will replace this one, and if there is none, it is halted.
-            log.error("a group that starts from this snapshot will be halted: %s", error)
-            self.state = self._read_state(Raw(json.encode(self.state)), Outline("state", self.state).patch_of_numbers())
-            self.ledger.distrust(str(error))
-            return self._capture_state()
+        except Exception as error:
+            data = self._plain_copy(describe(error))
         return lambda: data
+
+    def _plain_copy(self, why: str) -> bytes:
+        """The group may have no other copy. Any other will replace this one, and if there is none, it is halted."""
+        if self.ledger.differs:
+            raise ValueError(self.ledger.differs)
+        state, numbers = self._plain(self.state)
+        self.state = self._read_state(state, numbers)
+        self.ledger.distrust(why)
+        log.error("a group that starts from this snapshot will be halted: %s", why)
+        return json.encode(Snapshot(Raw(json.encode(structs.replace(self.ledger, format=SECOND_FORMAT))), state, numbers))
+
+    @staticmethod
+    def _plain(state: object) -> tuple[Raw, Patch | None]:
+        data = json.encode(state)
+        return Raw(data), Outline("state", state).patch_of_numbers() if b"null" in data else None
 
     def _state_or(self, source: Source) -> Callable[[], bytes]:
         def written() -> bytes:
@@ -93,7 +106,7 @@ class Machine(Generic[State, Command, Result]):
 
         first = written
         with suppress(Exception):
-            first = written if self.ledger.doubts and not self.ledger.fails_anew_each_time() else self._capture_state()
+            first = written if self.ledger.doubts else self._capture_state()
 
         def either() -> bytes:
             with suppress(Exception):
@@ -111,7 +124,7 @@ class Machine(Generic[State, Command, Result]):
 
         def checked() -> bytes:
             copy = self._states.decode(state, lacks_numbers=bool(live.numbers))
-            if patch := live.patch_for(Outline("state", copy)):
+            if patch := live.patch_for(copy):
                 live.check_copy(Outline("state", patched(copy, patch, {})))
             return json.encode(Snapshot(ledger, state, patch))
 
@@ -121,10 +134,6 @@ class Machine(Generic[State, Command, Result]):
         return self.capture()()
 
     def restore(self, data: bytes) -> None:
-        self._load(data)
-        self.source = Source(data)
-
-    def _load(self, data: bytes) -> None:
         snapshot = json.decode(data, type=Snapshot)
         # From a copy, since its answers would otherwise keep all of `data` alive.
         ledger = json.decode(snapshot.ledger.copy(), type=Ledger)
@@ -133,24 +142,25 @@ class Machine(Generic[State, Command, Result]):
         if snapshot.source:
             self.reset()
             if snapshot.source.snapshot:
-                self._load(snapshot.source.snapshot)
+                self.restore(snapshot.source.snapshot)
             for step in snapshot.source.steps:
                 if step.epoch:
                     self.ledger.enter(step.epoch, step.origin)
                 else:
                     self.deliver(step.message)
+            self.source = snapshot.source
             return
         if "history" not in json.decode(snapshot.ledger, type=dict[str, Raw]):  # as 0.2.0 wrote it
             ledger.history = ledger.epoch
         self.state, self.ledger = self._read_state(snapshot.state, snapshot.patch), ledger
-        self.repair_seen = self.repair_seen or ledger.repair
+        self.repair_seen, self.source = self.repair_seen or ledger.repair, Source(data)
 
     def _read_state(self, data: Raw, patch: Patch | None) -> State:
         state: State = patched(self._states.decode(data, lacks_numbers=bool(patch)), patch, {})
         return state
 
-    def enter(self, epoch: str, origin: str) -> None:
-        if not self.is_in_view:
+    def enter(self, epoch: str, origin: str, *, has_lost_a_member: bool = False) -> None:
+        if has_lost_a_member or not self.is_in_view:
             self.is_in_view, self.ledger.inherited = True, self.ledger.commands
         if self.source and epoch != self.ledger.epoch:
             self.source.steps.append(Step(epoch=epoch, origin=origin))
@@ -198,12 +208,19 @@ class Machine(Generic[State, Command, Result]):
             return Answer(encode("result", result))
         except BaseException as error:
             if isinstance(error, MemoryError):  # which can strike each member at another step
-                ledger.doubts[ledger.commands] = unlike_any_other(describe(error))
+                ledger.doubts[ledger.commands] = describe(error) + STATE_LEFT + fingerprint(self.state)
             elif type(error) is PermissionError and error.errno is None:  # which the system would have set
                 ledger.doubts[ledger.commands] = f"{DELIBERATE} {describe(error)}"
             elif isinstance(error, MAY_BE_LOCAL):
                 ledger.doubts[ledger.commands] = describe(error)
             return Answer(error=stage + describe(error))
+
+
+def fingerprint(state: object) -> str:
+    """If the state cannot be written, it is like no other."""
+    with suppress(Exception):
+        return sha256(json.encode(state, order="deterministic")).hexdigest()[:16]
+    return secrets.token_hex(8)
 
 
 def encode(name: str, value: object) -> Raw:

@@ -38,6 +38,7 @@ class Member:
         self.size = 0  # of the view
         self.problem = "it has not joined yet"  # why it cannot send, if it cannot
         self._me, self._view_problem = b"", ""
+        self._witnesses: set[bytes] = set()  # whose word on a command may be needed
         self._parts: list[bytes] = []
         self._giving: dict[int, Future[None]] = {}  # by the snapshot's id
         self._latest: int | None = None  # the snapshot that would be the saved one, if it left now
@@ -59,7 +60,8 @@ class Member:
                 problem = "it has left the group"
             except Exception as error:
                 problem = describe(error)
-                self.unsaved = error if self.view else self.unsaved
+                if self.view and self._replaceable is not self._machine.ledger:
+                    self.unsaved = error
             connection.disconnect()
             if (problem != logged or self.view) and not self.closing.is_set():
                 log.warning("joins %s again: %s", self._group, problem)
@@ -113,10 +115,12 @@ class Member:
                 if answered := self._machine.deliver(fields[1]):
                     self._on_answer(*answered)
                     self.loss = "" if answered[0].failed else self.loss
+                    self._witnesses.discard(answered[0].yields.encode())
             case b"view":
                 self.view, self._me, origin, members, order, *_ = fields
                 self.size, self.unsaved = len(members), None
-                self._machine.enter(self.view.decode().partition("#")[0], origin.decode())
+                gone, self._witnesses = self._witnesses.difference(members), set(members)
+                self._machine.enter(self.view.decode().partition("#")[0], origin.decode(), has_lost_a_member=bool(gone))
                 unordered = f'the fleet file must say groups.{self._group}.order = "total"'
                 self.problem = self._view_problem = "" if order == b"total" else unordered
             case b"primary":
@@ -156,7 +160,7 @@ class Member:
 
         def once_trusted() -> bytes:
             with self.changed:
-                while ledger.trusted() < position and ledger.trusted() + 1 not in ledger.noted:
+                while ledger.trusted() < position and ledger.trusted() + 1 not in ledger.noted and not self.loss:
                     if ledger.differs or ledger is not machine.ledger or not machine.is_in_view:
                         raise ValueError("a command failed here, and may not have elsewhere")
                     self.changed.wait()
@@ -207,16 +211,20 @@ class Member:
         heard = doubts.replies(self._asking.call("CALL", self._group, json.encode(asked), "VIEW", view))
         with self.changed:
             shared, needs_note, yielding = verdict = doubts.judge(ledger, asked, heard, members)
-            if doubts.may_rejoin(ledger, verdict, self._me, heard, members):
-                self._replaceable = ledger
+            rejoins = doubts.may_rejoin(ledger, verdict, self._me, heard, members)
             loss = doubts.loss(ledger, verdict, heard)
             note, judged = ledger.note_of(shared, halts=bool(loss)), {at: ledger.doubts[at] for at in shared}
             self.loss = f"{MAY_BE_LOST}: {loss}" if loss and not self.accepts_loss else ""
+            if yielding and not self.loss or any(it and it.trusted > ledger.trusted() for it in heard.values()):
+                self._machine.source = None  # whose reader might fail anew, and never get a right copy
             self.changed.notify_all()
         if self.loss:
             return
         if needs_note:
             self._asking.call("SEND", self._group, json.encode(note), "VIEW", view)
+        if rejoins:
+            self._asking.call("SEND", self._group, json.encode(Message("note", 0, 0, yields=self._me.decode())), "VIEW", view)
+            self._replaceable = ledger
         with self.changed:
             for position, _ in [] if yielding else sorted(judged.items() & ledger.doubts.items()):
                 ledger.settle(position)

@@ -13,20 +13,16 @@ from datetime import datetime, time
 from decimal import Decimal
 from functools import cache, cached_property
 from itertools import accumulate, chain, compress, count, repeat
-from operator import is_
+from operator import is_, is_not, methodcaller
 from typing import Any
 from zoneinfo import ZoneInfo
 
-from .patch import SCALARS, Patch, SharedSlice, describe_scalar, key_text, member_text, offset_name, renamed_fields
+from .patch import CONTAINERS, SCALARS, Patch, SharedSlice, describe_scalar, key_text, member_text, offset_name, patched, renamed_fields
 
 # A column, and a row in it.
 Cell = tuple[str, int]
 # Finds a row's own patch within that of the whole value, and adds it if need be.
 Locate = Callable[[Patch, int], Patch]
-
-
-class Changed(ValueError):
-    """A copy can be read, but is not the same as the value."""
 
 
 class Outline:
@@ -35,7 +31,8 @@ class Outline:
     def __init__(self, name: str, value: Any) -> None:
         self._shapes: dict[str, list[Any]] = {}
         self._scalars: dict[str, list[Any]] = {}
-        self._objects: dict[str, list[Any]] = {}  # those for which it matters whether two are one
+        self._objects: dict[str, list[Any]] = {}
+        self._cached: list[Cell] = []  # the `cached_property`s that have been filled
         self._locate: dict[str, Locate] = {}
         self._sets: dict[str, list[Any]] = {}
         self.numbers: list[tuple[Cell, float]] = []  # NaN and the infinities
@@ -66,16 +63,14 @@ class Outline:
 
     def _add_containers(self, path: str, values: list[Any], sort: type) -> None:
         locate = self._locate[path]
-        self._shapes[path] = [sort]
-        if sort not in (tuple, frozenset):
-            self._objects[path] = values
+        self._shapes[path], self._objects[path] = [sort], values
         if issubclass(sort, (bytearray, memoryview)):
             self._shapes[path] += map(bytes, values)
         elif issubclass(sort, (set, frozenset)):
             self._sets[path] = [it.copy() for it in values]
         elif issubclass(sort, dict):
             starts, keys = self._measure(path, values), list(chain.from_iterable(values))
-            items = list(chain.from_iterable(map(dict.values, values)))
+            items = list(chain.from_iterable(map(methodcaller("values"), values)))
             self._pending.append((f"{path}.keys()", keys, _within(locate, starts, "keys", lambda row: key_text(keys[row]))))
             self._pending.append((f"{path}[]", items, _within(locate, starts, "parts", lambda row: key_text(keys[row]))))
         elif issubclass(sort, (list, tuple)):
@@ -84,7 +79,11 @@ class Outline:
         else:
             steps = renamed_fields(sort)
             for name in _attributes(sort, values):
-                column = list(map(getattr, values, repeat(name), repeat(None)))
+                if isinstance(getattr(sort, name, None), cached_property):
+                    column = [vars(it).get(name) for it in values]
+                    self._cached += ((f"{path}.{name}", row) for row, it in enumerate(values) if name in vars(it))
+                else:
+                    column = list(map(getattr, values, repeat(name), repeat(None)))
                 self._pending.append((f"{path}.{name}", column, _field(locate, steps.get(name, name))))
 
     def _measure(self, path: str, containers: list[Any]) -> list[int]:
@@ -109,7 +108,7 @@ class Outline:
             return
         sets = self._sets[path]
         members = [member for it in sets for member in sorted(it, key=member_text)]
-        locate = _within(self._locate[path], self._measure(path, sets), "members", lambda row: member_text(members[row]).decode())
+        locate = _within(self._locate[path], self._measure(path, sets), "members", lambda row: member_text(members[row]))
         self._add_all(f"{path}[]", members, locate)
 
     @cached_property
@@ -120,7 +119,8 @@ class Outline:
         found = defaultdict(list)
         for path in sorted(columns):
             for row, value in enumerate(columns[path]):
-                found[id(value)].append((path, row))
+                if type(value) not in (tuple, frozenset):
+                    found[id(value)].append((path, row))
         return [link for link in found.values() if len(link) > 1]
 
     def patch_of_numbers(self) -> Patch | None:
@@ -129,28 +129,35 @@ class Outline:
             describe_scalar(self._locate[path](whole, row), number, None)
         return whole if self.numbers else None
 
-    def patch_for(self, copy: "Outline") -> Patch | None:
-        """What a copy that has been through JSON lacks."""
+    def patch_for(self, decoded: Any) -> Patch | None:
+        """What a copy that has been through JSON lacks. It names keys as the copy has them, where 0 may be 0.0."""
         whole = Patch()
+        for path, row in self._cached:
+            self._locate[path](whole, row)
+        copy = Outline(next(iter(self._shapes)), patched(decoded, whole, {}))
         for path, row in self._changes(copy):
-            describe_scalar(self._locate[path](whole, row), self._scalars[path][row], copy._scalars[path][row])
+            describe_scalar(copy._locate[path](whole, row), self._scalars[path][row], copy._scalars[path][row])
+        for path, containers in self._objects.items():
+            for row in compress(count(), map(is_not, map(type, containers), map(type, copy._objects[path]))):
+                if type(containers[row]) in CONTAINERS:
+                    copy._locate[path](whole, row).container = type(containers[row]).__name__
         for number, link in enumerate(self._links, 1):
             for path, row in link:
-                patch, cls = self._locate[path](whole, row), self._objects[path][row].__class__
+                patch, cls = copy._locate[path](whole, row), self._objects[path][row].__class__
                 patch.links, patch.frozen, patch.slice = [number], _is_frozen(cls), cls is SharedSlice
         return None if whole == Patch() and not copy._links else whole
 
     def check_copy(self, copy: "Outline") -> None:
         for path, _ in self._changes(copy):
-            raise Changed(f"JSON would change {path}: look for a time whose zone is no ZoneInfo or timezone")
+            raise ValueError(f"JSON would change {path}: look for a time whose zone is no ZoneInfo or timezone")
         if self._links != copy._links:
-            raise Changed("JSON would change which objects are in several places")
+            raise ValueError("JSON would change which objects are in several places")
 
     def _changes(self, copy: "Outline") -> Iterator[Cell]:
         self._open_sets(copy)
         for path in chain(self._shapes, copy._shapes.keys() - self._shapes.keys()):
             if self._shapes.get(path) != copy._shapes.get(path):
-                raise Changed(f"JSON would change {path}: look for a value that is not of its annotated type")
+                raise ValueError(f"JSON would change {path}: look for a value that is not of its annotated type")
         for path, ours in self._scalars.items():
             theirs, classes = copy._scalars[path], list(map(type, ours))
             if {datetime, time, Decimal}.intersection(classes) or classes != list(map(type, theirs)) or ours != theirs:
@@ -176,8 +183,8 @@ def _within(locate: Locate, starts: list[int], table: str, step: Callable[[int],
 
 @cache
 def _sort(cls: type) -> type:
-    """Scalars are all of one sort, since a patch can turn any into another."""
-    return object if issubclass(cls, SCALARS) else list if cls is SharedSlice else cls
+    """A patch can turn a value into another class of the same sort."""
+    return object if issubclass(cls, SCALARS) else list if cls is SharedSlice else CONTAINERS.get(cls, cls)
 
 
 def _exactly(value: Any) -> tuple[Any, ...]:

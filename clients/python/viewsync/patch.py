@@ -1,7 +1,9 @@
 """What JSON loses of a value, and how to put it back. The Go client reads and writes the same patches."""
 
 import math
+from collections import Counter, OrderedDict
 from collections.abc import Iterator
+from dataclasses import fields, is_dataclass
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from enum import Enum
@@ -10,18 +12,19 @@ from typing import Any, NoReturn
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
-from msgspec import Raw, Struct, json
+from msgspec import Raw, Struct, json, structs
 
 SCALARS = str, int, float, bytes, type(None), Enum, Decimal, UUID, date, time, timedelta, Raw
 GO_LOCAL_ZONE = "Local"
 
-member_text = json.Encoder(order="deterministic").encode
+# Containers that JSON does not tell apart, each with the plainest of its sort.
+CONTAINERS: dict[type, type] = {list: list, tuple: list, set: set, frozenset: set, dict: dict, OrderedDict: dict, Counter: dict}
 
 
 class Patch(Struct, omit_defaults=True):
     parts: dict[str, "Patch"] = {}  # by field, key or index, as JSON has it
     keys: dict[str, "Patch"] = {}  # for the keys themselves
-    members: dict[str, "Patch"] = {}  # of a set, by their JSON
+    members: dict[str, "Patch"] = {}  # of a set, by `member_text`
     links: list[int] = []  # places with the same number hold one object; Go has one for each level of pointer, or 0
     frozen: bool = False  # that object cannot change, so Go need not share it
     slice: bool = False  # that object is a Go slice
@@ -30,6 +33,7 @@ class Patch(Struct, omit_defaults=True):
     offset_name: str = ""  # or the name of its fixed offset
     fold: int = 0
     python: tuple[str, str, str] | None = None  # a scalar's module, class and JSON, if its annotation gives another
+    container: str = ""  # the same for a container
     text: bytes = b""  # a Go string that is not UTF-8
 
 
@@ -79,6 +83,8 @@ def patched(value: Any, patch: Patch | None, shared: dict[tuple[int, type], Any]
         raise ValueError(f"Python cannot hold the Go string {patch.text[:40]!r}, which is not UTF-8")
     if patch.parts or patch.keys or patch.members:
         value = _with_parts(value, patch, shared)
+    if patch.container:
+        value = {cls.__name__: cls for cls in CONTAINERS}[patch.container](value)
     if patch.python:
         module, name, text = patch.python
         value = json.decode(text, type=_scalar_class(module, name))
@@ -103,7 +109,7 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
         steps = list(map(key_text, value))
         return dict(zip(each(value, steps, patch.keys), each(value.values(), steps, patch.parts), strict=True))
     if isinstance(value, (set, frozenset)) and not patch.parts:
-        return type(value)(each(value, [member_text(it).decode() for it in value], patch.members))
+        return type(value)(each(value, list(map(member_text, value)), patch.members))
     if isinstance(value, (list, tuple)):
         make = getattr(value, "_make", type(value))
         return make(each(value, list(map(str, range(len(value)))), patch.parts))
@@ -111,7 +117,7 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
         raise ValueError(f"a snapshot describes the parts of what is a {type(value).__name__} here")
     names = {step: name for name, step in renamed_fields(value.__class__).items()}
     for step, inner in patch.parts.items():
-        # A later program may have dropped the field.
+        # A later program may have dropped the field. This also fills a `cached_property`.
         if hasattr(value, name := names.get(step, step)):
             part = patched(getattr(value, name), inner, shared)
             if isinstance(value, Struct):
@@ -123,6 +129,17 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
 
 def key_text(key: Any) -> str:
     return key if type(key) is str else next(iter(json.decode(json.encode({key: 0}))))
+
+
+def member_text(value: Any) -> str:
+    """Names a member of a set, whatever the order of the sets in it, and whatever fields with defaults it gains."""
+    if isinstance(value, frozenset):
+        return f"[{','.join(sorted(map(member_text, value)))}]"
+    if isinstance(value, tuple):
+        return f"[{','.join(map(member_text, value))}]"
+    declared: Any = structs.fields(value) if isinstance(value, Struct) else fields(value) if is_dataclass(value) else ()
+    given = [f"{it.name}:{member_text(part)}" for it in declared if (part := getattr(value, it.name)) != it.default]
+    return f"{{{','.join(sorted(given))}}}" if declared else json.encode(value).decode()
 
 
 def renamed_fields(cls: type) -> dict[str, str]:
@@ -140,9 +157,9 @@ def _in_zone(moment: datetime | time, patch: Patch) -> datetime | time:
         return moment.replace(tzinfo=timezone(offset, patch.offset_name))
     if patch.zone in ("", GO_LOCAL_ZONE):
         return moment
-    # By the wall clock if that agrees, since no instant gives a time that the clocks skipped.
     moved = moment.replace(tzinfo=ZoneInfo(patch.zone))
-    return moment.astimezone(moved.tzinfo) if isinstance(moment, datetime) and moved.utcoffset() != offset else moved
+    # Go has no fold, so only the offset says which of a repeated hour it means.
+    return moved.replace(fold=1) if moved.utcoffset() != offset == moved.replace(fold=1).utcoffset() else moved
 
 
 @cache
