@@ -80,6 +80,16 @@ impl Backings {
         }
     }
 
+    pub fn without_keepers(&self) -> Backings {
+        Backings(Vec::from_iter(self.highest().map(|epoch| Backed { epoch, keepers: None })))
+    }
+
+    /// Whether this server was to found that epoch as its only keeper.
+    pub fn has_sole_keeper(&self, epoch: Epoch, server: &Name) -> bool {
+        let alone = Some(std::slice::from_ref(server));
+        self.0.iter().any(|it| it.epoch == epoch && it.keepers.as_deref() == alone)
+    }
+
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &Backed> {
         self.0.iter().filter(move |it| it.epoch > epoch)
     }

@@ -78,6 +78,10 @@ pub struct Standing {
     #[serde(default)]
     #[n(15)]
     pub(crate) missed_order: Option<u64>,
+    /// Whether its application has yet to acknowledge that there is no primary, or something before that.
+    #[serde(default)]
+    #[n(16)]
+    pub(crate) is_behind: Option<bool>,
 }
 
 impl Standing {

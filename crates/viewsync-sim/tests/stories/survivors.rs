@@ -418,8 +418,11 @@ fn a_founder_that_leaves_partway_through_its_replay_takes_nothing_with_it() {
     let (founder, other, everyone) = (0, 1, [0, 1, 2, 3, 4]);
     stage.set_pace(founder, 0, NEVER);
     let sales: Vec<_> = (0..20).map(|_| sell(&mut stage, 2, other)).collect();
+    // Or it would found, since it has caught up.
+    stage.set_pace(other, 0, NEVER);
     lose(&mut stage, &[2, 3, 4]);
     stage.until_it(founder, "installed a view");
+    stage.set_pace(other, 0, 0);
     stage.set_pace(founder, 0, 10 * MS);
     stage.until(|stage| stage.has(founder, sales[5]));
     stage.set_pace(founder, 0, NEVER);

@@ -47,7 +47,11 @@ impl State {
                     offer(Plan { is_abandoned: true, ..plan });
                 }
                 if options.to_one && plan.roster.len() == 2 && participants.covers(plan.roster) {
-                    offer(Plan { roster: Set::only(plan.founder), ..plan });
+                    let alone = Plan { roster: Set::only(plan.founder), ..plan };
+                    offer(alone);
+                    if options.abandons {
+                        offer(Plan { is_abandoned: true, ..alone });
+                    }
                 }
             });
             if options.force.is_some() {

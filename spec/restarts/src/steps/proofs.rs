@@ -81,7 +81,8 @@ impl<'a> Answers<'a> {
     /// Rule 7. Whatever a durable group commits or decides is on two disks, so one of them is here.
     fn whole_roster_answers(&self) -> bool {
         let makes = |mistake| self.options.makes(mistake);
-        let sends_alone = |it: &View| !it.is_durable || it.is_established();
+        let sends_alone =
+            |it: &View| !it.is_durable || it.is_established() && !self.never_ran_alone(it);
         let applies = self.state[self.last].is_durable
             && self.state[self.noted].is_durable
             && (!self.confirmed().any(sends_alone) || makes(Mistake::OverlooksLoneFounder))
@@ -97,6 +98,18 @@ impl<'a> Answers<'a> {
             replica.view.is_none() || replica.is_spent && !makes(Mistake::SpentCounts)
         });
         applies && self.from.covers(self.named()) && stateless.len() <= 1
+    }
+
+    /// Whether the founder of this roster of one is here, with a log that ends as a member of the view before.
+    fn never_ran_alone(&self, first: &View) -> bool {
+        let was_cut_short = |it| {
+            let replica = self.state.replica(it);
+            replica.confirmed.is_some_and(|id| self.state[id].epoch == first.epoch)
+                && replica.view.is_some_and(|id| self.state[id].members.has(it))
+        };
+        first.roster.len() == 1
+            && !first.admits_loss
+            && (first.members & self.from).iter().any(was_cut_short)
     }
 
     /// The witnesses of the last view, if they prove that no later one has run, or else nobody.

@@ -45,6 +45,7 @@ fn blank(server: &str, file: &str) -> Standing {
         highest_round: 0,
         window_bytes: 0,
         missed_order: None,
+        is_behind: None,
     }
 }
 

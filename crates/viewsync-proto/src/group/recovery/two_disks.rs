@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::answers::Answers;
 use crate::name::Name;
 use crate::note::Note;
-use crate::view::View;
+use crate::view::{Epoch, View};
 use crate::wire::{Reach, Standing};
 
 impl<'a> Answers<'a> {
@@ -33,7 +33,8 @@ impl<'a> Answers<'a> {
             true => note.as_of <= last.id.next(),
             false => {
                 note.as_of.number <= 2
-                    && note.configuration.roster.len() >= keepers.len().min(2)
+                    && (note.configuration.roster.len() >= keepers.len().min(2)
+                        || self.never_ran_alone(note.as_of.epoch, note))
                     && self.has_a_log_that_confirmed(note)
             }
         };
@@ -66,6 +67,12 @@ impl<'a> Answers<'a> {
         self.iter().any(|it| reach_of(it, note).is_some() && it.backings.reach(note.as_of.epoch))
     }
 
+    /// For an epoch that no state here is from. Its only server would have written a checkpoint before it committed.
+    fn never_ran_alone(&self, epoch: Epoch, note: &Note) -> bool {
+        let mut logs = self.iter().filter(|it| reach_of(it, note).is_some());
+        logs.any(|it| it.backings.has_sole_keeper(epoch, &it.server))
+    }
+
     /// The rosters of that view and of all that may have followed it, unless one of those needed no two disks.
     fn keepers<'b>(&'b self, last: &'b View, note: &'b Note) -> Option<BTreeSet<&'b Name>> {
         let mut keepers = BTreeSet::from_iter(&last.configuration.roster);
@@ -73,7 +80,9 @@ impl<'a> Answers<'a> {
         for answer in self.iter() {
             keepers.extend(&answer.place.newcomers);
             for backed in answer.backings.after(last.id.epoch) {
-                keepers.extend(backed.keepers.as_ref()?);
+                if backed.keepers.is_some() || !self.never_ran_alone(backed.epoch, note) {
+                    keepers.extend(backed.keepers.as_ref()?);
+                }
             }
         }
         Some(keepers)

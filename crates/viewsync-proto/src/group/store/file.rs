@@ -11,6 +11,7 @@ use tracing::error;
 use super::log::{Log, Position};
 use super::record::{Head, Record};
 use crate::action::Action;
+use crate::configuration::Delivery;
 use crate::name::Name;
 use crate::storage::{FileError, FileRequest};
 use crate::time::Time;
@@ -60,6 +61,8 @@ pub(crate) struct SavedFile {
     has_log: bool,
     pub log: Log,
     backings: Backings,
+    /// An append has failed since the last checkpoint, so this process may hold chunks that the log lacks.
+    has_lost_records: bool,
     unsent: VecDeque<(Kind, FileRequest)>,
     unanswered: VecDeque<Purpose>,
     reply: Option<Reply>,
@@ -77,6 +80,7 @@ impl SavedFile {
             has_log: false,
             log: Log::default(),
             backings: Backings::default(),
+            has_lost_records: false,
             unsent: VecDeque::new(),
             unanswered: VecDeque::new(),
             reply: None,
@@ -102,6 +106,7 @@ impl SavedFile {
             self.ask(Kind::Saved, FileRequest::Delete, Purpose::Nothing);
         }
         (self.kind, self.has_log, self.log.wants_checkpoint) = (Kind::Log, true, false);
+        self.has_lost_records = false;
     }
 
     pub fn head(&self) -> Option<&Head> {
@@ -276,8 +281,9 @@ impl SavedFile {
             // It is being removed, so no later append could end the failure.
             return self.log.discard();
         }
+        self.has_lost_records = true;
         self.append(Record::Break);
-        self.append(Record::Backings(self.backings.clone()));
+        self.log_backings();
         self.append(Record::Split(self.head().and_then(|head| head.split.clone())));
     }
 
@@ -288,7 +294,18 @@ impl SavedFile {
     /// This server is about to confirm a founder.
     pub fn back(&mut self, backed: Backed) {
         self.backings.add(backed);
-        self.append(Record::Backings(self.backings.clone()));
+        self.log_backings();
+    }
+
+    /// A founder may have replayed chunks that this log lacks. Under safe delivery a later epoch must have
+    /// those too, so the log then proves nothing once this process has gone.
+    fn log_backings(&mut self) {
+        let is_safe =
+            self.head().is_some_and(|it| it.view.configuration.delivery == Delivery::Safe);
+        self.append(Record::Backings(match is_safe && self.has_lost_records {
+            true => self.backings.without_keepers(),
+            false => self.backings.clone(),
+        }));
     }
 
     /// It counts as a vote until the disk says that it has gone.
