@@ -25,3 +25,5 @@ Three stories needed a member to resume in silence, or a fleet of four to restar
 | 92001423 | An order failed. Its record later kept a roster of one from restarting by itself | Delete the records of failed orders before a calm restart |
 
 For the last, letting the whole fleet's answer overrule a record was rejected: it looks just like a founder that ran and then lost its disk. A server that still runs 0.2.0 heeds no record.
+
+Afterwards 4,200 fresh durable seeds and 1,500 others ran, and not the 200,000 that were wanted. One failed, 92300270, on `epoch-keeps-applied`: the simulator restarted a gone server before the order had been carried out. The epoch reported a possible loss, and that server did not resume. The check was left as it is.
