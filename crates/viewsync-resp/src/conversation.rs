@@ -14,6 +14,8 @@ use crate::line::{Line, Socket};
 
 /// The most that one connection is read of before every other task has had a turn.
 const READ_BYTES: usize = 64 << 10;
+/// Likewise for writing. One message can give every client a megabyte at once.
+const WRITE_BYTES: usize = 32 << 10;
 
 /// The caller's side of one connection. It is dropped when the connection ends.
 ///
@@ -98,14 +100,15 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
-        let mut has_read = false;
+        let (mut has_read, mut room) = (false, WRITE_BYTES);
         loop {
             let written = std::mem::take(&mut self.written);
             let flow = self.conversation.poll_flow(cx, written, &mut self.output);
             if flow == Flow::Abort {
                 return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
             }
-            let is_all_out = self.poll_write(cx)?.is_ready();
+            let is_all_out = self.poll_write(cx, room)?.is_ready();
+            room -= self.written;
             match flow {
                 _ if self.written > 0 => {}
                 Flow::Finish if is_all_out => return Poll::Ready(Ok(Event::Finished)),
@@ -121,12 +124,15 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
         }
     }
 
-    fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_write(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
         let socket = Pin::new(&mut self.socket);
         if self.output.is_empty() {
             return socket.poll_flush(cx);
+        } else if room == 0 {
+            wake_after_others(cx);
+            return Poll::Pending;
         }
-        self.written = ready!(socket.poll_write(cx, &self.output))?;
+        self.written = ready!(socket.poll_write(cx, &self.output[..self.output.len().min(room)]))?;
         self.output.advance(self.written);
         if self.output.is_empty() {
             self.output = Bytes::new();
@@ -151,13 +157,17 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
         self.is_behind = buffer.remaining() == 0;
         self.conversation.receive(buffer.filled(), self.is_behind);
         if self.is_behind {
-            // Unlike a plain wake, this lets the runtime look at its sockets and timers first.
-            let _ = pin!(tokio::task::yield_now()).poll(cx);
+            wake_after_others(cx);
         } else if !self.has_input {
             self.conversation.end_input();
         }
         Poll::Ready(())
     }
+}
+
+/// Unlike a plain wake, this lets the runtime look at its sockets and timers first.
+fn wake_after_others(cx: &mut Context<'_>) {
+    let _ = pin!(tokio::task::yield_now()).poll(cx);
 }
 
 #[cfg(test)]
@@ -176,6 +186,23 @@ mod tests {
         fn poll_flow(&mut self, _: &mut Context<'_>, _: usize, _: &mut Bytes) -> Flow {
             Flow::Read
         }
+    }
+
+    #[tokio::test]
+    async fn a_large_reply_is_written_over_many_turns() {
+        let (_client, socket) = tokio::io::duplex(1 << 20);
+        let mut pump = Pump {
+            output: vec![0; 4 * WRITE_BYTES].into(),
+            ..Pump::new(socket, Reads(Vec::new()))
+        };
+        let mut left = Vec::new();
+        poll_fn(|cx| {
+            assert!(pump.poll(cx).is_pending());
+            left.push(pump.output.len() / WRITE_BYTES);
+            if pump.output.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        assert_eq!(left, [3, 2, 1, 0]);
     }
 
     #[tokio::test(start_paused = true)]

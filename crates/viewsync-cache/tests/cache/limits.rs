@@ -157,6 +157,26 @@ fn news_that_is_too_large_to_send_is_a_gap_and_later_news_arrives() {
 }
 
 #[test]
+fn a_large_message_is_held_once_for_all_its_subscribers() {
+    let fleet = Fleet::start(1, "groups.g.roster = ['s0']");
+    fleet.until([0], "state=serving");
+    let mut subscribers = Vec::from_iter((0..400).map(|_| fleet.client(0)));
+    for (number, subscriber) in subscribers.iter_mut().enumerate() {
+        subscriber.say(&format!("PSUBSCRIBE ma[p{number}]"));
+    }
+    let messages = ["x".repeat(1 << 20), "small".into(), "y".repeat(20_000)];
+    fleet.client(0).pipeline(messages.iter().map(|it| format!("PUBLISH map {it}")));
+    for (number, subscriber) in subscribers.iter_mut().enumerate().step_by(20) {
+        assert!(
+            messages
+                .iter()
+                .all(|it| subscriber.hear() == format!("pmessage,ma[p{number}],map,{it}"))
+        );
+    }
+    assert!(fleet.peak_memory_mib(0) < 150, "{} MiB", fleet.peak_memory_mib(0));
+}
+
+#[test]
 fn a_costly_pattern_costs_only_its_own_client() {
     let fleet = Fleet::start(2, "groups.g.roster = ['s0']");
     fleet.until([0], "state=serving");

@@ -14,6 +14,7 @@ use viewsync_replica::{Run, RunReplies};
 use viewsync_resp::{Flow, Handshake};
 
 use crate::feed::{Feeds, Push};
+use crate::limits::MODEST_BYTES;
 use crate::net::{GroupId, Net};
 use crate::timing::TICK;
 use crate::{Action, ClientId, Stats};
@@ -90,9 +91,8 @@ impl Clients {
     pub fn handle_written(&mut self, id: ClientId, bytes: usize, now: Time) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         self.needs_poll |= self.memory.timeout_for_readers().is_some();
-        (connection.outbox.writable_bytes, connection.written_at) =
-            (connection.outbox.writable_bytes - bytes, now);
-        connection.has_unread = connection.outbox.writable_bytes > 0;
+        connection.outbox.note_written(bytes);
+        (connection.has_unread, connection.written_at) = (connection.outbox.awaits_client(), now);
         let usage = connection.usage();
         self.memory.recount(&mut connection.counted, usage);
         if self.blocked.contains(&id) {
@@ -201,7 +201,18 @@ impl Clients {
 impl Clients {
     /// For the feeds.
     pub fn sink(&mut self) -> impl FnMut(ClientId, Push) {
-        |id, push| {
+        // The latest large message, and its copy. Keeping the first keeps its address from being used again.
+        let mut large = <(Bytes, Bytes)>::default();
+        move |id, push| {
+            let push = match push {
+                Push::Message(words, last) if last.len() > MODEST_BYTES => {
+                    if !std::ptr::eq::<[u8]>(&**last, &*large.0) {
+                        large = (last.clone(), self.memory.share(last));
+                    }
+                    Push::Message(words, &large.1)
+                }
+                other => other,
+            };
             let Some(connection) = self.connections.get_mut(&id) else { return };
             match self.memory.may_push(connection) {
                 true => connection.receive_push(push),
@@ -265,7 +276,7 @@ impl Clients {
         if connection.stage == Stage::Aborted {
             return self.abort(net, id);
         }
-        if !std::mem::replace(&mut connection.has_unread, connection.outbox.writable_bytes > 0) {
+        if !std::mem::replace(&mut connection.has_unread, connection.outbox.awaits_client()) {
             connection.written_at = net.clock.running;
         }
         let usage = connection.usage();
@@ -309,7 +320,7 @@ impl Clients {
                 .connections
                 .values()
                 .filter(|it| it.has_unread && now - it.written_at >= timeout)
-            && let Some((bytes, id)) = deaf.map(|it| (it.counted.writable, it.id())).max()
+            && let Some((bytes, id)) = deaf.map(|it| (it.outbox.unread_bytes(), it.id())).max()
         {
             tracing::warn!(
                 bytes,

@@ -11,7 +11,7 @@ use viewsync_resp::{Protocol, Value};
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
 use crate::ClientId;
 use crate::feed::{Feeds, INVALIDATIONS, Kind, Push, Seen, Tracker};
-use crate::limits::{TOPIC_BYTES, UNREAD_PUSH_BYTES};
+use crate::limits::{MODEST_BYTES, TOPIC_BYTES, UNREAD_PUSH_BYTES};
 use crate::net::GroupId;
 use crate::work::{MOST_STEPS, STEPS_PER_ITEM, Work};
 
@@ -447,7 +447,7 @@ impl Connection {
 /// What is sent unasked.
 impl Connection {
     pub fn receive_push(&mut self, push: Push) {
-        let is_far_behind = self.outbox.writable_bytes + self.outbox.held_bytes > UNREAD_PUSH_BYTES;
+        let is_far_behind = self.outbox.unread_bytes() > UNREAD_PUSH_BYTES;
         match (push, self.listening.tracking.as_ref().map(|it| it.redirect)) {
             _ if self.stage >= Stage::Finishing => {}
             (Push::Invalidate(_), None) => {}
@@ -482,12 +482,17 @@ impl Connection {
     }
 
     fn push_message(&mut self, words: &Words, last: &Bytes) {
+        let is_shared = last.len() > MODEST_BYTES;
         self.push_array(|protocol, out| {
             let _ = write!(out, "*{}\r\n", words.len() + 1);
             words.iter().for_each(|word| bulk(word).encode(protocol, out));
             let _ = write!(out, "${}\r\n", last.len());
         });
-        self.outbox.push(last);
+        if is_shared {
+            self.outbox.push_shared(last.clone())
+        } else {
+            self.outbox.push(last)
+        }
         self.outbox.push(b"\r\n");
     }
 

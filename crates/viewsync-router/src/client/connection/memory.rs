@@ -4,8 +4,11 @@
 //! requests wait. A client is closed only if it has stopped reading, or sends too slowly, while others need the room.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use viewsync_proto::Time;
 
 use super::{Connection, Stage};
@@ -17,6 +20,9 @@ const SURELY_STOPPED_AFTER: Duration = Duration::from_secs(5);
 const PROBABLY_STOPPED_AFTER: Duration = Duration::from_secs(1);
 /// How long the connection that has the [pass](Memory::pass) may take to finish its command or transaction.
 const PASS_LASTS: Duration = Duration::from_secs(5);
+/// Behind one that has taken longer, each that has waited as long is *probed*: it is read from, and must send a little
+/// in this time. Otherwise every slow sender would have its turn with the pass.
+const PROBE_LASTS: Duration = Duration::from_secs(1);
 const TOO_SLOW: &[u8] =
     b"-ERR memory for commands is short: this large request took too long to arrive, and had no effect\r\n";
 
@@ -33,11 +39,52 @@ pub struct Usage {
 #[derive(Default)]
 pub struct Memory {
     total: Usage,
+    /// The large messages that some subscriber has yet to read.
+    shared_bytes: Arc<AtomicUsize>,
     /// While the shared memory is used up, one connection at a time may finish a large command. Otherwise each
     /// could hold a part of it, and wait for the others' parts.
     pass: Option<Pass>,
-    /// The connections that have sent a large part of a command or a transaction, and since when.
-    unfinished: BTreeMap<ClientId, Time>,
+    /// The connections that have sent a large part of a command or a transaction.
+    unfinished: BTreeMap<ClientId, Unfinished>,
+}
+
+/// A message that is in a total for as long as it lives.
+struct Counted(Box<[u8]>, Arc<AtomicUsize>);
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.1.fetch_sub(self.0.len(), Relaxed);
+    }
+}
+
+struct Unfinished {
+    since: Time,
+    bytes: usize,
+    /// When it was last probed, and how many bytes it had then.
+    probe: Option<(Time, usize)>,
+}
+
+impl Unfinished {
+    /// Not twice in a row, so that probes alone cannot make it grow.
+    fn begin_probe(&mut self, now: Time) {
+        let has_been_read = self.probe.is_none_or(|(_, then)| self.bytes >= then + SPARE_BYTES);
+        if has_been_read && now - self.since >= PASS_LASTS {
+            self.probe = Some((now, self.bytes));
+        }
+    }
+
+    /// `None` once it has sent enough.
+    fn probed_since(&self) -> Option<Time> {
+        self.probe
+            .filter(|(_, then)| (*then..then + MODEST_BYTES).contains(&self.bytes))
+            .map(|(at, _)| at)
+    }
 }
 
 struct Pass {
@@ -58,7 +105,8 @@ impl Memory {
         } else if connection.unstarted_bytes() < SPARE_BYTES {
             self.unfinished.remove(&id);
         } else {
-            self.unfinished.entry(id).or_insert(now);
+            let new = Unfinished { since: now, bytes: 0, probe: None };
+            self.unfinished.entry(id).or_insert(new).bytes = connection.unstarted_bytes();
         }
     }
 
@@ -67,17 +115,21 @@ impl Memory {
         self.unfinished.remove(&id);
     }
 
-    /// Once the pass's holder is out of time, all that have been sending for as long. Or each would have its turn too.
+    /// The pass's holder once it is out of time, and any that has failed its probe.
     pub fn slow_senders(&mut self, now: Time) -> Vec<ClientId> {
         if self.has_room() {
             self.pass = None;
         }
         let Some(Pass { holder, since }) = &mut self.pass else { return Vec::new() };
-        let began = *self.unfinished.get(holder).unwrap_or(&now);
-        if now - began.max(*since.get_or_insert(now)) < PASS_LASTS {
-            return Vec::new();
+        let began = self.unfinished.get(holder).map_or(now, |it| it.since);
+        let is_late = now - began.max(*since.get_or_insert(now)) >= PASS_LASTS;
+        if is_late {
+            self.unfinished.values_mut().for_each(|it| it.begin_probe(now));
         }
-        self.unfinished.iter().filter(|it| now - *it.1 >= PASS_LASTS).map(|it| *it.0).collect()
+        let slow = self.unfinished.iter().filter(|(id, it)| {
+            is_late && *id == holder || it.probed_since().is_some_and(|at| now - at >= PROBE_LASTS)
+        });
+        slow.map(|(id, _)| *id).collect()
     }
 
     fn has_room(&self) -> bool {
@@ -91,13 +143,18 @@ impl Memory {
         total.held = total.held + now.held - old.held;
     }
 
+    /// One copy of a large message for all its subscribers, which counts once.
+    pub fn share(&self, message: &[u8]) -> Bytes {
+        self.shared_bytes.fetch_add(message.len(), Relaxed);
+        Bytes::from_owner(Counted(message.into(), self.shared_bytes.clone()))
+    }
+
     fn unread(&self) -> usize {
-        self.total.writable + self.total.held
+        self.total.writable + self.total.held + self.shared_bytes.load(Relaxed)
     }
 
     pub fn may_start_commands(&self, connection: &Connection) -> bool {
-        self.unread() < UNREAD_BYTES
-            || connection.counted.writable + connection.counted.held < MODEST_BYTES
+        self.unread() < UNREAD_BYTES || connection.outbox.unread_bytes() < MODEST_BYTES
     }
 
     pub fn may_read(&mut self, connection: &Connection) -> bool {
@@ -109,6 +166,7 @@ impl Memory {
                 true => {
                     own < SPARE_BYTES
                         || has_room
+                        || self.unfinished.get(&holder).and_then(Unfinished::probed_since).is_some()
                         || self.pass.get_or_insert(Pass { holder, since: None }).holder == holder
                 }
             }
@@ -116,7 +174,7 @@ impl Memory {
 
     /// Whether the request for this slot may go to its owner.
     pub fn may_send(&self, connection: &Connection, slot: u64) -> bool {
-        let is_awaited = connection.outbox.writable_bytes == 0 && connection.outbox.is_next(slot);
+        let is_awaited = !connection.outbox.awaits_client() && connection.outbox.is_next(slot);
         let frees_others = connection.outbox.held_bytes > 0
             && self.total.writable < MOST_UNREAD_BYTES - UNREAD_BYTES;
         self.unread() < UNREAD_BYTES

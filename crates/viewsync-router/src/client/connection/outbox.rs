@@ -14,6 +14,7 @@ enum Slot {
     Waiting,
     Gathering(Box<Gather>),
     Ready(Vec<u8>),
+    Shared(Bytes),
     /// An invalidation for another connection, which must not overtake the replies before it.
     Redirect(ClientId, Vec<Bytes>),
 }
@@ -23,13 +24,18 @@ pub struct Outbox {
     slots: VecDeque<Slot>,
     /// The number of the first of those.
     first: u64,
-    /// What may be written: these, and then that.
-    blocks: VecDeque<Bytes>,
+    /// What may be written: these, each with whether it is shared, and then that.
+    blocks: VecDeque<(Bytes, bool)>,
     tail: Vec<u8>,
     /// Those, and what the driver has taken and has yet to write.
     pub writable_bytes: usize,
     /// The replies that wait for an earlier one.
     pub held_bytes: usize,
+    /// Besides those, its large messages, whose memory it shares with other connections.
+    shared_bytes: usize,
+    /// How much of that is in slots, and how much the driver has taken.
+    shared_held_bytes: usize,
+    shared_taken_bytes: usize,
     pub redirects: Vec<(ClientId, Vec<Bytes>)>,
 }
 
@@ -53,7 +59,25 @@ impl Outbox {
 
     pub fn take(&mut self) -> Option<Bytes> {
         self.seal();
-        self.blocks.pop_front()
+        let (block, is_shared) = self.blocks.pop_front()?;
+        self.shared_taken_bytes += if is_shared { block.len() } else { 0 };
+        Some(block)
+    }
+
+    pub fn note_written(&mut self, bytes: usize) {
+        let shared = bytes.min(self.shared_taken_bytes);
+        self.shared_taken_bytes -= shared;
+        self.shared_bytes -= shared;
+        self.writable_bytes -= bytes - shared;
+    }
+
+    /// Whether anything waits only for the client to read.
+    pub fn awaits_client(&self) -> bool {
+        self.writable_bytes + self.shared_bytes > self.shared_held_bytes
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.writable_bytes + self.held_bytes + self.shared_bytes
     }
 
     pub fn reserve(&mut self, gather: Option<Gather>) -> u64 {
@@ -69,6 +93,13 @@ impl Outbox {
             Some(_) => self.slots.push_back(Slot::Ready(reply.into())),
         }
         self.held_bytes += reply.len();
+    }
+
+    pub fn push_shared(&mut self, message: Bytes) {
+        self.shared_bytes += message.len();
+        self.shared_held_bytes += message.len();
+        self.slots.push_back(Slot::Shared(message));
+        self.release_ready();
     }
 
     pub fn push_redirect(&mut self, to: ClientId, keys: Vec<Bytes>) {
@@ -97,12 +128,17 @@ impl Outbox {
     }
 
     fn release_ready(&mut self) {
-        while let Some(Slot::Ready(_) | Slot::Redirect(..)) = self.slots.front() {
+        while let Some(Slot::Ready(_) | Slot::Shared(_) | Slot::Redirect(..)) = self.slots.front() {
             self.first += 1;
             match self.slots.pop_front() {
                 Some(Slot::Ready(reply)) => {
                     self.held_bytes -= reply.len();
                     self.release(&reply);
+                }
+                Some(Slot::Shared(message)) => {
+                    self.seal();
+                    self.shared_held_bytes -= message.len();
+                    self.blocks.push_back((message, true));
                 }
                 Some(Slot::Redirect(to, keys)) => {
                     self.held_bytes -= keys.iter().map(Bytes::len).sum::<usize>();
@@ -123,7 +159,7 @@ impl Outbox {
 
     fn seal(&mut self) {
         if !self.tail.is_empty() {
-            self.blocks.push_back(std::mem::take(&mut self.tail).into());
+            self.blocks.push_back((std::mem::take(&mut self.tail).into(), false));
         }
     }
 }

@@ -1,0 +1,13 @@
+# H28: one message took gigabytes
+
+**Found by** a model tester, on 0.2.0.
+
+**How it showed.** One `PUBLISH` of 1 MB to 2,000 subscribers took 1.95 GB at their server, and the view changed twice.
+
+**Cause.** Each subscriber got a copy, and one that had read all its output got it whatever the total was.
+
+**Fix.** A message of over 16 KiB is held once, and counts once against the server's limit until its last subscriber has read it. It still counts in full against each subscriber's own 32 MiB. Closing the subscribers that did not fit was rejected, since they had done nothing wrong.
+
+**Test.** `a_large_message_is_held_once_for_all_its_subscribers`, which failed before the fix, and the script in `tests/bugs/cache`.
+
+**Cost.** Such a message takes three writes to its socket.
