@@ -6,8 +6,10 @@
 
 **Cause.** Each subscriber got a copy, and one that had read all its output got it whatever the total was.
 
-**Fix.** A message of over 16 KiB is held once, and counts once against the server's limit until its last subscriber has read it. It still counts in full against each subscriber's own 32 MiB. Closing the subscribers that did not fit was rejected, since they had done nothing wrong.
+**Fix.** A message of over 16 KiB is held once, and counts once against the server's limit until its last subscriber has read it. It still counts in full against each subscriber's own 32 MiB. Closing the subscribers that did not fit was rejected, since they had done nothing wrong. The server then peaked at 32 MiB, but the view still changed twice. So a connection now also writes at most 32 KiB before the others have a turn.
 
 **Test.** `a_large_message_is_held_once_for_all_its_subscribers`, which failed before the fix, and the script in `tests/bugs/cache`.
 
-**Cost.** Such a message takes three writes to its socket.
+**Cost.** More writes to sockets. A `GET` of 1 MB took 2.7 to 3.3 ms, against 2.7 to 3.2 (debug builds, three runs each).
+
+**Left open.** With 2,000 subscribers that never read, the view still changed once in one run of three, on a busy machine. That was not traced.

@@ -10,4 +10,4 @@
 
 **Test.** `a_script_whose_stack_outgrows_the_heap_has_no_effect` and `a_script_that_passes_a_command_more_arguments_than_fit_has_no_effect` in the engine's tests, which failed before the fix, and the script in `tests/bugs`.
 
-**Cost.** `unpack` of 8,000 values or more now undoes the script, where Redis raises an error that `pcall` can catch. Lua gives these errors only as text, so a script that raises the same text itself is refused too.
+**Cost.** `string.byte` of 8,000 bytes or more now undoes the script, where Redis raises an error that `pcall` can catch. At first `unpack` did too, until a model tester showed a script that falls back on that error. Lua gives these errors only as text, so a script that raises the same text itself is refused too.

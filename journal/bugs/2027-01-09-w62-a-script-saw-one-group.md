@@ -11,3 +11,5 @@
 **Test.** `a_script_lists_counts_or_flushes_keys_only_if_its_group_has_them_all`, and the script in `tests/bugs/cache`. Both failed before the fix.
 
 **Cost.** A script that meant to flush or count only its own group must now list by that group's prefix.
+
+**Left open.** The owner judges whether the fleet has one group. If it has missed the reload that added a second, with another prefix, it still lets such a script through.

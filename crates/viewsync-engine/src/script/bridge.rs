@@ -53,8 +53,10 @@ pub fn install(lua: &Lua) -> mlua::Result<()> {
         let [value] = &values[..] else {
             return Err(Error::new("ERR wrong number of arguments").into());
         };
-        let text = lua.coerce_string(value.clone())?.map(|it| it.as_bytes());
-        let bytes = text.as_deref().unwrap_or_default();
+        // Redis hashes only 14 digits of a number. But stored keys may be named after these digests.
+        let (digits, text) =
+            (number(value).map(format_float), value.as_string().map(|it| it.as_bytes()));
+        let bytes = digits.as_deref().or(text.as_deref()).unwrap_or_default();
         spend(lua, bytes.len() / 4)?;
         lua.create_string(digest(bytes))
     })?;

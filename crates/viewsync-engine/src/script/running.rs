@@ -83,9 +83,15 @@ fn cause(error: &mlua::Error) -> &mlua::Error {
 fn is_out_of_stack(raised: &Value) -> bool {
     match raised {
         Value::Error(error) => matches!(cause(error), mlua::Error::StackError),
+        Value::String(text) if is_past_unpacks_limit(&text.as_bytes()) => false,
         Value::String(text) => NO_STACK.iter().any(|it| text.as_bytes().ends_with(it.as_bytes())),
         _ => false,
     }
+}
+
+/// sandbox.lua raises that at the script's line, before it tries to grow the stack.
+fn is_past_unpacks_limit(text: &[u8]) -> bool {
+    text.ends_with(b"unpack") && !text.starts_with(b"sandbox:")
 }
 
 /// What was raised in a script.

@@ -49,9 +49,11 @@ function string.gmatch(text, pattern)
 end
 
 local function checked_unpack(list, first, last)
-  -- Lua 5.1 overflows when it counts a range of 2^31 or more.
+  -- Lua 5.1 overflows when it counts a range of 2^31 or more. 8,000 values are too many in Redis too, so that is no refusal.
   local from, to = tonumber(first) or 1, tonumber(last) or type(list) == 'table' and #list or 0
-  if not (from > -2 ^ 30 and from < 2 ^ 30 and to > -2 ^ 30 and to < 2 ^ 30) then error('too many results to unpack', 2) end
+  if not (from > -2 ^ 30 and from < 2 ^ 30 and to > -2 ^ 30 and to < 2 ^ 30 and to - from + 1 < 8000) then
+    error('too many results to unpack', 2)
+  end
   return unpack(list, first, last)
 end
 

@@ -301,6 +301,12 @@ fn a_command_is_passed_minus_zero_as_zero() {
 }
 
 #[test]
+fn a_number_has_the_digest_that_earlier_releases_gave() {
+    let script = "return redis.sha1hex(1799478643121001) == redis.sha1hex('1799478643121001')";
+    assert_eq!(Member::new().eval(script), "1");
+}
+
+#[test]
 fn json_numbers_are_read_as_lua_reads_them() {
     let script = "local wrong = 0
         for n = 1, 1000 do
@@ -312,11 +318,11 @@ fn json_numbers_are_read_as_lua_reads_them() {
 }
 
 #[test]
-fn select_sha1hex_and_xpcall_answer_as_in_redis() {
+fn select_unpack_and_xpcall_answer_as_in_redis() {
     let replies = [
         "return redis.call('SELECT', 0)",
         "return redis.pcall('select', 1)",
-        "return redis.sha1hex(1 / 3) == redis.sha1hex(tostring(1 / 3))",
+        "return not pcall(unpack, {}, 1, 8000)",
         "return {xpcall(function() redis.call('incrby', 'n', 'x') end, function(why) return why.err end)}",
         "return {xpcall(function() error({err = 'SOLD out', seat = 7}) end, function(why) return why.seat end)}",
     ]

@@ -66,7 +66,7 @@ return {xpcall(function() error('x') end, function(why) return why .. '!' end)}
 return {xpcall(function() return redis.call('incr', KEYS[1]) end, function(why) return {type(why), why.err} end)}
 return {xpcall(function() error({err = 'SOLD out', seat = 7}) end, function(why) return why.seat end)}
 return {redis.call('select', 0), redis.pcall('SELECT', 1), redis.pcall('select', 'x'), redis.pcall('select')}
-return {redis.sha1hex(1 / 3), redis.sha1hex(1e15), redis.sha1hex({}), redis.call('echo', -tonumber('0'))}
+return {redis.sha1hex(1 / 4), redis.sha1hex(1e13), redis.sha1hex({})}
 return string.format('%.17g', cjson.decode('1800000000.0110331'))
 for n = 1, 3 do for m = n, 3 do redis.call('zadd', 'u' .. n, n / 10, m) end end return {redis.call('zunion', 3, 'u1', 'u2', 'u3', 'withscores')[6] + 0 == 0.6, redis.call('del', 'u1', 'u2', 'u3')}
 redis.log(redis.LOG_DEBUG, 'hello') return redis.replicate_commands()
