@@ -377,7 +377,18 @@ impl Router {
         }
     }
 
+    /// Its scripts may list and flush keys only until the fleet gets another group.
+    fn owns_the_only_group_so_far(&self) -> bool {
+        let [id] = *self.net.groups.holders() else { return false };
+        let group = &self.net.groups[id];
+        group.membership.as_ref().is_some_and(|it| it.summary.is_owner)
+            && group.agreed_share().is_some_and(|it| !it.prefix.is_empty())
+    }
+
     fn poll_parts(&mut self) {
+        if self.owns_the_only_group_so_far() {
+            self.net.keep_census_fresh();
+        }
         while let Some((ticket, question)) = self.net.own_questions.pop_front() {
             self.answer(Asker::Local(ticket), question);
         }

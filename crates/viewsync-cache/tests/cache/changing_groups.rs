@@ -64,3 +64,12 @@ fn a_group_is_forgotten_once_it_has_been_removed_and_no_sooner() {
         fleet.client(server).transcript("PSUBSCRIBE * => psubscribe...");
     }
 }
+
+#[test]
+fn a_sharded_channel_of_a_group_that_its_server_has_missed_is_closed() {
+    let fleet = fleet_of(SEATS);
+    let mut sharded = fleet.client(2);
+    sharded.transcript("SSUBSCRIBE gala:sold => ssubscribe...");
+    add_gala(&fleet, 0..2);
+    assert_closed(&mut sharded);
+}

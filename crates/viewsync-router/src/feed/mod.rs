@@ -354,6 +354,8 @@ impl Feeds {
         let needs_every_group = everywhere != Interest::default();
         let holders = net.groups.holders().iter().filter(|_| needs_every_group);
         let mut interests = BTreeMap::from_iter(holders.map(|id| (*id, everywhere.clone())));
+        let is_any_homeless =
+            at_home.iter().any(|(_, _, topic, _)| net.groups.place(topic).is_none());
         for (id, kind, topic, count) in at_home {
             let interest = interests.entry(id).or_default();
             let named = if kind == Kind::Shard {
@@ -370,7 +372,7 @@ impl Feeds {
                 .filter(|id| net.groups[**id].may_hold_keys())
                 .for_each(|id| interests.entry(*id).or_default().prefixes = vec![Bytes::new()]);
         }
-        (interests, needs_every_group)
+        (interests, needs_every_group || is_any_homeless)
     }
 
     /// While a group is only out of reach, the subscribers to other groups' channels stay. Whatever its scripts

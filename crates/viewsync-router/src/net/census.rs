@@ -19,14 +19,13 @@ pub struct Census {
     /// When the last whole round began, and when listeners need the next.
     as_of: Option<Time>,
     due: Time,
-    /// Those that did not answer their latest question in time. They are not waited for.
-    silent: BTreeSet<Name>,
     being_asked: BTreeSet<Name>,
 }
 
 struct Round {
     began: Time,
-    awaited: BTreeSet<Name>,
+    /// With this server, that many make a majority. So a slow one holds nothing up.
+    missing_answers: usize,
     lookups: BTreeSet<GroupId>,
 }
 
@@ -36,7 +35,7 @@ fn digest(names: &[&Name]) -> u64 {
 }
 
 impl Net {
-    /// Call it again and again, for as long as a client listens to every group.
+    /// Call it again and again, for as long as a new group would matter.
     pub fn keep_census_fresh(&mut self) {
         if self.clock.has_reached(self.census.due) {
             self.knows_every_group(self.clock.running);
@@ -56,24 +55,24 @@ impl Net {
     }
 
     fn begin_census(&mut self) {
-        let (own, mut awaited) = (digest(&self.vouched_for()), BTreeSet::new());
+        let (own, missing_answers) =
+            (digest(&self.vouched_for()), self.paths.sample.len().div_ceil(2));
         for server in self.paths.sample.clone() {
-            awaited.extend((!self.census.silent.contains(&server)).then(|| server.clone()));
             if self.census.being_asked.insert(server.clone()) {
                 self.ask(server, Way::Usual, Question::Groups(Some(own)), Purpose::Census);
             }
         }
         self.census.round =
-            Some(Round { began: self.clock.running, awaited, lookups: BTreeSet::new() });
+            Some(Round { began: self.clock.running, missing_answers, lookups: BTreeSet::new() });
     }
 
     pub fn poll_census(&mut self) {
         let Some(round) = &mut self.census.round else { return };
-        if self.clock.has_reached(round.began + self.clock.paced(LOOKUP_WAIT)) {
-            self.census.silent.append(&mut round.awaited);
-        }
+        let has_heard = round.missing_answers == 0
+            || self.census.being_asked.is_empty()
+            || self.clock.has_reached(round.began + self.clock.paced(LOOKUP_WAIT));
         round.lookups.retain(|id| self.searches.contains_key(&Goal::Roster(*id)));
-        if round.awaited.is_empty() && round.lookups.is_empty() {
+        if has_heard && round.lookups.is_empty() {
             self.census.as_of = Some(round.began);
             self.census.due = self.clock.running + CENSUS_EVERY;
             (self.census.round, self.has_news) = (None, true);
@@ -82,17 +81,14 @@ impl Net {
 
     pub(super) fn handle_census_reply(&mut self, asked: &Asked, reply: Reply) {
         self.census.being_asked.remove(&asked.to);
-        match reply {
-            Reply::Failed(_) => self.census.silent.insert(asked.to.clone()),
-            _ => self.census.silent.remove(&asked.to),
-        };
+        let is_answer = matches!(reply, Reply::Groups(_));
         let names = if let Reply::Groups(Some(names)) = reply { names } else { Vec::new() };
         let mut new =
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
         new.retain(|id| !self.groups[*id].may_hold_keys());
         new.iter().for_each(|id| self.look_up_roster(*id, vec![asked.to.clone()]));
         if let Some(round) = &mut self.census.round {
-            round.awaited.remove(&asked.to);
+            round.missing_answers = round.missing_answers.saturating_sub(usize::from(is_answer));
             round.lookups.append(&mut new);
         }
     }

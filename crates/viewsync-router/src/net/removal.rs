@@ -1,7 +1,8 @@
 //! Forgetting a group that has been removed.
 //!
 //! A group that the file leaves out may still run, and so may one that is silent. So it is forgotten only once each
-//! server of its roster has said that it has neither joined the group nor has it in its file.
+//! server of its roster has said that it has neither joined the group nor has it in its file, or has itself
+//! left the fleet.
 
 use std::collections::BTreeSet;
 
@@ -46,7 +47,10 @@ impl Net {
     pub(super) fn handle_inquiry_reply(&mut self, id: GroupId, server: Name, reply: Reply) {
         let Some(inquiry) = self.inquiries.get_mut(&id) else { return };
         inquiry.is_asking = false;
+        let has_left =
+            self.servers.get(&server).is_none() && !self.introduced.contains_key(&server);
         match reply {
+            Reply::Failed(_) if has_left => _ = inquiry.disowned_by.insert(server),
             Reply::Groups(Some(names)) if !names.contains(&self.groups[id].name) => {
                 inquiry.disowned_by.insert(server);
                 return;

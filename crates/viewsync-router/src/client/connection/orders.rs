@@ -55,7 +55,8 @@ impl Gaps {
     }
 
     pub fn note_reply_to_write(&mut self, sender: &Handshake, id: GroupId, reply: &[u8]) {
-        if sender.is_operator() && may_hold_error(reply) {
+        // A refill that lacks its `AUTH` is halted like any buyer, and its `RESUME` may have the token.
+        if reply.starts_with(b"-HALTED") || sender.is_operator() && may_hold_error(reply) {
             self.groups.insert(id);
         }
     }
