@@ -9,3 +9,6 @@
 **Test:** the script `resume-with-a-token-follows-a-refill-that-failed`.
 
 **Cost.** A connection that has tried a write to a halted group must reconnect to resume it.
+
+**A changed test.** 8 of 300 `--cache` seeds (32, 43, 47, 56, 105, 166, 199, 217) then failed `cache-serves`, because the simulator's buyers resumed a group on the connection that had met the halt, which is now refused.
+They now open another for it. The limit is the same, and the answer to a `RESUME` no longer counts as a buyer served.

@@ -79,7 +79,6 @@ impl Buyer {
 
     /// As an operator who has nothing to put back.
     pub fn resume(&mut self, history: &mut History, era: usize, group: &str, epoch: Epoch) {
-        self.has_met_a_halt = false;
         history.resumed(era);
         self.make(history, era, Request::Other, &["RESUME", group, "EPOCH", &epoch.to_string()]);
     }

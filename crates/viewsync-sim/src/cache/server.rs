@@ -135,7 +135,8 @@ impl CacheServer {
         if self.buyers.iter().any(Buyer::is_waiting) {
             return false;
         }
-        let has_served = self.buyers.iter().any(|it| it.served >= Some(from) && !it.has_met_a_halt);
+        let has_served =
+            self.buyers.iter().take(BUYERS).any(|it| it.served >= Some(from) && !it.has_met_a_halt);
         if !has_served {
             self.some_buyer(at, history).read_orders(history, era(at.oracle));
         }
@@ -144,16 +145,24 @@ impl CacheServer {
 
     fn some_buyer(&mut self, at: &mut Surroundings<'_>, history: &mut History) -> &mut Buyer {
         while self.buyers.len() < BUYERS {
-            let connection = history.connect();
-            let client =
-                self.router.open(at.clock, Handshake::unguarded(connection, Router::commands()));
-            self.buyers.push(Buyer::new(client, connection));
+            self.connect(at, history);
         }
-        let buyer = &mut self.buyers[at.dice.below(BUYERS)];
-        if let Some(view) = at.oracle.latest().filter(|_| buyer.has_met_a_halt) {
-            buyer.resume(history, era(at.oracle), &self.group, view.id.epoch);
+        let chosen = at.dice.below(BUYERS);
+        if let Some(view) = at.oracle.latest().filter(|_| self.buyers[chosen].has_met_a_halt) {
+            self.buyers[chosen].has_met_a_halt = false;
+            // A connection whose writes have been refused may not resume the group.
+            let group = self.group.clone();
+            self.connect(at, history).resume(history, era(at.oracle), &group, view.id.epoch);
         }
-        buyer
+        &mut self.buyers[chosen]
+    }
+
+    fn connect(&mut self, at: &Surroundings<'_>, history: &mut History) -> &mut Buyer {
+        let (place, connection) = (self.buyers.len(), history.connect());
+        let client =
+            self.router.open(at.clock, Handshake::unguarded(connection, Router::commands()));
+        self.buyers.push(Buyer::new(client, connection));
+        &mut self.buyers[place]
     }
 
     /// Does all that there is to do. Returns when to call it again.
