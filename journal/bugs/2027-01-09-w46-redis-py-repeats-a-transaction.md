@@ -4,7 +4,7 @@
 
 **Cause.** redis-py calls a timeout a `WatchError`, and loops on that.
 
-**Fix.** The server cannot cure it: the second run is a new transaction on a new connection, with values that it has read afresh. The manual now gives a recipe with a receipt key, and tested settings for each library. The first run of go-redis failed: with the old advice it never left a hung owner, since it waits `ReadTimeout` for the hung sentinel within `DialTimeout`. The advice now sets both.
+**Fix.** The server cannot cure it: the second run is a new transaction on a new connection, with values that it has read afresh. It sends the same bytes as a second, intended charge, and the first cannot be undone, since a new owner cannot know whether the old one answered it. The manual now gives a recipe with a receipt key, and tested settings for each library. The first run of go-redis failed: with the old advice it never left a hung owner, since it waits `ReadTimeout` for the hung sentinel within `DialTimeout`. The advice now sets both.
 
 **Test.** `tests/cache-libraries.sh` runs every row against a hung and a killed owner. The bug's script passed on a sentence in the manual, and now runs the manual's recipe. Without the receipt, `once.py` counts twice.
 

@@ -10,7 +10,7 @@ use viewsync_replica::{Answer, Batch, Output, Position, Route, Summary};
 use viewsync_resp::{CommandSpec, Flow, Handshake};
 
 use crate::client::{self, Clients};
-use crate::feed::{Audience, Feeds, Origin, SWITCH_MASTER, Source};
+use crate::feed::{Audience, Feeds, Origin, SWITCH_MASTER, Source, Topics};
 use crate::lane::Lane;
 use crate::limits::IN_HAND_BYTES;
 use crate::net::{Asker, GroupId, Membership, Net, Purpose, Reach};
@@ -201,10 +201,11 @@ impl Router {
 
     fn announce(&mut self, id: GroupId, owner: &Name) {
         let old = self.announced.insert(id, owner.clone()).filter(|old| old != owner);
-        if let Some(message) = old.and_then(|old| client::switch_master(&self.net, id, &old, owner))
+        let messages = old.and_then(|old| client::switch_master(&self.net, id, &old, owner));
+        for (message, channel) in messages.iter().flatten().zip([Topics::OWNER_DOWN, SWITCH_MASTER])
         {
             let sink = &mut self.clients.sink();
-            self.feeds.topics.publish(Origin::ThisServer, SWITCH_MASTER, message.as_bytes(), sink);
+            self.feeds.topics.publish(Origin::ThisServer, channel, message.as_bytes(), sink);
         }
     }
 }

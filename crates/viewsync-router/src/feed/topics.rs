@@ -15,6 +15,9 @@ pub const SWITCH_MASTER: &[u8] = b"+switch-master";
 /// Sentinel's clients also subscribe to these, on which nothing is ever sent.
 const OTHER_SENTINEL_CHANNELS: [&[u8]; 4] =
     [b"+replica-reconf-done", b"+slave-reconf-done", b"+sdown", b"-sdown"];
+/// Those of node-redis, which do not fit `+switch-master`. So it moves only when it hears that the owner is down.
+const SENTINEL_PATTERNS: [&[u8]; 6] =
+    [b"[-+]odown", b"[-+]sdown", b"switch-master", b"+slave", b"+sentinel", b"+slave-reconf-done"];
 const OVERHEAD_BYTES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,13 +39,14 @@ pub enum Origin {
 impl Origin {
     pub fn of(kind: Kind, topic: &[u8]) -> Origin {
         let is_own = || {
-            [INVALIDATIONS, SWITCH_MASTER]
+            [INVALIDATIONS, SWITCH_MASTER, Topics::OWNER_DOWN]
                 .iter()
                 .chain(&OTHER_SENTINEL_CHANNELS)
                 .any(|it| *it == topic)
         };
         match kind {
             Kind::Channel if is_own() => Origin::ThisServer,
+            Kind::Pattern if SENTINEL_PATTERNS.contains(&topic) => Origin::ThisServer,
             Kind::Channel | Kind::Pattern if topic.starts_with(b"__key") => Origin::Keyspace,
             _ => Origin::Publishers,
         }
@@ -72,6 +76,8 @@ pub(super) fn copied_size(kind: Kind, topic: &[u8]) -> usize {
 }
 
 impl Topics {
+    pub const OWNER_DOWN: &[u8] = b"+odown";
+
     pub(super) fn copied_bytes(&self) -> usize {
         self.copied_bytes
     }
@@ -127,7 +133,7 @@ impl Topics {
     /// `*` does not bring every write in the fleet unasked.
     pub(super) fn may_hear(&self, pattern: &[u8], origin: &Origin) -> bool {
         match origin {
-            Origin::ThisServer => false,
+            Origin::ThisServer => Origin::of(Kind::Pattern, pattern) == Origin::ThisServer,
             Origin::Keyspace => {
                 Origin::of(Kind::Pattern, pattern) == Origin::Keyspace
                     || self.event_filter.is_asked_for

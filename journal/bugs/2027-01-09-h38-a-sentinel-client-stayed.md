@@ -1,0 +1,11 @@
+# A Sentinel client stayed at an owner that was cut off
+
+**How it showed.** A model tester found it. redis-py failed every request for 30 s beside a serving majority.
+
+**Cause.** The old owner answered `CLUSTERDOWN` and kept the connection. Libraries ask the sentinels again only when it ends.
+
+**Fix.** A server cannot tell which connections came by Sentinel, but each of those uses one group. So it closes a connection that has used only one group, and has been refused for 5 s. Commands that have started are answered first. Closing at the first refusal could make a library resend a pipeline whose start had taken effect, and closing every connection would disturb healthy groups.
+
+**Test.** `tests/bugs/clients/sentinel-client-stays-at-a-cut-off-owner` is served after 6.2 s. `a_server_without_a_majority_lets_go_of_a_client_that_uses_only_that_group` also checks that other connections stay.
+
+**Cost.** Any client of one group must reconnect every 5 s while that group is down.
