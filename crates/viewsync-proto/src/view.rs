@@ -146,6 +146,11 @@ impl View {
         self.members.len() / 2 + 1
     }
 
+    /// Whether these members would be a majority of the smallest next view, which leavers may fill up.
+    pub(crate) fn can_outlast_leavers(&self, stayers: Ranks) -> bool {
+        2 * stayers.len() > self.majority()
+    }
+
     /// Whether these members can carry a phase of a flush, if those of `resumed` have come back from a file.
     ///
     /// One such file may be an old copy, which has forgotten its votes. So it takes a majority without

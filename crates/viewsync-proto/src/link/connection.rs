@@ -11,6 +11,8 @@ use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello, probe_by
 
 /// A peer that leaves this much of our control traffic unread loses its connection.
 const MAX_URGENT_BYTES: usize = 1 << 20;
+/// Each group that it shares with us adds this, since they may all ask for our standing at once.
+const URGENT_BYTES_PER_GROUP: usize = 64 << 10;
 /// Likewise for direct messages other than replies. Those are as many as the application had in hand.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
 /// Beyond this many, requests in either direction wait. The rest is for replies that are already owed.
@@ -84,10 +86,10 @@ impl Output {
         hello.encode_padded(probe_bytes(self.segment_bytes), &mut self.urgent);
     }
 
-    /// False if the peer has stopped reading.
-    pub fn push_urgent(&mut self, frame: Frame) -> bool {
+    /// Returns how many shared groups it takes to explain what is now waiting.
+    pub fn push_urgent(&mut self, frame: Frame) -> usize {
         frame.finish(|bytes| self.urgent.extend_from_slice(&bytes));
-        self.urgent.len() <= MAX_URGENT_BYTES
+        self.urgent.len().saturating_sub(MAX_URGENT_BYTES).div_ceil(URGENT_BYTES_PER_GROUP)
     }
 
     /// False if the peer has stopped reading.

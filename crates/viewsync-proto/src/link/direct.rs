@@ -238,7 +238,7 @@ mod tests {
         links.handle_bytes(start, id, &hello, |_, _, _, _, _| Ok(()));
         links.handle_pong(start, &guest, Default::default());
         let pong = || Frame::new(&Head::Pong(Default::default()));
-        while links.write(id, |output| output.push_urgent(pong())) == Some(true) {}
+        while links.write(id, |output| output.push_urgent(pong())) == Some(0) {}
 
         assert!(matches!(links.reach(later, &guest), Reach::Dialling(_)));
         assert!(!links.is_open(id));

@@ -61,6 +61,14 @@ fn a_leaver_is_not_kept_in_place_of_a_member_with_a_slow_disk() {
 }
 
 #[test]
+fn a_leave_waits_for_no_disk_that_the_next_view_can_do_without() {
+    let (mut stage, [a, .., d], _) = after_a_sale::<4>();
+    stage.set_sync_time(a, 60 * SECOND);
+    stage.leave(d, 0);
+    assert_next_view_within(&mut stage, 60 * SECOND, 5 * SECOND);
+}
+
+#[test]
 fn disks_that_are_unequally_slow_stop_nothing() {
     let (mut stage, all, _) = after_a_sale::<3>();
     all.into_iter().zip([500, 600, 700]).for_each(|(it, ms)| stage.set_sync_time(it, ms * MS));

@@ -130,22 +130,26 @@ impl Host {
         Ok(lookup.found.clone())
     }
 
-    /// At most one lookup runs at a time, however slow DNS is and however often we dial.
+    /// At most one lookup runs at a time, however slow DNS is and however often we dial. It has a thread of
+    /// its own, since a large fleet's lookups would fill the runtime's pool, which also writes the logs.
     fn look_up(self: &Arc<Self>) {
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         if !self.lookup.send_if_modified(|lookup| !std::mem::replace(&mut lookup.running, true)) {
             return;
         }
         let host = self.clone();
-        runtime.spawn_blocking(move || {
-            let answer = host.address.to_socket_addrs();
-            host.lookup.send_modify(|lookup| {
-                lookup.running = false;
-                match answer {
-                    Ok(found) => lookup.found = found.collect(),
-                    Err(error) => lookup.error = Some(error.to_string()),
-                }
-            });
+        let thread = std::thread::Builder::new().name("viewsync-dns".into());
+        if let Err(error) = thread.spawn(move || host.finish(host.address.to_socket_addrs())) {
+            self.finish(Err(error));
+        }
+    }
+
+    fn finish(&self, answer: io::Result<std::vec::IntoIter<SocketAddr>>) {
+        self.lookup.send_modify(|lookup| {
+            lookup.running = false;
+            match answer {
+                Ok(found) => lookup.found = found.collect(),
+                Err(error) => lookup.error = Some(error.to_string()),
+            }
         });
     }
 }
