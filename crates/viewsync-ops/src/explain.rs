@@ -141,6 +141,18 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
              directories before they next start.",
             few(survey.passed_over(group, plan), usize::MAX)
         ));
+    } else if !survey.passed_over(group, plan).is_empty() {
+        sentences.push(format!(
+            "Only servers in their own fleet file can keep {} from resuming. If it may lack many of \
+             those that answer now, delete their files of {group} before they next start.",
+            few(survey.passed_over(group, plan), 8)
+        ));
+    }
+    if plan.saved_at_ms.is_some() && !survey.keeps_fences(&plan.founder) {
+        sentences.push(format!(
+            "{} has an older build, which judges files differently. If it refuses this plan, upgrade it first.",
+            plan.founder
+        ));
     }
     sentences.join(" ")
 }

@@ -131,7 +131,13 @@ impl Survey {
             return Err(Obstacle { cause: Cause::Running, waiting_for: Vec::new() });
         }
         let participants = self.participants(group);
-        let verdict = participants.judge(order);
+        let mut verdict = participants.judge(order);
+        if let (Ok(plan), Some(_)) = (&mut verdict, order)
+            && plan.rests_on_files
+            && self.lacks_consent_of_the_living(group)
+        {
+            plan.origin = viewsync::Origin::MayHaveLost;
+        }
         let is_unheard_of = participants.iter().next().is_none();
         let mut obstacle = match &verdict {
             _ if order.is_none() && !is_unheard_of => return verdict,
@@ -173,6 +179,16 @@ impl Survey {
         let listed = self.unreachable.keys().chain(self.unlisted.keys());
         let known = listed.chain(self.past_servers.get(group).into_iter().flatten());
         known.filter(|it| !self.answers.contains_key(*it))
+    }
+
+    /// An order speaks only for the silent. One that answers here, and not to the members, may have a fence against them.
+    fn lacks_consent_of_the_living(&self, group: &Name) -> bool {
+        let participants = self.participants(group);
+        self.statuses(group).flat_map(|(_, it)| &it.waiting_for).any(|Wait { server, why }| {
+            *why == Why::Silent
+                && self.answers.contains_key(server)
+                && participants.of(server).is_none()
+        })
     }
 
     /// The servers whose answers the holders of saved states say that they lack.

@@ -60,7 +60,7 @@ impl Survey {
         in_use.or(is_any_silent.then_some(Format::FIRST))
     }
 
-    fn keeps_fences(&self, server: &Name) -> bool {
+    pub(crate) fn keeps_fences(&self, server: &Name) -> bool {
         self.vitals.get(server).is_some_and(|it| it.keeps_fences)
     }
 
@@ -74,7 +74,14 @@ impl Survey {
         let silent = self.passed_over(group, plan);
         let fleet = BTreeSet::from_iter(self.answers.keys().chain(silent.iter().copied()));
         let is_unaware = |it: &Name| !self.keeps_fences(it) || has_failed(it);
+        // One that remembers no group may have been added since, and so not be in their file.
+        let is_new = |it: &Name| {
+            self.answers.get(it).is_some_and(|it| it.groups.iter().all(|it| it.identity.is_none()))
+        };
+        let older = fleet.iter().copied().filter(|it| !is_new(it));
+        let quorums = [Quorum::new(group, older), Quorum::new(group, fleet.iter().copied())];
         silent.is_empty()
-            || self.keeps_fences(&plan.founder) && !Quorum::new(group, fleet).is_met_by(is_unaware)
+            || self.keeps_fences(&plan.founder)
+                && !quorums.iter().any(|it| it.is_met_by(is_unaware))
     }
 }

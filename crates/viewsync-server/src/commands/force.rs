@@ -133,7 +133,11 @@ impl Args {
                 let own = survey.missing(name, fleet).into_iter().map(|it| it.server);
                 order = Order::Force { gone: own.filter(|it| self.gone.contains(it)).collect() };
             }
-            let plan = plan(group, fleet, survey, &order)?;
+            let plan = match plan(group, fleet, survey, &order)? {
+                // Files cannot show that the group was not forced onto the rest of the gone.
+                narrow if narrow.rests_on_files => plan(group, fleet, survey, &self.order())?,
+                proved => proved,
+            };
             match veto_for_silence(survey, name, &plan, &self.silent()) {
                 Some(why) => bail!("{name} cannot be forced: {why}"),
                 None => Ok((name.clone(), plan)),

@@ -1,14 +1,15 @@
 //! Servers that an order passed over come back with their disks, and orders are given beside old disks.
 
 use viewsync_proto::{Origin, Why};
-use viewsync_sim::{Disk, Path, SECOND};
+use viewsync_sim::{Disk, Health, Path, SECOND};
 
 use crate::durable::{after_a_sale_in_a_fleet_of, cut_power};
 use crate::stage::Stage;
 
 /// The old roster is switched on again out of reach of the new one, which no other server's file lists.
-fn return_of_the_gone(fleet: usize, disks: [Disk; 2]) -> (Stage, [usize; 2], [usize; 2]) {
+fn return_of_the_gone(fleet: usize, before: fn(&mut Stage)) -> (Stage, [usize; 2], [usize; 2]) {
     let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of(fleet), [2, 3]);
+    before(&mut stage);
     cut_power(&mut stage, &old);
     new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
     stage.wait(SECOND);
@@ -16,7 +17,7 @@ fn return_of_the_gone(fleet: usize, disks: [Disk; 2]) -> (Stage, [usize; 2], [us
     stage.until_view_of(&new);
     stage.send_until_stable(new[0]);
     stage.set_paths(&old, &new, Path::Cut);
-    old.into_iter().zip(disks).for_each(|(server, disk)| stage.start(server, disk));
+    stage.start_all(&old);
     stage.wait(20 * SECOND);
     assert!(stage.count("loaded its saved state") > 0);
     (stage, old, new)
@@ -24,28 +25,39 @@ fn return_of_the_gone(fleet: usize, disks: [Disk; 2]) -> (Stage, [usize; 2], [us
 
 #[test]
 fn the_gone_take_no_silence_for_consent() {
-    let (stage, ..) = return_of_the_gone(4, [Disk::Kept; 2]);
+    let (stage, ..) = return_of_the_gone(4, |_| {});
     assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
 }
 
 #[test]
 fn the_gone_get_no_consent_from_outsiders_that_recorded_the_order() {
-    let (mut stage, [a, _], _) = return_of_the_gone(10, [Disk::Kept; 2]);
+    let (mut stage, [a, _], _) = return_of_the_gone(10, |_| {});
     assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
     let waits = stage.status(a, 0).unwrap().waiting_for;
     assert!(stage.named(&waits).contains(&(9, Why::Remembers)), "{waits:?}");
 }
 
 #[test]
-fn the_gone_found_no_epoch_on_one_log_beside_an_empty_disk() {
-    let (stage, ..) = return_of_the_gone(10, [Disk::Kept, Disk::Empty]);
+fn the_gone_found_no_epoch_on_logs_that_have_given_up_their_places() {
+    let (stage, ..) = return_of_the_gone(10, |stage| {
+        stage.set_paths(&[0], &[1], Path::Cut);
+        for server in [0, 1] {
+            stage.set_health(server, Health::ReadOnly);
+            stage.send(server);
+        }
+        stage.wait(SECOND / 10);
+        [0, 1].into_iter().for_each(|server| stage.set_health(server, Health::Sound));
+        stage.wait(2 * SECOND);
+        cut_power(stage, &[0, 1]);
+        stage.heal();
+    });
     assert_eq!(stage.epochs(), 2);
 }
 
 #[test]
 fn the_gone_report_a_possible_loss_if_they_are_forced_in_their_turn() {
     for (fleet, calls_them_gone) in [(4, true), (10, true), (10, false)] {
-        let (mut stage, old, new) = return_of_the_gone(fleet, [Disk::Kept; 2]);
+        let (mut stage, old, new) = return_of_the_gone(fleet, |_| {});
         cut_power(&mut stage, &new);
         assert!(stage.force_without(0, if calls_them_gone { &new } else { &[] }, &new));
         stage.until(|stage| stage.epochs() == 3);
@@ -77,7 +89,7 @@ fn force_reports_a_possible_loss_beside_one_old_log() {
 #[test]
 #[should_panic(expected = "one-epoch")]
 fn known_issue_the_gone_stay_out_although_most_records_of_the_order_are_lost() {
-    let (mut stage, old, _) = return_of_the_gone(10, [Disk::Kept; 2]);
+    let (mut stage, old, _) = return_of_the_gone(10, |_| {});
     cut_power(&mut stage, &old);
     for outsider in 4..10 {
         stage.crash(outsider);

@@ -3,7 +3,7 @@
 //! While all of a group's servers were down, an operator may have forced it onto others, or started a rival
 //! in its place. Their files cannot tell. So it takes the word of a server that was never down, or else that
 //! of the whole fleet. A durable group must restart beside dead servers, so it needs only a [`Quorum`], and
-//! the servers that the answers name. It waits for those however long they are silent.
+//! most of each roster that the answers name. It waits for those however long they are silent.
 //!
 //! If every member of a large fleet asked all of it, they would need a connection between every two servers.
 //! So there the driver first finds, by one roll call for all groups, which servers have nothing to tell.
@@ -39,8 +39,10 @@ pub(crate) struct Clearance {
     fears_rival: BTreeMap<Name, bool>,
     /// Those with a fence against this server, and its mark. The order may have failed, so they only do not consent.
     fenced_by: BTreeMap<Name, u64>,
-    /// Those that some answer's file puts in the group, or in a rival.
-    leads: BTreeSet<Name>,
+    /// The rosters that answers' files give the group, or its rivals. It needs a majority of each.
+    leads: BTreeSet<Vec<Name>>,
+    /// A roll call does not tell of fences, so these are asked whatever it finds.
+    always_asked: Vec<Name>,
     /// If one will do, with how much of it is asked. That grows for as long as too few consent.
     quorum: Option<(Quorum, usize)>,
     asked: Vec<Name>,
@@ -65,7 +67,9 @@ impl Clearance {
     }
 
     pub fn pass_over(&mut self, strangers: impl Iterator<Item = Name>) {
-        for server in strangers.filter(|it| !self.objectors.contains(it)) {
+        for server in
+            strangers.filter(|it| !self.objectors.contains(it) && !self.always_asked.contains(it))
+        {
             self.fears_rival.entry(server.clone()).or_insert(false);
             self.cleared_by.insert(server);
         }
@@ -100,7 +104,7 @@ impl Clearance {
     fn record_rivals(&mut self, cx: &Context, from: &Name, rivals: &Rivals) {
         let are_all_asked = rivals.servers.iter().all(|it| cx.is_in_fleet(it));
         self.fears_rival.insert(from.clone(), rivals.is_noted || !are_all_asked);
-        self.leads.extend(rivals.servers.iter().cloned());
+        self.leads.insert(rivals.servers.iter().cloned().collect());
         let missed = rivals.fence.filter(|mark| !self.marks.contains(mark));
         self.fenced_by.extend(missed.map(|mark| (from.clone(), mark)));
     }
@@ -112,8 +116,7 @@ impl Clearance {
         let is_sure = answer.note != SavedNote::Illegible
             && answer.notes().all(|note| is_earlier(note.as_of.epoch));
         let clears = !knows_of_the_end(answer, *as_of) && (is_sure || configuration.durable);
-        let wanted = answer.wanted.iter().flat_map(|it| &it.roster);
-        self.leads.extend(wanted.filter(|it| !configuration.lists(it)).cloned());
+        self.leads.extend(answer.wanted.iter().map(|it| it.roster.clone()));
         let those = if clears { &mut self.cleared_by } else { &mut self.objectors };
         those.insert(answer.server.clone());
     }
@@ -137,6 +140,10 @@ impl Clearance {
         self.awaits_roll = self.quorum.is_none()
             && !self.has_had_roll
             && unheard.len() > MOST_ASKED + view.configuration.roster.len();
+        if self.awaits_roll && self.always_asked.is_empty() {
+            let quorum = Quorum::new(cx.group(), cx.fleet());
+            self.always_asked.extend(quorum.prefix(Quorum::SHORTEST_PREFIX).cloned());
+        }
         let roll_due_at = *self.roll_due_at.get_or_insert(cx.now + ROLL_WAIT);
         match self.awaits_roll {
             // Late and slowly, in case no roll comes. Every member of the fleet would call the same servers at once.
@@ -184,7 +191,12 @@ impl Clearance {
             return cx.fleet().filter(|it| !consents(it)).cloned().collect();
         };
         let fearful = self.fears_rival.iter().filter(|(_, fears)| **fears).map(|(it, _)| it);
-        let needed = self.leads.iter().chain(&self.objectors).chain(fearful);
+        let is_own = |it: &Name| self.subject.iter().any(|note| note.configuration.lists(it));
+        let is_in_doubt =
+            |it: &&Name| !is_own(it) && cx.is_in_fleet(it) && !self.has_no_objection(it);
+        let leads =
+            self.leads.iter().filter(|it| 2 * it.iter().filter(is_in_doubt).count() >= it.len());
+        let needed = leads.flatten().filter(is_in_doubt).chain(&self.objectors).chain(fearful);
         let needed = needed.filter(|it| cx.is_in_fleet(it) && !self.has_no_objection(it));
         let wanted = quorum.prefix(if quorum.is_met_by(consents) { 0 } else { *length });
         let unheard = BTreeSet::from_iter(needed.chain(wanted).filter(|it| !consents(it)));
