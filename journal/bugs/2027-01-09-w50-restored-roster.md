@@ -14,3 +14,5 @@
 
 Six fixed seeds then missed their five seconds, since the simulator healed only the roster. It now heals the outsiders too while such a founder waits for them, and does not restart its clock.
 The change dealt seed 61584792 anew, which was the only test of `views_that_overflow_most_budgets_lead_to_no_report_of_a_loss`. A story now shows that known issue.
+
+**What is left.** A model tester showed the same second primary when the move's servers were new to the fleet, so that the old files do not list them: `a-sleeper-founds-beside-a-roster-restored-from-before-the-fleet-grew`. The cure is to make every recovery with no witness wait for `force`. It was not tried.
