@@ -22,3 +22,5 @@ The check judges 114 ids. The rest of the list was judged only as far as storm a
 | scripts of W25 (both), W48, W49 | once each | none shows |
 | `harness/slow-fuzz`, 14 runs | cache, round trips of 5 to 480 ms; stops, kills, pauses, moves, mixed builds | nothing lost, doubled, stale or out of order. Needless errors: P36 |
 | `harness/owners-fuzz`, 6 runs of 80 s | Rust `Owners` in separate processes; 1 to 5 servers, both stages; leave, drop, shutdown, kill, pause | clean |
+
+A model reviewer found that one of the two rules is still too lenient. `saved.go` exempts a view of one, where it should exempt a roster of one. Mend that before the next run.
