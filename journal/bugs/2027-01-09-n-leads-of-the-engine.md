@@ -11,3 +11,7 @@
 **Test.** `a_union_adds_scores_in_the_order_that_redis_does`, and a script in the comparison with Redis.
 
 **Cost.** None.
+
+## A shrunken collection kept its room
+
+100,000 sorted sets that shrank from 30 members to one held 150 MiB, and counted 48. A leaf never gave up its capacity. It now does once it is under a quarter full. `a_tree_that_has_shrunk_gives_up_its_room` failed before that. They now hold 43 MiB.

@@ -162,6 +162,10 @@ impl<T: Clone> Tree<T> {
         match &mut self.node {
             Node::Leaf(items) => {
                 let (_, item) = items.remove(rank);
+                // Nothing counts this room against the limit on memory.
+                if items.capacity() > 4 * items.len().max(1) {
+                    *items = items.as_slice().into();
+                }
                 self.first = items.first().map_or(0, |it| it.0);
                 item
             }
@@ -283,6 +287,14 @@ fn take_half<T: Clone>(all: &mut EcoVec<T>) -> EcoVec<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tree_that_has_shrunk_gives_up_its_room() {
+        let mut tree = Tree::default();
+        (0..100).for_each(|rank| tree.insert(rank, 0, rank));
+        (1..100).for_each(|_| _ = tree.remove(0));
+        assert!(matches!(tree.node, Node::Leaf(items) if items.capacity() <= 4));
+    }
 
     #[test]
     fn it_behaves_as_a_sorted_vector_and_clones_do_not_see_later_changes() {
