@@ -16,7 +16,7 @@ Three stories needed a member to resume in silence, or a fleet of four to restar
 
 **Cost.** A fleet of four or fewer needs all its servers after a power cut, or `force`. A restart beside a dead outsider no longer waits 750 ms. `bench/fleet-start` was not run.
 
-**What is left.** Three of 1,500 fresh durable seeds failed. Each is now an expected failure, and the seeds no longer make that fault. None was made before either, since the gone were always erased.
+**What is left.** Three of 1,500 fresh durable seeds failed. Each is now an expected failure, and the seeds no longer make that fault. The first two were not made before either, since the gone were always erased. The third was, and is a regression from 0.2.0.
 
 | seed | what happened | the seeds now |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ pub const NO_EVICTION: &str = "settings.evict_after_ms = 120000\n";
 /// As in a real fleet. The files of these tests otherwise set `auto_init`.
 pub const TOLD_TO_START: &str = "auto_init = false\n";
 pub const SECURED: &str = "tls.dir = 'certs'\nauth.operator_token_file = 'operator.token'\n";
-const MOST_SERVERS: u16 = 6;
+const MOST_SERVERS: u16 = 10;
 
 /// A group that the sidecar joins by itself. Servers have one-letter names, so "abc" is a roster.
 pub fn channel(name: &str, roster: &str) -> String {
