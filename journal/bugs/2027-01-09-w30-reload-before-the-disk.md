@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/operator/known-A3-reload-succeeds-before-a-group-is-durable`.
 
-**Cost.** `reload` takes as long as the slowest checkpoint. A member that runs 0.2.0 does not report this.
+**Cost.** `reload` takes as long as the slowest checkpoint. [Members that run 0.2.0](2027-01-09-the-operators-commands-beside-0.2.0.md) need another rule.

@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
-use viewsync::Name;
+use viewsync::{Name, Origin};
 use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
 
 use crate::coverage::Entries;
+use crate::draft;
 use crate::fetch::Fetch;
 use crate::file::{Header, Held, Lineage, Reader, Record, Writer};
+use crate::source::LastLoss;
 use crate::target::Target;
 
 /// The arguments of `backup`.
@@ -34,11 +36,10 @@ impl Backup {
         let (groups, lacks) = self.choose(&client, &mut survey).await?;
         let will_not_replace = || format!("will not replace {shown}");
         let earlier = self.check_earlier(&client, &groups).with_context(will_not_replace)?;
-        let path = self.file.canonicalize().or_else(|_| std::path::absolute(&self.file))?;
-        let dir = path.parent().context("that is not a file's name")?;
         let cannot_write = || format!("cannot write {shown}");
-        let draft = tempfile::NamedTempFile::with_suffix_in(".unfinished-backup", dir);
-        let draft = draft.with_context(cannot_write)?;
+        let path = draft::follow_links(&self.file).with_context(cannot_write)?;
+        let dir = path.parent().context("that is not a file's name")?;
+        let draft = draft::begin(dir, &path).with_context(cannot_write)?;
 
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let header = Header::new(client.fleet().cluster().clone(), now_ms, lacks.clone());
@@ -118,11 +119,12 @@ impl Backup {
     ) -> anyhow::Result<()> {
         let may_have_lost = match before.lineage.zip(now.lineage) {
             Some((before, now)) => before != now,
-            // Release 0.2.0 does not say.
+            // A file of release 0.2.0 does not say.
             None => now.keys == 0 || now.lineage.is_some_and(|it| it.last_loss.0.is_some()),
         };
         if may_have_lost {
-            let missed = Entries::in_file(draft, name)?.keys_missed(&self.file, name)?;
+            // Keys with a deadline are meant to go.
+            let missed = Entries::in_file(draft, name)?.keys_missed(&self.file, name, u64::MAX)?;
             ensure!(
                 missed == 0,
                 "{name} may have lost data since, and {missed} keys of that file are missing or \
@@ -183,8 +185,11 @@ async fn copy(
     let app = group.agreed.as_ref().context("it has no settings")?.app.to_vec().into();
     let fetch = Fetch::begin(client, group).await?;
     let (name, is_halted) = (&group.group, fetch.first.is_halted);
-    let identity = survey.primaries(name).first().context("it has no primary")?.identity;
-    let lineage = fetch.first.last_loss.map(|last_loss| Lineage { identity, last_loss });
+    let view = *survey.primaries(name).first().context("it has no primary")?;
+    // Release 0.2.0 does not say, so any epoch but the first may follow a loss.
+    let at_the_latest = LastLoss(Some(view.id.epoch).filter(|_| view.origin != Origin::FirstStart));
+    let last_loss = fetch.first.last_loss.unwrap_or(at_the_latest);
+    let lineage = Some(Lineage { identity: view.identity, last_loss });
     to.write(Record::Group { name: name.clone(), app, was_halted: Some(is_halted), lineage })?;
     fetch.read(&format!("copying {name}"), |part| Ok(to.write(Record::Part(part))?)).await?;
     Ok(is_halted)

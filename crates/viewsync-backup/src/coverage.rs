@@ -21,19 +21,25 @@ impl Entries {
     }
 
     pub fn add(&mut self, edit: Edit) {
-        self.0.insert(digest_of(edit));
+        self.0.extend(edit.key().map(|_| digest_of(edit)));
     }
 
-    /// How many of a backup's keys have an entry that is not here. Keys with a deadline are meant to go, and do not count.
-    pub fn keys_missed(&self, backup: &Path, group: &Name) -> anyhow::Result<u64> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// How many of a backup's keys have an entry that is not here. Those that expire by `at_ms` do not count.
+    pub fn keys_missed(&self, backup: &Path, group: &Name, at_ms: u64) -> anyhow::Result<u64> {
         let (mut missed, mut last_missed) = (0, None);
         scan(backup, group, |edit| {
             let Some(key) = edit.key() else { return };
             let is_counted = last_missed.as_deref() == Some(key);
             match edit {
-                Edit::Set { deadline_ms: Some(_), .. } => {}
+                Edit::Set { deadline_ms: Some(ms), .. } if ms <= at_ms => {}
                 // It follows the collection's members.
-                Edit::Deadline { .. } => missed -= u64::from(is_counted),
+                Edit::Deadline { deadline_ms, .. } => {
+                    missed -= u64::from(is_counted && deadline_ms.is_some_and(|ms| ms <= at_ms));
+                }
                 _ if is_counted || self.0.contains(&digest_of(edit)) => {}
                 _ => (missed, last_missed) = (missed + 1, Some(key.to_vec())),
             }

@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 
-use anyhow::bail;
 use viewsync_engine::{Edit, SLOTS, slot};
 use viewsync_replica::Share;
 
@@ -157,14 +156,10 @@ impl Filler {
         anyhow::ensure!(!self.has_stray, "the file has a key that is not this group's");
         self.stages.push(std::mem::take(&mut self.present));
         for stage in std::mem::take(&mut self.stages) {
-            for line in connection.exchange(&stage).await? {
-                match &*line {
-                    // The collection's time was up.
-                    "-ERR no such key" => {}
-                    error if error.starts_with('-') => bail!("{}", &error[1..]),
-                    _ => {}
-                }
-            }
+            let mut lines = connection.exchange(&stage).await?;
+            // The collection's time was up.
+            lines.retain(|it| it != "-ERR no such key");
+            check_replies(&lines)?;
         }
         Ok(())
     }

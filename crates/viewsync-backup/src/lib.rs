@@ -8,6 +8,7 @@ mod backup;
 mod connection;
 mod coverage;
 mod destination;
+mod draft;
 mod fetch;
 mod file;
 mod filler;

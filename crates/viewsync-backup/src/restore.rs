@@ -91,20 +91,28 @@ impl Restore {
         if halted.is_empty() || open.is_empty() {
             return Ok(());
         }
+        let mut restored = Vec::new();
         for group in &open {
             let (name, mut entries) = (&group.group, Entries::default());
             read_group(client, group, |edit| entries.add(edit)).await?;
-            if entries.keys_missed(&self.file, name)? > 0 {
+            if entries.is_empty() {
+                continue;
+            }
+            let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+            if entries.keys_missed(&self.file, name, now_ms)? > 0 {
                 let halted = few(halted.iter().map(|it| &it.group), usize::MAX);
                 print_line(format!(
                     "{name} is open, and differs from the backup. You can name the halted groups alone: {halted}"
                 ));
                 return Ok(());
             }
+            restored.push(name);
         }
-        held.retain(|name, _| open.iter().all(|it| it.group != *name));
-        let open = few(open.iter().map(|it| &it.group), 8);
-        print_line(format!("left open, with every lasting key of the backup: {open}"));
+        held.retain(|name, _| !restored.contains(&name));
+        if !restored.is_empty() {
+            let names = few(restored, 8);
+            print_line(format!("left open, with every unexpired key of the backup: {names}"));
+        }
         Ok(())
     }
 

@@ -76,8 +76,15 @@ impl Client {
     pub fn new(fleet: impl Into<Arc<Fleet>>, timeout: Duration) -> Result<Client, Error> {
         let fleet = fleet.into();
         let token = fleet.auth().operator_token()?;
+        token.iter().try_for_each(Client::check_token)?;
         let authority = fleet.tls_dir().map(viewsync::tls::client_config).transpose()?;
         Ok(Client::with_secrets(fleet, token, authority, timeout))
+    }
+
+    /// Fails if this operator token cannot go in an HTTP header.
+    pub fn check_token(token: &Token) -> Result<(), Error> {
+        let fits = token.reveal().bytes().all(|it| it.is_ascii_graphic() || b" \t".contains(&it));
+        if fits { Ok(()) } else { Err(Error::UnusableToken) }
     }
 
     pub(crate) fn with_secrets(

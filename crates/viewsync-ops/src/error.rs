@@ -11,6 +11,9 @@ pub enum Error {
     /// The fleet file, or a token that it names, cannot be used.
     #[error(transparent)]
     Config(#[from] viewsync::ConfigError),
+    /// The operator token cannot go in an HTTP header.
+    #[error("no command could present the operator token: make it one line of ASCII")]
+    UnusableToken,
     /// The certificates cannot be used.
     #[error(transparent)]
     Tls(#[from] viewsync::tls::TlsError),

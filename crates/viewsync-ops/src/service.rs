@@ -136,7 +136,7 @@ impl Service {
         self.operations.begin_leaving();
     }
 
-    /// Leaves every group and saves its state, unless another signal says not to wait. The application
+    /// Leaves every group and saves its state, unless a further SIGINT says not to wait. The application
     /// must go on taking its events meanwhile. Returns the status for the process to exit with, which is
     /// 3 if a state was not saved.
     pub async fn shutdown(mut self) -> ExitCode {
@@ -150,7 +150,8 @@ impl Service {
         let server = self.server.name();
         tokio::select! {
             () = self.server.shutdown() => {}
-            () = self.termination.requested() => {
+            // Not SIGTERM, which some supervisors send twice.
+            () = self.termination.interrupted() => {
                 tracing::warn!(%server, "stopped without waiting to leave or save, which counts as a crash");
                 return NOT_SAVED.into();
             }

@@ -30,6 +30,11 @@ impl Termination {
             _ = self.interrupt.recv() => {}
         }
     }
+
+    /// Waits for the next SIGINT. Cancel-safe.
+    pub(crate) async fn interrupted(&mut self) {
+        self.interrupt.recv().await;
+    }
 }
 
 /// Catches SIGHUP, which would otherwise end the process.

@@ -7,6 +7,11 @@ use viewsync_replica::GroupSettings;
 /// The keys that an operator may set.
 pub const KEYS: [&str; 5] = ["prefix", "max_memory_mib", "on_loss", "answer_at", "deadline_ms"];
 
+/// What to say of a group's setting in the fleet's own `app` table.
+pub fn misplaced(key: &str) -> String {
+    format!("a cache does not read `app.{key}` at the top of the file: set it for each group")
+}
+
 /// What a fleet asks of one of its groups.
 pub fn wanted(fleet: &Fleet, group: &GroupSpec) -> anyhow::Result<GroupSettings> {
     let app = fleet.configuration(&group.name).expect("the group is this fleet's").app;

@@ -92,6 +92,11 @@ impl Era {
         Era(EraAge { id: EraId { orders, ..self.id() }, age: Duration::ZERO }, now)
     }
 
+    /// Stands in for one that may have missed a `HALT`. No router has heard of it, so every connection is too old.
+    pub fn after_an_unknown_halt(self, now: Time) -> Era {
+        self.numbered(1 << 63 | now.as_micros(), now)
+    }
+
     pub fn next_halt_number(self) -> u64 {
         self.id().orders.wrapping_add(HALT_STEP)
     }

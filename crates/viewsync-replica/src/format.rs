@@ -115,6 +115,9 @@ pub enum Part<'a> {
         ancestors: Option<Vec<Epoch>>,
         #[n(7)]
         exclusive_halt: Option<u64>,
+        /// Set in a halted state whose era is known to count every `HALT`, as that of release 0.2.0 does not.
+        #[n(13)]
+        counts_halts: Option<bool>,
         #[n(12)]
         stamp: Option<Stamp>,
     },

@@ -25,6 +25,8 @@ pub struct State {
     /// Data may have been lost, and no operator has yet said to go on.
     pub is_halted: bool,
     pub era: Era,
+    /// The era as release 0.2.0 counts it, while `era` stands in for a `HALT` that it may have left out.
+    uncounted_era: Option<Era>,
     /// The number of the `HALT` that began this era, while only the connection that sent it has written.
     pub exclusive_halt: Option<u64>,
     pub skipped: Skipped,
@@ -52,6 +54,7 @@ impl State {
             reply_cache: ReplyCache::default(),
             is_halted: false,
             era: Era::default(),
+            uncounted_era: None,
             exclusive_halt: None,
             skipped: Skipped::default(),
             stamp: None,
@@ -87,7 +90,7 @@ impl State {
             self.is_halted |= halts;
             // Also with no halt, or a state that is empty again would be back in its first era.
             self.era = Era::of_loss(view.id.epoch, now);
-            self.exclusive_halt = None;
+            (self.uncounted_era, self.exclusive_halt) = (None, None);
         }
         if recovered && view.origin != Origin::NothingLost {
             self.reply_cache.begin_at(view.id);
@@ -120,14 +123,22 @@ impl State {
         self.is_halted |= order == Some(Order::Halt);
         if let (Some(Order::Halt), Some(number)) = (order, exclusive_halt) {
             (self.era, self.exclusive_halt) = (self.era.numbered(number, now), exclusive_halt);
+            self.uncounted_era = None;
+        } else if order == Some(Order::Halt) {
+            self.allow_for_an_uncounted_halt(now);
         }
         self.exclusive_halt.take_if(|number| Some(*number) != exclusive_halt);
         if order == Some(Order::Resume) {
             self.is_halted &= self.skipped.may_differ_from_others();
-            (self.era, self.is_overrun) = (self.era.next(now), false);
+            let era = self.uncounted_era.take().unwrap_or(self.era);
+            (self.era, self.is_overrun) = (era.next(now), false);
         }
         let to = Position { edits: self.applied.0, ..from };
         Ok(edits.map(|edits| Changes { from, to, edits: encoded.slice_ref(edits) }))
+    }
+
+    fn allow_for_an_uncounted_halt(&mut self, now: Time) {
+        self.era = self.uncounted_era.get_or_insert(self.era).after_an_unknown_halt(now);
     }
 
     pub fn exclusive_halt_after(&self, order: Option<Order>) -> Option<u64> {
@@ -158,7 +169,8 @@ impl State {
             share: self.host.share.get().cloned(),
             epoch: self.epoch,
             is_halted: self.is_halted,
-            era: self.era.age(now),
+            era: self.uncounted_era.unwrap_or(self.era).age(now),
+            counts_halts: (self.is_halted && self.uncounted_era.is_none()).then_some(true),
             exclusive_halt: self.exclusive_halt,
             skipped: self.skipped.clone(),
             reply_cache_covers_from: self.reply_cache.covers_from,
@@ -187,6 +199,7 @@ impl State {
                 reply_cache_covers_from,
                 ancestors,
                 exclusive_halt,
+                counts_halts,
                 stamp,
             } => {
                 if let Some(share) = share {
@@ -196,6 +209,9 @@ impl State {
                 (self.epoch, self.era) = (epoch, Era::heard(era, now));
                 self.is_halted |= is_halted;
                 self.exclusive_halt = exclusive_halt;
+                if is_halted && counts_halts.is_none() {
+                    self.allow_for_an_uncounted_halt(now);
+                }
                 self.skipped.inherit(&skipped);
                 self.reply_cache.covers_from = reply_cache_covers_from;
                 self.reply_cache.ancestors = ancestors.unwrap_or_default();

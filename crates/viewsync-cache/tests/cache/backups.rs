@@ -1,5 +1,7 @@
 //! `backup` and `restore`, as an operator runs them.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -261,6 +263,32 @@ fn the_late_end_of_a_restore_does_not_open_a_group_that_has_been_emptied_since()
 }
 
 #[test]
+fn a_restore_shuts_out_a_refill_that_a_paused_server_had_yet_to_accept() {
+    let fleet = running("");
+    let owner = fleet.owner(0..3, "g");
+    let (sleeper, resume) = ((owner + 1) % 3, fleet.resume(0, "g"));
+    let refill = resume.replace("RESUME g EPOCH", "REFILL g");
+    fleet.signal(sleeper, "STOP");
+    fleet.until([owner], "members=2");
+    let abandoned = ["SET seat:1 eve", "RESUME g"].map(|command| {
+        let mut client = TcpStream::connect(("127.0.0.1", fleet.port(sleeper))).unwrap();
+        write!(client, "AUTH operator client-secret\r\n{refill}\r\n{command}\r\n").unwrap();
+        client
+    });
+    // The operator waits before giving up. The kernel dates a connection only to within a tick.
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    let halt = resume.replace("RESUME", "HALT");
+    assert_eq!(fleet.client(owner).pipeline(["AUTH operator client-secret", &halt]), ["OK", "OK"]);
+    fleet.signal(sleeper, "CONT");
+    for client in abandoned {
+        let reply = BufReader::new(client).lines().nth(2).unwrap().unwrap();
+        assert!(reply.starts_with('-'), "{reply}");
+    }
+    fleet.until(0..3, "members=3");
+    refiller(&fleet, sleeper).transcript("SET seat:1 ann NX => OK\nRESUME g => OK");
+}
+
+#[test]
 fn a_restore_that_is_run_again_removes_scratch_keys_and_opens_the_group() {
     let fleet = running("");
     std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
@@ -300,4 +328,39 @@ fn a_restore_that_has_opened_only_some_groups_can_be_run_again() {
     new.client(0).transcript("SET seat:1 ann => OK");
     run(&new, "restore copy --resume", true, "open to clients: h.");
     new.client(0).transcript("GET seat:2 => cat\nGET h:1 => bob");
+}
+
+#[test]
+fn a_restore_passes_over_no_open_group_that_lacks_a_hold_with_time_to_run() {
+    let (old, new) = (running(""), running(""));
+    old.client(0).transcript("SET seat:1 ann => OK\nSET h:1 bob EX 86400 => OK");
+    run(&old, "backup copy", true, "h: 1 keys");
+    hand_over(&old, &new);
+    run(&new, "restore copy g", true, "still halted: g.");
+    new.client(0).transcript("SET h:2 cat => OK");
+    run(&new, "restore copy --resume", false, "h is not halted");
+    new.client(0).transcript("DEL h:2 => :1");
+    run(&new, "restore copy --resume", true, "open to clients: g, h.");
+    new.client(0).transcript("GET h:1 => bob");
+}
+
+#[test]
+fn a_backup_goes_where_a_link_leads_though_nothing_is_there_yet() {
+    let fleet = running("");
+    let path = |name| fleet.dir.path().join(name);
+    std::os::unix::fs::symlink("volume/copy", path("copy")).unwrap();
+    run(&fleet, "backup copy", false, "cannot write copy");
+    std::fs::create_dir(path("volume")).unwrap();
+    run(&fleet, "backup copy", true, "wrote and checked");
+    assert!(path("copy").is_symlink() && path("volume/copy").is_file());
+}
+
+#[test]
+fn a_restore_that_does_not_fit_names_the_setting_to_raise() {
+    let (old, new) = (running(""), running("groups.g.app.max_memory_mib = 1"));
+    let writes = (0..20).map(|it| format!("SET {it} {}", "x".repeat(100_000)));
+    assert_eq!(old.client(0).pipeline(writes), ["OK"; 20]);
+    run(&old, "backup copy", true, "g: 20 keys");
+    hand_over(&old, &new);
+    run(&new, "restore copy --resume", false, "raise the group's app.max_memory_mib");
 }

@@ -14,14 +14,14 @@ fn sale() -> Run {
 }
 
 #[test]
-fn what_is_written_has_not_changed_but_for_its_stamp() {
+fn what_is_written_has_not_changed_but_for_optional_fields() {
     let mut group = Group::new();
     group.ask(sale());
     let sent = Bytes::from(group.wire.broadcasts[1].1.clone());
     group.lose_data();
     let decision = [b"\x02\xa3", &DECISION[2..], b"\x08", STAMP].concat();
     assert!(sent.ends_with(&decision), "{sent:?}");
-    let header = [b"\x02\x82\0\xa7", &SNAPSHOT[0][4..], b"\x0c", STAMP].concat();
+    let header = [b"\x02\x82\0\xa8", &SNAPSHOT[0][4..], b"\x0c", STAMP, b"\x0d\xf5"].concat();
     assert_eq!(group.snapshot(0)[2..], [&header[..], SNAPSHOT[1], SNAPSHOT[2]]);
 }
 
@@ -58,6 +58,7 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
     let began = viewsync_proto::Time::default();
     let header = Part::Header {
         exclusive_halt: None,
+        counts_halts: None,
         share: Some(Share::of(&name(1), &prefixes)),
         epoch: Some(epoch(8)),
         is_halted: true,
@@ -72,6 +73,27 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
     let parts = [HEADER, SNAPSHOT[1], SNAPSHOT[2]].map(Bytes::from_static);
     group.load(0, &[&group.snapshot(0)[..2], &parts].concat());
     assert_eq!(group.snapshot(0)[2..], parts);
+}
+
+#[test]
+fn a_halted_state_from_the_release_that_counts_no_halts_is_resumed_only_on_a_later_connection() {
+    let mut group = Group::new();
+    let [header, _, data] = SNAPSHOT.map(Bytes::from_static);
+    let parts = [&group.snapshot(0)[..2], &[header, data]].concat();
+    let before = group.now.steady();
+    group.wait_ms(10);
+    group.restart_from(&parts);
+    group.run(ALL);
+    group.wait_ms(10);
+    let (epoch, now, mut era) =
+        (group.view.id.epoch, group.now.steady(), crate::KnownEra::default());
+    era.hear(group.replicas[group.owner()].state.era.age(now), now, now);
+    let [old, new] = [before, now].map(|opened| {
+        let caller = Caller { operator: Some(era.operator(opened, None)), ..Caller::default() };
+        group.ask(Run { caller, ..encoded(|out| request::resume(out, epoch)) })
+    });
+    assert!(old.contains("since this connection was opened"), "{old}");
+    assert_eq!(new, "+OK");
 }
 
 #[test]

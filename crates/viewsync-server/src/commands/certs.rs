@@ -57,6 +57,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         ));
         say("give each server ca.pem, NAME.pem and NAME.key; `viewsync reload` puts them to use");
     }
+    let servers = fleet.servers().iter().map(|it| &it.name);
+    let keyless = few(servers.filter(|it| !dir.join(format!("{it}.key")).exists()), 8);
+    if !keyless.is_empty() {
+        say(format_args!("there is no key here for {keyless}: if one is lost, use --renew SERVER"));
+    }
 
     let auth = fleet.auth();
     for path in [&auth.client_token_file, &auth.operator_token_file].into_iter().flatten() {

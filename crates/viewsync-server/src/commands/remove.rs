@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use viewsync::Name;
-use viewsync_ops::{GroupOverview, RequestError, Survey};
+use viewsync_ops::{Client, GroupOverview, RequestError, Survey};
 
-use super::target::{RunningFleet, TROUBLE, look};
+use super::target::{RunningFleet, TROUBLE, is_known};
 use super::text::{confirm, few, say, say_problems};
 
 #[derive(Debug, clap::Args)]
@@ -27,17 +27,19 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
     let client = target.client()?;
     let (mut group, mut survey) = look(&client, &name).await?;
     let mut holders = holders(&group, &survey)?;
-    let state = if group.has_primary { "is running" } else { "has no primary" };
-    say(format_args!(
-        "{name} {state}, and its roster is {}.\nThis makes {} drop it and forget that it has run. \
+    if !holders.is_empty() {
+        let state = if group.has_primary { "is running" } else { "has no primary" };
+        say(format_args!(
+            "{name} {state}, and its roster is {}.\nThis makes {} drop it and forget that it has run. \
          All of its state will be lost, for good.",
-        few(&group.roster, 8),
-        few(&holders, 8),
-    ));
-    if !yes {
-        confirm(&name)?;
-        (group, survey) = look(&client, &name).await?;
-        holders = self::holders(&group, &survey)?;
+            few(&group.roster, 8),
+            few(&holders, 8),
+        ));
+        if !yes {
+            confirm(&name)?;
+            (group, survey) = look(&client, &name).await?;
+            holders = self::holders(&group, &survey)?;
+        }
     }
 
     let (mut removed, mut refused) = (Vec::new(), Vec::new());
@@ -67,6 +69,17 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
         (true, false) => TROUBLE.into(),
         (false, _) => ExitCode::FAILURE,
     })
+}
+
+/// A group that no answer knows may yet be at the silent servers.
+async fn look(client: &Client, name: &Name) -> anyhow::Result<(GroupOverview, Survey)> {
+    let (fleet, survey) = (client.fleet(), client.survey_with(name).await);
+    let any_is_silent = fleet.servers().iter().any(|it| !survey.answers.contains_key(&it.name));
+    ensure!(
+        any_is_silent || is_known(fleet, &survey, name),
+        "the fleet file has no group {name}, and no server knows it"
+    );
+    Ok((GroupOverview::merge(name, fleet, &survey), survey))
 }
 
 /// The servers that run or remember the group, unless a file would bring it back.

@@ -66,12 +66,15 @@ pub async fn look(client: &Client, group: &Name) -> anyhow::Result<(GroupOvervie
     Ok((GroupOverview::merge(group, client.fleet(), &survey), survey))
 }
 
-fn check_known(fleet: &Fleet, survey: &Survey, group: &Name) -> anyhow::Result<()> {
-    let is_known = fleet.group(group).is_some()
+pub fn is_known(fleet: &Fleet, survey: &Survey, group: &Name) -> bool {
+    fleet.group(group).is_some()
         || survey.statuses(group).next().is_some()
-        || !survey.remembering(group).is_empty();
+        || !survey.remembering(group).is_empty()
+}
+
+fn check_known(fleet: &Fleet, survey: &Survey, group: &Name) -> anyhow::Result<()> {
     anyhow::ensure!(
-        is_known,
+        is_known(fleet, survey, group),
         "the fleet file has no group {group}, and no server that answers knows it"
     );
     Ok(())

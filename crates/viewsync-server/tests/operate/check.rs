@@ -49,6 +49,30 @@ fn certs_makes_what_is_missing_and_keeps_what_is_there() {
 }
 
 #[test]
+fn certs_makes_a_token_without_the_authoritys_key_and_names_a_server_with_no_key() {
+    let cluster = Cluster::new("abc", &[SECURED, &group("g", "abc")]);
+    for secret in ["certs/ca.key", "certs/b.key", "operator.token"] {
+        fs::remove_file(cluster.path(secret)).unwrap();
+    }
+    cluster.run("certs").expect(0, &["made a token", "no key here for b"]);
+}
+
+#[test]
+fn a_token_that_cannot_be_sent_is_not_blamed_on_the_servers() {
+    let cluster = Cluster::new("abc", &[SECURED, &group("g", "abc")]);
+    fs::write(cluster.path("operator.token"), "the first line of a token\nand its second line")
+        .unwrap();
+    cluster.run("status").expect(1, &["one line of ASCII"]);
+}
+
+#[test]
+fn check_finds_a_caches_setting_at_the_top_of_the_file() {
+    let cluster = Cluster::new("abc", &[SECURED, &group("g", "abc"), "app.max_memory_mb = 1\n"]);
+    cluster.run("check --strict").expect(3, &["`app.max_memory_mb` at the top"]);
+    cluster.run("check --strict --for other").expect(0, &[]);
+}
+
+#[test]
 fn check_refuses_a_file_with_which_no_cache_starts() {
     let cluster = Cluster::new("abc", &[]);
     let check = |app: &str, flags: &str| {

@@ -29,6 +29,7 @@ fn a_group_that_the_file_omits_keeps_running_until_it_is_removed() {
 
     cluster.stop('c', Signal::KILL);
     cluster.run_typing("remove h", "h\n").expect(3, &["removed h at a, b", "no answer from c"]);
+    cluster.run("remove h --yes").expect(3, &["no answer from c"]);
     cluster.start('c');
     cluster.wait_for("g", |g| members(g) == "abc");
     eventually("c waits for h", || {

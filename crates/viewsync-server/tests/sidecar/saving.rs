@@ -92,10 +92,24 @@ fn a_stop_ends_as_a_crash_if_the_client_aborts_or_goes_or_a_second_signal_comes(
         match ending {
             "abort" => assert_eq!(client.call(&format!("SNAPSHOT g {id} ABORT")), Value::OK),
             "go" => drop(client),
-            _ => cluster.signal(0, Signal::TERM),
+            _ => cluster.signal(0, Signal::INT),
         }
         assert_ends_as_a_crash(&mut cluster);
     }
+}
+
+#[test]
+fn a_second_sigterm_does_not_end_a_save() {
+    let mut cluster = Cluster::with_disks(1);
+    let mut client = lone_member(&cluster);
+    cluster.signal(0, Signal::TERM);
+    let id = client.read_until("g", "snapshot-wanted").pop().unwrap().remove(1);
+    cluster.signal(0, Signal::TERM);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert_eq!(client.call(&format!("SNAPSHOT g {id} PART whole")), Value::OK);
+    assert_eq!(client.call(&format!("SNAPSHOT g {id} END 1")), Value::OK);
+    client.read_until("g", "left");
+    assert!(cluster.servers[0].wait().unwrap().success());
 }
 
 #[test]

@@ -128,11 +128,16 @@ impl Certificate {
 /// Fills a directory with what a fleet lacks: an authority, and a certificate for each server
 /// that has none. Returns the servers that were given one.
 pub fn issue_missing(fleet: &Fleet, dir: &Path, validity: Duration) -> Result<Vec<Name>, TlsError> {
+    let has_certificate = |owner: &str| files::certificate_path(dir, owner).exists();
+    // The authority's key is then not needed, and may be kept elsewhere.
+    if has_certificate(AUTHORITY) && fleet.servers().iter().all(|it| has_certificate(&it.name)) {
+        return Ok(Vec::new());
+    }
     let authority = Authority::load_or_generate(dir, fleet.cluster())?;
     let expires = SystemTime::now() + validity.min(AUTHORITY_VALIDITY);
     let mut issued = Vec::new();
     for server in fleet.servers() {
-        if !files::certificate_path(dir, &server.name).exists() {
+        if !has_certificate(&server.name) {
             authority.issue(fleet.cluster(), server, expires)?.save(dir)?;
             issued.push(server.name.clone());
         }

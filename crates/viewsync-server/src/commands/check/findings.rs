@@ -8,7 +8,7 @@ use viewsync::tls::Credentials;
 use viewsync::{Fleet, GroupSpec, Plaintext, ServerSpec, host_of, is_loopback};
 use viewsync_ops::{RENEW_WITHIN_DAYS, critical_rack};
 
-use super::program::{Program, refusal_by_caches};
+use super::program::{Program, misplaced_settings, refusal_by_caches};
 use crate::commands::text::{count, few};
 
 const RENEW_WITHIN: Duration = Duration::from_secs(RENEW_WITHIN_DAYS as u64 * 24 * 60 * 60);
@@ -30,7 +30,11 @@ impl Findings {
             );
         }
         errors.extend(clashes(fleet));
-        match program.or_else(|| Program::of(fleet)) {
+        let program = program.or_else(|| Program::of(fleet));
+        if !matches!(program, Some(Program::Other)) {
+            warnings.extend(misplaced_settings(fleet));
+        }
+        match program {
             Some(Program::Other) => {}
             Some(Program::Cache) => {
                 errors.extend(refusal_by_caches(fleet));
@@ -171,10 +175,9 @@ fn unusable_secrets(fleet: &Fleet) -> Vec<String> {
     let mut warnings: Vec<_> =
         tokens.into_iter().filter_map(|t| Some(t.err()?.to_string())).collect();
     if let Ok(Some(token)) = fleet.auth().operator_token()
-        && !token.reveal().bytes().all(|it| it.is_ascii_graphic() || it == b' ')
+        && let Err(why) = viewsync_ops::Client::check_token(&token)
     {
-        warnings
-            .push("no command could present the operator token: make it one line of ASCII".into());
+        warnings.push(why.to_string());
     }
     let Some(dir) = fleet.tls_dir() else { return warnings };
     let (mut unusable, mut expiring, mut misnamed) = (Vec::new(), Vec::new(), Vec::new());

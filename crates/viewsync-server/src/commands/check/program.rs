@@ -19,14 +19,11 @@ impl Program {
     /// `None` if the tables leave it in doubt.
     pub fn of(fleet: &Fleet) -> Option<Program> {
         let keys = || fleet.groups().iter().flat_map(|it| it.app.keys());
-        let is_the_caches = |key: &String| {
-            let likeness = |it| strsim::normalized_damerau_levenshtein(it, &key.to_lowercase());
-            settings::KEYS.into_iter().any(|it| likeness(it) >= ALIKE)
-        };
         if keys().any(|it| it == "channel") {
             Some(Program::Other)
         } else {
-            (keys().next().is_some() && keys().all(is_the_caches)).then_some(Program::Cache)
+            (keys().next().is_some() && keys().all(|it| is_the_caches(it)))
+                .then_some(Program::Cache)
         }
     }
 }
@@ -38,4 +35,14 @@ pub fn refusal_by_caches(fleet: &Fleet) -> Option<String> {
     Some(format!(
         "no cache would start: {why}. If the file is another program's, add `--for other`"
     ))
+}
+
+/// Of the cache's settings in the fleet's own `app` table.
+pub fn misplaced_settings(fleet: &Fleet) -> impl Iterator<Item = String> {
+    fleet.app().keys().filter(|it| is_the_caches(it)).map(|it| settings::misplaced(it))
+}
+
+fn is_the_caches(key: &str) -> bool {
+    let likeness = |it| strsim::normalized_damerau_levenshtein(it, &key.to_lowercase());
+    settings::KEYS.into_iter().any(|it| likeness(it) >= ALIKE)
 }

@@ -1,0 +1,15 @@
+# W78: an abandoned refill at a paused server outlived a restore
+
+**Found by** a model tester, after the cure of W24.
+
+**How it showed.** A refill, or a `RESUME`, was sent to a paused member, and the connection was closed. After a restore the member woke and ran it. It overwrote a later refill, or opened the group early: 10 or 50 of 100 seats were sold again.
+
+**Cause.** A `HALT` shuts out the operator's older connections, but a connection's age was counted from `accept`. The kernel opens connections, and takes their commands, while the process is paused.
+
+**Fix.** The age is the kernel's. Until anything is sent on a socket, `tcpi_last_data_sent` is the time since its handshake. The listener reads it as it accepts, so a pause after that is counted too.
+
+The other design was to count from the last moment at which the backlog was seen empty. An idle server would have had to wake many times a second, or refuse a fresh connection after a halt. It was not built.
+
+**Test.** `a_restore_shuts_out_a_refill_that_a_paused_server_had_yet_to_accept`, and `tests/bugs/operator/an-abandoned-refill-at-a-paused-server-outlives-a-restore`, also with `HOW=resume` and `OPEN=1`.
+
+**Cost.** One system call for each connection. The age can be short by two ticks of the kernel's clock, or 20 ms. A connection that is held up before this kernel completes its handshake, as by a paused proxy, still counts from then.
