@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/clients/a-confirmed-sale-is-rejected-once-its-only-witness-has-gone`, also with `WAY=kill`.
 
 **Cost.** The sale must be put back by hand. A member that goes just as all fail at a command halts the group, though nothing was lost. Holding back the acknowledgement would avoid that, but a view change waits for it.
+
+A model tester then halted a group by a clean close, since `apply` raised a subclass of `PermissionError`. Subclasses now count as deliberate too (`python-a-subclass-of-permission-error-halts-at-a-clean-close`).

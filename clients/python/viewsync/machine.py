@@ -209,7 +209,7 @@ class Machine(Generic[State, Command, Result]):
         except BaseException as error:
             if isinstance(error, MemoryError):  # which can strike each member at another step
                 ledger.doubts[ledger.commands] = describe(error) + STATE_LEFT + fingerprint(self.state)
-            elif type(error) is PermissionError and error.errno is None:  # which the system would have set
+            elif isinstance(error, PermissionError) and error.errno is None:  # which the system would have set
                 ledger.doubts[ledger.commands] = f"{DELIBERATE} {describe(error)}"
             elif isinstance(error, MAY_BE_LOCAL):
                 ledger.doubts[ledger.commands] = describe(error)

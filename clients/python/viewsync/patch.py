@@ -109,7 +109,10 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
         steps = list(map(key_text, value))
         return dict(zip(each(value, steps, patch.keys), each(value.values(), steps, patch.parts), strict=True))
     if isinstance(value, (set, frozenset)) and not patch.parts:
-        return type(value)(each(value, list(map(member_text, value)), patch.members))
+        # A later program may give a record other fields, and so another name. It then gets an equal copy, if that will do.
+        present = set(steps := list(map(member_text, value)))
+        needed = {name: it for name, it in patch.members.items() if name in present or not _only_joins_frozen(it)}
+        return type(value)(each(value, steps, needed))
     if isinstance(value, (list, tuple)):
         make = getattr(value, "_make", type(value))
         return make(each(value, list(map(str, range(len(value)))), patch.parts))
@@ -125,6 +128,11 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
             else:
                 object.__setattr__(value, name, part)
     return value
+
+
+def _only_joins_frozen(patch: Patch) -> bool:
+    bare = Patch(patch.parts, members=patch.members, links=patch.links if patch.frozen else [], frozen=patch.frozen)
+    return patch == bare and all(map(_only_joins_frozen, (patch.parts | patch.members).values()))
 
 
 def key_text(key: Any) -> str:
