@@ -120,6 +120,12 @@ class Doctored(Trial):
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)
 
+    def test_a_restart_that_is_not_provable_may_halt_and_may_lose_no_sale(self):
+        for lost, broken in (({}, 0), ({"late": 8 * SECOND}, 1)):
+            record = cache_record()
+            both(change("faults", 11, lossless=True, provable=False), change("faults", 10, lost=lost))(record)
+            self.assertEqual(judge_cache(record)["stops-lose-no-sale"].broken, broken)
+
     def test_a_member_that_read_no_view_does_not_count_if_it_may_have_been_killed(self):
         for faults, broken in (([], 0), ([start(7.5, 9, "b")], 1)):
             record = group_record() | {"b.1": [line(0.5, "reset"), line(6.1, "left")]}

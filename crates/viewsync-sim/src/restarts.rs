@@ -22,10 +22,6 @@ pub(crate) fn calm_restart(world: &mut World, operators: &[Operator], dice: &mut
     let views = world.groups().map(|it| world.latest_view(it).expect("it is at rest"));
     let epochs: Vec<_> = views.map(|view| view.id.epoch).collect();
     scrap_foreign_notes(world, &epochs);
-    // The known issue `the_record_of_a_failed_order_holds_up_no_later_restart`, and its remedy.
-    if world.has_an_order_failed() {
-        world.servers().for_each(|server| world.forget_orders(server));
-    }
     let overwhelmed = world.reached().get(OVERWHELMED).copied();
     world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
     let (mut end, mut bad_disk): (fn(&mut World, usize), _) = (World::stop, None);

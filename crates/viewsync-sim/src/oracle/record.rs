@@ -19,8 +19,6 @@ pub(crate) struct Oracle {
     pub founded: Vec<Epoch>,
     /// Those whose founders held an operator's order.
     pub ordered: Vec<Epoch>,
-    /// The marks of the orders that servers have recorded.
-    pub order_marks: Vec<u64>,
     /// For each epoch, the newest roster from before it.
     pub agreed_before: BTreeMap<Epoch, Vec<Name>>,
     /// The members whose places have been resumed from a file.
@@ -100,7 +98,6 @@ impl Oracle {
             newest_decided: None,
             founded: Vec::new(),
             ordered: Vec::new(),
-            order_marks: Vec::new(),
             agreed_before: BTreeMap::new(),
             resumed: BTreeSet::new(),
             is_harmed: false,

@@ -96,7 +96,6 @@ impl World {
             self.servers().partition(|it| self.is_running(*it));
         let fence =
             plan.fence(&group_name(group), self.now(), self.names(&silent).into_iter().collect());
-        self.oracles[group].order_marks.push(fence.mark);
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
             self.servers[server].fences.add(fence.clone(), &are_rivals);
@@ -122,14 +121,6 @@ impl World {
         if self.is_alive(server) {
             self.tell_of_fences(server);
         }
-    }
-
-    /// Whether an order was recorded, and began no epoch.
-    pub(crate) fn has_an_order_failed(&self) -> bool {
-        self.oracles.iter().any(|oracle| {
-            let began = |mark: &u64| oracle.ordered.iter().any(|it| it.nonce == *mark);
-            !oracle.order_marks.iter().all(began)
-        })
     }
 
     /// The promises assume that those who lack the record of an order are no quorum.
