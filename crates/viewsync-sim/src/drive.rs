@@ -54,7 +54,8 @@ pub(crate) struct Drive {
     health: Health,
     /// Since its health last changed.
     reads: u64,
-    /// The rest ends with the process.
+    /// The rest ends with the process. These are its latest notes, which wait until the disk takes writes again.
+    pub late_notes: usize,
     requests: VecDeque<(Target, FileRequest)>,
     /// That of a request which has been carried out. A crash may come before the node hears it.
     answer: Option<Answer>,
@@ -67,15 +68,33 @@ impl Drive {
         let dir = MemoryDir::default();
         let file = SavedFile::new(Arc::new(dir.clone()), group);
         let (health, reads, requests, answer, writing, reading) = Default::default();
-        Drive { log: Log::default(), dir, file, health, reads, requests, answer, writing, reading }
+        Drive {
+            log: Log::default(),
+            dir,
+            file,
+            health,
+            reads,
+            late_notes: 0,
+            requests,
+            answer,
+            writing,
+            reading,
+        }
     }
 
     pub fn health(&self) -> Health {
         self.health
     }
 
+    pub fn takes_notes(&self) -> bool {
+        matches!(self.health, Health::Sound | Health::Glitch(_))
+    }
+
     pub fn set_health(&mut self, health: Health) {
         (self.health, self.reads) = (health, 0);
+        if self.takes_notes() {
+            self.late_notes = 0;
+        }
         self.log.set_health(health);
         self.dir.set_capacity((health == Health::Full).then_some(0));
         self.dir.fail_steps(match health {
