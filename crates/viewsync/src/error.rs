@@ -103,8 +103,9 @@ pub enum Error {
     FormatCannotFall(Name, viewsync_proto::Format),
     /// The file may be the group's only copy, and may be readable later, so a server must not start without it.
     #[error(
-        "cannot read the saved state of group {group} in {dir} ({error}): mend that or, to start \
-         without the state, move {group}.saved, {group}.spent or {group}.checkpoint out of the directory"
+        "the disk failed a read or a write as the saved state of group {group} in {dir} was opened \
+         ({error}). The state may well be whole, so mend the disk. To start without the state \
+         instead, move {group}.saved, {group}.spent or {group}.checkpoint out of the directory"
     )]
     UnreadState {
         /// Whose state it is.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use viewsync_proto::{AreRivals, Fence, Fences, Node};
-use viewsync_store::Dir;
 
 use super::kept::Kept;
+use crate::data_dir::DataDir;
 use crate::error::Error;
 use crate::state::Hold;
 
@@ -19,8 +19,8 @@ pub(super) struct FenceFile {
 }
 
 impl FenceFile {
-    pub fn open(dir: Option<&Arc<dyn Dir>>, are_rivals: AreRivals) -> FenceFile {
-        FenceFile { kept: Kept::open(dir, "known-orders.json"), are_rivals }
+    pub fn open(dir: Option<&DataDir>, are_rivals: AreRivals) -> Result<FenceFile, Error> {
+        Ok(FenceFile { kept: Kept::open(dir, "known-orders.json")?, are_rivals })
     }
 
     pub fn brief(&self, node: &mut Node) {

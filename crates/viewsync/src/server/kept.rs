@@ -10,6 +10,9 @@ use serde::de::DeserializeOwned;
 use tracing::warn;
 use viewsync_store::{Dir, small_file};
 
+use crate::data_dir::DataDir;
+use crate::error::Error;
+
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Kept<T> {
@@ -25,17 +28,23 @@ pub(super) struct Kept<T> {
 }
 
 impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
-    pub fn open(dir: Option<&Arc<dyn Dir>>, file_name: &'static str) -> Arc<Self> {
-        let read = |dir: &Arc<dyn Dir>| -> io::Result<T> {
-            Ok(serde_json::from_slice(&small_file::read(&**dir, file_name, u64::MAX)?)?)
+    /// It fails if the disk does. The file may then be sound, so the server must not start without it.
+    pub fn open(dir: Option<&DataDir>, file_name: &'static str) -> Result<Arc<Self>, Error> {
+        let read = |dir: &DataDir| match small_file::read(&*dir.files, file_name, u64::MAX) {
+            Ok(bytes) => Ok(serde_json::from_slice(&bytes).map_err(io::Error::from)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Ok(T::default())),
+            Err(error) if error.kind() == ErrorKind::IsADirectory => Ok(Err(error)),
+            Err(error) => {
+                let error = io::Error::new(error.kind(), format!("{file_name}: {error}"));
+                Err(Error::UnlistedDataDir(dir.path().into(), error))
+            }
         };
-        let (list, error) = match dir.map(read) {
+        let (list, error) = match dir.map(read).transpose()? {
             Some(Ok(list)) => (list, None),
-            Some(Err(error)) if error.kind() != ErrorKind::NotFound => (T::default(), Some(error)),
-            _ => (T::default(), None),
+            unread => (T::default(), unread.and_then(Result::err)),
         };
         let kept = Arc::new(Kept {
-            dir: dir.cloned(),
+            dir: dir.map(|it| it.files.clone()),
             file_name,
             list: Mutex::new(list),
             is_unread: AtomicBool::new(error.is_some()),
@@ -49,7 +58,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
             ));
             kept.save_soon();
         }
-        kept
+        Ok(kept)
     }
 
     pub fn list(&self) -> MutexGuard<'_, T> {

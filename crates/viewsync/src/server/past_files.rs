@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use viewsync_proto::{AreRivals, Configuration, Name};
-use viewsync_store::Dir;
 
 use super::kept::{Kept, lock};
 use super::past_rosters::PastRosters;
 use crate::config::Fleet;
+use crate::data_dir::DataDir;
+use crate::error::Error;
 
 /// Each `app` table that a group has had, with every server that was ever on its roster under that table.
 /// Files are put back one edit at a time, so the last description need not be the one that it runs with.
@@ -37,10 +38,10 @@ pub(super) struct Summary {
 }
 
 impl PastFiles {
-    pub fn open(dir: Option<&Arc<dyn Dir>>, are_rivals: AreRivals) -> PastFiles {
-        let known = Kept::open(dir, "known-groups.json");
-        let rosters = Kept::open(dir, "known-rosters.json");
-        PastFiles { are_rivals, known, rosters, summary: Mutex::default() }
+    pub fn open(dir: Option<&DataDir>, are_rivals: AreRivals) -> Result<PastFiles, Error> {
+        let known = Kept::open(dir, "known-groups.json")?;
+        let rosters = Kept::open(dir, "known-rosters.json")?;
+        Ok(PastFiles { are_rivals, known, rosters, summary: Mutex::default() })
     }
 
     pub fn add(&self, fleet: &Fleet) {
