@@ -16,4 +16,4 @@
 
 **Holes in the first cure.** A model tester copied old files over a log that was never idle, and so had no recent end mark, and copied a directory whose files were still those of 0.2.0 (`tests/bugs/recovery/a-copy-still-passes-for-the-original`). A busy log is now marked every second, for one more sync of the directory, and a start stamps the first segment. A copy that was taken in the last second before a crash, and is put back over the same files, still passes.
 
-The outside check then flipped a bit in a checkpoint's stamp, which nothing noticed. That stamp is now inside the first record, under its checksum, and the others have a checksum of their own. A saved file that has lost exactly its stamp is a sound file of 0.2.0, so the check cuts one more byte in that case.
+The outside check then flipped a bit in a checkpoint's stamp, which nothing noticed. That stamp is now inside the first record, under its checksum, and the others have a checksum of their own. A saved file that has lost exactly its stamp is a sound file of 0.2.0, so it votes, even if it is a copy. The check at first avoided that cut, which a review found too lenient. It now makes it, and counts that file as whole.
