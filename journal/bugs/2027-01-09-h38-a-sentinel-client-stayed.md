@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/clients/sentinel-client-stays-at-a-cut-off-owner` is served after 6.2 s. `a_server_without_a_majority_lets_go_of_a_client_that_uses_only_that_group` also checks that other connections stay.
 
 **Cost.** Any client of one group must reconnect every 5 s while that group is down.
+
+**Undone, so the bug is open.** A server cannot tell a Sentinel client from any other, so this closed plain buyers too. `--cache` seeds 6, 8, 15 and 16 failed with "a buyer is disconnected", and that check is right: a program for 0.2.0 may count on its connection outlasting an outage. A next attempt could close only connections that were opened while their server was the owner, in a fleet where somebody has asked `SENTINEL`.

@@ -40,20 +40,3 @@ fn every_server_names_the_owner_and_only_it_passes_the_health_check() {
     let second = others.into_iter().find(|it| told == switch_to(*it)).expect(&told);
     assert_owns(&fleet, second, &others);
 }
-
-#[test]
-fn a_server_without_a_majority_lets_go_of_a_client_that_uses_only_that_group() {
-    let groups =
-        "groups.g.roster = ['s0', 's1', 's2']\ngroups.h = { roster = ['s0'], app.prefix = 'h:' }";
-    let mut fleet = Fleet::start(3, groups);
-    fleet.until(0..3, "members=3");
-    let (mut stranded, mut general) = (fleet.client(0), fleet.client(0));
-    eventually("the other group to serve", || general.say("GET h:seat") == "nil");
-    (1..3).for_each(|server| fleet.kill(server));
-    eventually("the connection to be closed", || {
-        general.say("GET seat");
-        let reply = redis::cmd("GET").arg("seat").exec(&mut stranded.0);
-        reply.is_err_and(|error| error.is_connection_dropped())
-    });
-    general.transcript("GET seat => CLUSTERDOWN...\nGET h:seat => nil");
-}

@@ -24,7 +24,6 @@ use self::memory::Usage;
 use self::orders::Orders;
 use self::outbox::Outbox;
 use self::overload::Lag;
-use self::sentinel::Service;
 use self::transaction::Transaction;
 use crate::feed::Feeds;
 use crate::limits::{REQUEST_BYTES, SPARE_BYTES};
@@ -102,7 +101,6 @@ pub struct Connection {
     pub transaction: Transaction,
     pub orders: Orders,
     pub listening: Listening,
-    service: Service,
 
     /// What the server's totals include for it.
     pub counted: Usage,
@@ -140,7 +138,6 @@ impl Connection {
             transaction,
             orders: Orders::new(now),
             listening,
-            service: Service::Unused,
             counted,
             is_woken,
             has_unread,

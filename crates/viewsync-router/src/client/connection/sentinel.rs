@@ -1,40 +1,16 @@
 //! Sentinel's discovery, with which stock clients find a group's owner. Every server is a sentinel for every group.
 
-use viewsync_proto::{Name, Time};
+use viewsync_proto::Name;
 use viewsync_resp::Value;
 
-use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
+use super::{Connection, Context, Halt, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
-use crate::timing::{LOOKUP_WAIT, STRANDED_AFTER};
+use crate::timing::LOOKUP_WAIT;
 
 /// Some libraries connect to every sentinel that they are told of.
 const MOST_SENTINELS: usize = 4;
 
-/// How a connection's requests have fared, if it may be one that a Sentinel client made for a group.
-#[derive(Clone, Copy)]
-pub(super) enum Service {
-    Unused,
-    OneGroup { id: GroupId, refused_since: Option<Time> },
-    SeveralGroups,
-}
-
 impl Connection {
-    /// Sentinel clients look for the owner again only when their connection ends, so one that is stranded is closed.
-    /// The wait keeps a library from resending a pipeline whose start had taken effect.
-    pub(super) fn note_service(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
-        let since = match self.service {
-            Service::Unused => None,
-            Service::OneGroup { id: used, refused_since } if used == id => refused_since,
-            _ => return self.service = Service::SeveralGroups,
-        };
-        let now = net.clock.running;
-        let refused_since = reply.starts_with(b"-CLUSTERDOWN").then(|| since.unwrap_or(now));
-        self.service = Service::OneGroup { id, refused_since };
-        if self.stage == Stage::Open && refused_since.is_some_and(|it| now - it >= STRANDED_AFTER) {
-            self.stage = Stage::Finishing;
-        }
-    }
-
     pub(super) fn sentinel(
         &mut self,
         cx: &mut Context,
