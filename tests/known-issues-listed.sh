@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/known-issues.md lists every expected failure, and nothing else.
+# The README's known issues list every expected failure, and nothing else.
 # needs: git
 # cores: 1
 set -euo pipefail
@@ -8,7 +8,11 @@ existing() {
   git grep --untracked -ohP '\bfn known_issue_\K\w+' -- '*.rs'
   grep -oP '^\| \w+ \| `\K[^`]+' tests/known-issues/README.md
 }
-listed() { awk -F '|' '/^\|/ { print $(NF - 1) }' docs/known-issues.md | grep -oP '`\K[\w/.-]+(?=`)'; }
+# Any script of tests/bugs may be listed, since that is what makes it an expected failure.
+listed() {
+  sed -n '/^## Known issues/,$p' README.md | awk -F '|' '/^\|/ { print $(NF - 1) }' | grep -oP '`\K[\w/.-]+(?=`)' |
+    grep -vxFf <(find tests/bugs -type f -executable -printf '%P\n')
+}
 
 diff --unchanged-line-format= --old-line-format='not listed: %L' --new-line-format='no such test: %L' \
   <(existing | sort -u) <(listed | sort -u)

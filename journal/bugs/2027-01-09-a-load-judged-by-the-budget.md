@@ -1,6 +1,6 @@
 # A server set its own log aside if that outgrew its budget
 
-**Found by** a model that read the code. A test over real sockets then showed it.
+**Found by** a model that read the code. Its tests were not run without the fix.
 
 **How it showed.** A server that restarted with a lower `group_budget_mib` set a good log aside, if that held more unsettled decisions than the new budget and 32 MiB.
 
