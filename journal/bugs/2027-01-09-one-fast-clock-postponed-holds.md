@@ -12,3 +12,5 @@ The same tester saw a stamp stay marked as alone after other clocks had returned
 **Tests:** `one_of_two_clocks_that_is_wrong_now_and_then_postpones_nothing_until_the_other_follows`, and the scripts `one-fast-clock-postpones-holds-at-every-restart` and `a-stamp-stays-alone-after-other-clocks-return`.
 
 **Cost.** None.
+
+**A regression, found by a model tester.** A lone server made holds by a slow clock, heard one right clock, and was restarted with its own corrected. All 100 holds were sold again. The difference was kept only in memory, and stamps were no longer marked as alone. They now stay so until the other clocks bear out the time of the deadlines. If the other clock was the wrong one, a restart meanwhile makes keys late by the difference. Test: the script `a-corrected-clock-ends-holds-beside-one-right-clock`.

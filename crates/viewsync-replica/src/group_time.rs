@@ -159,7 +159,7 @@ pub struct GroupTime {
     /// How far its latest reading is ahead of the earliest time by which any may have been set.
     slack_ms: i64,
     step: Option<Step>,
-    /// Whether it rests on no other clock, and whether it always has.
+    /// Whether the deadlines rest on no other clock, and whether none has ever been heard.
     pub is_alone: bool,
     pub was_always_alone: bool,
     in_use_until_us: i64,
@@ -286,7 +286,9 @@ impl GroupTime {
             self.step = (by_ms >= LEAST_STEP_MS).then_some(Step { by_ms, to_ms });
         }
         (self.known, self.is_relied_on) = (Reading { lead, at: now }, true);
-        (self.is_alone, self.was_always_alone) = (false, false);
+        // A restart forgets the slack, so stamps stay in doubt until the other clocks bear this one out.
+        self.is_alone &= self.slack_ms >= LEAST_STEP_MS;
+        self.was_always_alone = false;
     }
 
     fn carry_known(&mut self, now: Moment) -> Lead {
