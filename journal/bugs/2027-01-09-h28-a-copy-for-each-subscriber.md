@@ -13,3 +13,10 @@
 **Cost.** More writes to sockets. A `GET` of 1 MB took 2.7 to 3.3 ms, against 2.7 to 3.2 (debug builds, three runs each).
 
 **Left open.** With 2,000 subscribers that never read, the view still changed once in one run of three, on a busy machine. That was not traced.
+
+**Two regressions, found by a model tester.**
+
+- A connection was written 32 KiB a turn, so 20 publishers outran a subscriber that read at once, and it was closed. Connections that had more to write now share 64 MiB in their next turns, which is still 32 KiB each for 2,048. The unit test of turns now has that crowd. Script: `a-subscriber-that-reads-at-once-is-closed`.
+- A subscriber's large pong passed for a shared message, but nothing counted it: 783 MiB. It is now an ordinary reply: 284 MiB. Script: `a-subscribers-pongs-escape-the-memory-limit`.
+
+On a busy machine the message to 2,000 subscribers can still change the view. It did in one run of three before these two fixes, and in two of four after them.

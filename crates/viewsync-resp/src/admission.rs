@@ -158,6 +158,8 @@ pub(crate) struct Admission {
     handshakes: Semaphore,
     /// By connection id, so oldest first. Dropping the sender closes the connection.
     strangers: Mutex<BTreeMap<u64, (Source, oneshot::Sender<()>)>>,
+    /// By which conversations count those of them that have much to write.
+    pub writers: Arc<()>,
 }
 
 /// A connection's place among those that have yet to authenticate.
@@ -170,6 +172,7 @@ pub(crate) struct Probation {
 impl Admission {
     pub fn new(limits: Limits, gate: Gate) -> Admission {
         Admission {
+            writers: Arc::default(),
             places: Arc::new(Semaphore::new(limits.clients)),
             refused: AtomicU64::new(0),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),

@@ -4,10 +4,12 @@ use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncWriteExt, ReadBuf};
+use tokio::task::unconstrained;
 
 use crate::admission::Admission;
 use crate::line::{Line, Socket};
@@ -16,6 +18,8 @@ use crate::line::{Line, Socket};
 const READ_BYTES: usize = 64 << 10;
 /// Likewise for writing. One message can give every client a megabyte at once.
 const WRITE_BYTES: usize = 32 << 10;
+/// Those that had more to write share this in their next turns, so that a few are not held back.
+const ROUND_BYTES: usize = 64 << 20;
 
 /// The caller's side of one connection. It is dropped when the connection ends.
 ///
@@ -53,6 +57,9 @@ struct Pump<S, C> {
     has_input: bool,
     /// The last read filled the buffer.
     is_behind: bool,
+    /// Its weak references count the connections whose last turn was too short for their output.
+    writers: Arc<()>,
+    place_among_writers: Option<Weak<()>>,
 }
 
 enum Event {
@@ -66,7 +73,7 @@ pub(crate) async fn run(
     line: &Line,
     admission: &Admission,
 ) -> io::Result<()> {
-    let mut pump = Pump::new(socket, conversation);
+    let mut pump = Pump::new(socket, conversation, admission.writers.clone());
     let first = poll_fn(|cx| pump.poll(cx)).await?;
     let rest = async {
         if let Event::InputEnded = first {
@@ -88,7 +95,7 @@ pub(crate) async fn close(mut socket: impl Socket) -> io::Result<()> {
 }
 
 impl<S: Socket, C: Conversation> Pump<S, C> {
-    fn new(socket: S, conversation: C) -> Self {
+    fn new(socket: S, conversation: C, writers: Arc<()>) -> Self {
         Pump {
             socket,
             conversation,
@@ -96,11 +103,14 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
             written: 0,
             has_input: true,
             is_behind: false,
+            writers,
+            place_among_writers: None,
         }
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
-        let (mut has_read, mut room) = (false, WRITE_BYTES);
+        let share = self.place_among_writers.take().map_or(0, |it| ROUND_BYTES / it.weak_count());
+        let (mut has_read, mut room) = (false, share.max(WRITE_BYTES));
         loop {
             let written = std::mem::take(&mut self.written);
             let flow = self.conversation.poll_flow(cx, written, &mut self.output);
@@ -125,14 +135,18 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
     }
 
     fn poll_write(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
-        let socket = Pin::new(&mut self.socket);
+        let mut socket = Pin::new(&mut self.socket);
         if self.output.is_empty() {
             return socket.poll_flush(cx);
         } else if room == 0 {
+            self.place_among_writers = Some(Arc::downgrade(&self.writers));
             wake_after_others(cx);
             return Poll::Pending;
         }
-        self.written = ready!(socket.poll_write(cx, &self.output[..self.output.len().min(room)]))?;
+        let part = &self.output[..self.output.len().min(room)];
+        // The room bounds a turn. Tokio's count of calls would end it sooner.
+        let write = unconstrained(poll_fn(|cx| socket.as_mut().poll_write(cx, part)));
+        self.written = ready!(pin!(write).poll(cx))?;
         self.output.advance(self.written);
         if self.output.is_empty() {
             self.output = Bytes::new();
@@ -189,12 +203,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_large_reply_is_written_over_many_turns() {
+    async fn a_large_reply_is_written_over_many_turns_only_among_many_others() {
+        assert_eq!(left_after_each_turn(2047).await, [3, 2, 1, 0]);
+        assert_eq!(left_after_each_turn(20).await, [3, 0]);
+    }
+
+    async fn left_after_each_turn(other_writers: usize) -> Vec<usize> {
         let (_client, socket) = tokio::io::duplex(1 << 20);
         let mut pump = Pump {
             output: vec![0; 4 * WRITE_BYTES].into(),
-            ..Pump::new(socket, Reads(Vec::new()))
+            ..Pump::new(socket, Reads(Vec::new()), Arc::default())
         };
+        let _others = Vec::from_iter((0..other_writers).map(|_| Arc::downgrade(&pump.writers)));
         let mut left = Vec::new();
         poll_fn(|cx| {
             assert!(pump.poll(cx).is_pending());
@@ -202,14 +222,14 @@ mod tests {
             if pump.output.is_empty() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
-        assert_eq!(left, [3, 2, 1, 0]);
+        left
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_conversation_is_told_if_nothing_follows_a_full_read() {
         let (mut client, socket) = tokio::io::duplex(READ_BYTES);
         client.write_all(&[0; READ_BYTES]).await.unwrap();
-        let mut pump = Pump::new(socket, Reads(Vec::new()));
+        let mut pump = Pump::new(socket, Reads(Vec::new()), Arc::default());
         let idle = std::time::Duration::from_secs(1);
         assert!(tokio::time::timeout(idle, poll_fn(|cx| pump.poll(cx))).await.is_err());
         assert_eq!(pump.conversation.0, [(READ_BYTES, true), (0, false)]);

@@ -153,7 +153,7 @@ impl Connection {
         if !self.only_listens() || words.len() > 2 {
             return self.greet(cx, words);
         }
-        self.receive_push(Push::Message(&[b"pong"], &words[1..].concat().into()));
+        self.push_values([Value::bulk("pong"), bulk(&words[1..].concat())]);
         Ok(())
     }
 
