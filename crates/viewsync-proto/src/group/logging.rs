@@ -35,6 +35,8 @@ pub(super) struct Logging {
     retry_at: Time,
     /// What the member held as each position was reached, and when that was.
     unsynced: VecDeque<(Position, Vec<u64>, Time)>,
+    /// A running mean of how long each of those waited.
+    usual_wait: Duration,
     clock_ms: u64,
 }
 
@@ -167,7 +169,8 @@ impl Group {
     }
 
     pub fn disk_lag(&self, now: Time) -> Duration {
-        self.app.inbox.disk_busy_since.map_or(Duration::ZERO, |since| now - since)
+        let wait = self.app.inbox.disk_busy_since.map_or(Duration::ZERO, |since| now - since);
+        wait.saturating_sub(2 * self.logging.usual_wait)
     }
 
     /// Whether only its own disk can be giving it a state.
@@ -247,6 +250,9 @@ impl Group {
         }
         let synced = logging.unsynced.iter().take_while(|(at, ..)| is_whole && log.has_synced(*at));
         let (count, may_vote) = (synced.count(), is_whole && log.has_synced_votes());
+        if let Some((.., since)) = logging.unsynced.front().filter(|_| count > 0) {
+            logging.usual_wait = (3 * logging.usual_wait + (now - *since)) / 4;
+        }
         if let Some((_, held, _)) = logging.unsynced.drain(..count).next_back() {
             member.handle_synced(&held);
         }

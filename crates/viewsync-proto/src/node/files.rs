@@ -115,7 +115,8 @@ impl Node {
         self.file(group).handle_append(now, result);
     }
 
-    /// How long the member has been waiting for the oldest record that its log has yet to sync.
+    /// How long the member has been waiting for the oldest record that its log has yet to sync, beyond twice what is
+    /// usual for its disk.
     pub fn disk_lag(&self, now: Time, group: GroupId) -> Duration {
         self.groups.get(&group).map_or(Duration::ZERO, |slot| slot.group.disk_lag(now))
     }

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// An application that has not come to the end of its events for this long is behind. So is a member that has
-/// waited as long for its disk.
+/// waited as long for its disk, beyond what that usually takes.
 const BEHIND_AFTER: Duration = Duration::from_millis(100);
 
 /// A group's events, its members' notes and a timer, for a program that drives [`viewsync_owners::Ownership`] itself
