@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/clients/python-a-changed-default-makes-the-saved-state-unreadable`, in its three ways.
 
-**Cost.** The set's copy is then equal, but another object. Any other patch on such a member still refuses the snapshot.
+**Cost.** The set's copy is then equal, but another object. Any other patch on such a member still refused the snapshot, until [members were matched by their common fields](2027-01-09-a-changed-default-misnamed-a-sets-members.md).

@@ -105,6 +105,15 @@ class Values(unittest.TestCase):
         first, second = copy(list[tuple[str, list[int]]], [("ann", [1])] * 2)
         self.assertIs(first[1], second[1])
 
+    def test_records_in_a_set_keep_what_json_loses_beside_their_defaults(self):
+        class Fare(msgspec.Struct, frozen=True):
+            price: float = 0
+            code: str | msgspec.UnsetType = msgspec.UNSET
+
+        london = datetime(2027, 3, 1, tzinfo=ZoneInfo("Europe/London"))
+        fares = {(Fare(), london), (Fare(0.5), datetime(2027, 3, 2, tzinfo=UTC))}
+        self.assertCountEqual(map(repr, copy(set[tuple[Fare, datetime]], fares)), map(repr, fares))
+
     def test_nan_and_infinity_come_back(self):
         seats = {"A1": Seat(price=math.inf), "A2": Seat(price=math.nan), "A3": Seat(price=1.5)}
         self.assertEqual(repr(copy(dict[str, Seat], seats)), repr(seats))

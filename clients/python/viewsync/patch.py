@@ -1,8 +1,8 @@
 """What JSON loses of a value, and how to put it back. The Go client reads and writes the same patches."""
 
 import math
-from collections import Counter, OrderedDict
-from collections.abc import Iterator
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Hashable, Iterator
 from dataclasses import fields, is_dataclass
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
@@ -12,10 +12,11 @@ from typing import Any, NoReturn
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
-from msgspec import Raw, Struct, json, structs
+from msgspec import UNSET, Raw, Struct, json, structs
 
 SCALARS = str, int, float, bytes, type(None), Enum, Decimal, UUID, date, time, timedelta, Raw
 GO_LOCAL_ZONE = "Local"
+UNORDERED = "*"  # marks a set within the name of a member
 
 # Containers that JSON does not tell apart, each with the plainest of its sort.
 CONTAINERS: dict[type, type] = {list: list, tuple: list, set: set, frozenset: set, dict: dict, OrderedDict: dict, Counter: dict}
@@ -109,10 +110,8 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
         steps = list(map(key_text, value))
         return dict(zip(each(value, steps, patch.keys), each(value.values(), steps, patch.parts), strict=True))
     if isinstance(value, (set, frozenset)) and not patch.parts:
-        # A later program may give a record other fields, and so another name. It then gets an equal copy, if that will do.
-        present = set(steps := list(map(member_text, value)))
-        needed = {name: it for name, it in patch.members.items() if name in present or not _only_joins_frozen(it)}
-        return type(value)(each(value, steps, needed))
+        steps = list(map(member_text, value))
+        return type(value)(each(value, steps, _by_present_name(patch.members, set(steps))))
     if isinstance(value, (list, tuple)):
         make = getattr(value, "_make", type(value))
         return make(each(value, list(map(str, range(len(value)))), patch.parts))
@@ -130,6 +129,44 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
     return value
 
 
+def _by_present_name(patches: dict[str, Patch], present: set[str]) -> dict[str, Patch]:
+    """Another program's records may have other fields, and so other names. Those that both know say which member is meant."""
+    lost = {name: json.decode(name) for name in patches if name not in present}
+    if not lost:
+        return patches
+    unclaimed = {name: json.decode(name) for name in present - patches.keys()}
+    common = set(_field_paths(list(lost.values()))) & set(_field_paths(list(unclaimed.values())))
+    matches = defaultdict(list)
+    for name, member in unclaimed.items():
+        matches[_trimmed(member, common)].append(name)
+    renamed = {name: patch for name, patch in patches.items() if name in present}
+    for name, member in lost.items():
+        if len(found := matches[_trimmed(member, common)]) == 1:
+            renamed[found[0]] = patches[name]
+        elif not _only_joins_frozen(patches[name]):  # for which an equal copy will do
+            raise ValueError(f"a snapshot describes a member {name}, and its set has {len(found)} like it")
+    return renamed
+
+
+def _field_paths(member: Any, path: str = "") -> Iterator[str]:
+    if isinstance(member, list):
+        for item in member:
+            yield from _field_paths(item, path)
+    elif isinstance(member, dict):
+        for name, part in member.items():
+            yield f"{path}.{name}"
+            yield from _field_paths(part, f"{path}.{name}")
+
+
+def _trimmed(member: Any, kept: set[str], path: str = "") -> Hashable:
+    if isinstance(member, list):
+        items = [_trimmed(item, kept, path) for item in member]
+        return frozenset(items) if path.endswith(UNORDERED) else tuple(items)
+    if isinstance(member, dict):
+        return frozenset((name, _trimmed(part, kept, inner)) for name, part in member.items() if (inner := f"{path}.{name}") in kept)
+    return repr(member)
+
+
 def _only_joins_frozen(patch: Patch) -> bool:
     bare = Patch(patch.parts, members=patch.members, links=patch.links if patch.frozen else [], frozen=patch.frozen)
     return patch == bare and all(map(_only_joins_frozen, (patch.parts | patch.members).values()))
@@ -140,14 +177,21 @@ def key_text(key: Any) -> str:
 
 
 def member_text(value: Any) -> str:
-    """Names a member of a set, whatever the order of the sets in it, and whatever fields with defaults it gains."""
+    """Names a member of a set, in JSON, whatever the order of the sets in it."""
     if isinstance(value, frozenset):
-        return f"[{','.join(sorted(map(member_text, value)))}]"
+        items = ",".join(sorted(map(member_text, value)))
+        return f'{{"{UNORDERED}":[{items}]}}'
     if isinstance(value, tuple):
         return f"[{','.join(map(member_text, value))}]"
     declared: Any = structs.fields(value) if isinstance(value, Struct) else fields(value) if is_dataclass(value) else ()
-    given = [f"{it.name}:{member_text(part)}" for it in declared if (part := getattr(value, it.name)) != it.default]
-    return f"{{{','.join(sorted(given))}}}" if declared else json.encode(value).decode()
+    omits_defaults = isinstance(value, Struct) and value.__struct_config__.omit_defaults
+    written = [
+        f'"{it.name}":{member_text(part)}'
+        for it in declared
+        if (part := getattr(value, it.name)) is not UNSET and not (omits_defaults and part == it.default)
+    ]
+    # The space sorts 0 before 0.5, as a copy's 0.0 is, whatever follows.
+    return f"{{{','.join(sorted(written))}}}" if declared else json.encode(value).decode() + " "
 
 
 def renamed_fields(cls: type) -> dict[str, str]:
