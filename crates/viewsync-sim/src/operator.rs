@@ -148,6 +148,10 @@ impl Operator {
         self.given_up = dead;
     }
 
+    pub fn has_given_up(&self) -> bool {
+        !self.given_up.is_empty()
+    }
+
     /// Gives `init` if the group has never run, and `force` if it has or that is refused. It names the servers that `status`
     /// calls silent, and returns them if the order is taken.
     ///
@@ -224,7 +228,10 @@ impl Operator {
             Ok(plan) => {
                 let status = world.status(world.server_named(&plan.founder), self.group);
                 let answers = |it: &Name| world.is_running(world.server_named(it));
-                return status.is_some_and(|it| it.obstacle(answers).is_some());
+                // It checks this, since a needless `force` would hide consent that is wrongly withheld.
+                return status.and_then(|it| it.obstacle(answers)).is_some_and(|it| {
+                    it.cause != Cause::Absent || world.lacks_consent(self.group, &plan)
+                });
             }
         };
         match obstacle.cause {

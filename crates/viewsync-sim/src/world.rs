@@ -110,6 +110,8 @@ struct Server {
     pub sync_takes: Micros,
     /// The orders that it has recorded on its disk.
     pub fences: viewsync_proto::Fences,
+    /// The simulator's own account of those: for each group, the latest mark and all who were passed over.
+    pub passed_over: BTreeMap<usize, (u64, BTreeSet<usize>)>,
 }
 
 /// What outlives a server's processes, for one group.
@@ -208,6 +210,7 @@ impl World {
                 clock_error: 0,
                 sync_takes: 0,
                 fences: Default::default(),
+                passed_over: BTreeMap::new(),
                 majority: MajorityWatch::default(),
                 slots: files.enumerate().map(|(group, it)| MemberSlot::new(group, it)).collect(),
             }

@@ -32,14 +32,15 @@ impl MemberSlot {
         }
     }
 
-    fn roll_back(&mut self, saves: usize) {
+    /// Says whether there was an older copy.
+    fn roll_back(&mut self, saves: usize) -> bool {
         let present = self.drive.image();
         let older = self.backups.iter().rev().filter(|it| it.files != present);
-        if let Some(Backup { notes, files }) = older.take(saves + 1).last() {
-            self.records.disk = notes.clone();
-            self.drive.restore(files.clone());
-            self.rollback = Some(Rollback::SavedFile);
-        }
+        let Some(Backup { notes, files }) = older.take(saves + 1).last() else { return false };
+        self.records.disk = notes.clone();
+        self.drive.restore(files.clone());
+        self.rollback = Some(Rollback::SavedFile);
+        true
     }
 }
 
@@ -49,6 +50,8 @@ impl World {
         let worst = self.servers().filter(|it| *it != server);
         let worst = worst.filter_map(|it| self.servers[it].slots[group].rollback).max();
         let is_only_disk = self.layout.durable && self.agreed_roster(group) == [server];
+        let mut is_replaced =
+            disk == Disk::Old || disk == Disk::Empty && self.is_named_as_gone(server, group);
         let slot = &mut self.servers[server].slots[group];
         if self.layout.durable
             && matches!(disk, Disk::Empty | Disk::Garbled | Disk::TornSave | Disk::LostSave)
@@ -64,7 +67,7 @@ impl World {
             Disk::Kept => return,
             Disk::OldSave(_) if worst.is_some() || is_only_disk => return,
             Disk::Old if worst == Some(Rollback::SavedFile) => return,
-            Disk::OldSave(saves) => slot.roll_back(saves),
+            Disk::OldSave(saves) => is_replaced = slot.roll_back(saves),
             Disk::Old => {
                 slot.rollback = slot.rollback.max(slot.records.disk.pop().map(|_| Rollback::Note));
                 slot.drive.restore(Files::default());
@@ -80,6 +83,9 @@ impl World {
             Disk::LostSave => slot.drive.restore(Files::default()),
         }
         self.oracles[group].is_harmed = true;
+        if is_replaced && self.others_remember_orders_of(server) {
+            self.forget_orders(server);
+        }
     }
 
     /// What a server may find at its next start. A run that spoilt most saved files would seldom resume from any.

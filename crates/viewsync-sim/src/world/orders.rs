@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use viewsync_proto::{Answers, AreRivals, Obstacle, Order, Plan, Quorum, Standing};
+use viewsync_proto::{Answers, AreRivals, Obstacle, Order, Origin, Plan, Quorum, Standing};
 
 use super::{Process, World, group_name};
 
@@ -99,6 +99,9 @@ impl World {
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
             self.servers[server].fences.add(fence.clone(), &are_rivals);
+            let (mark, passed_over) = self.servers[server].passed_over.entry(group).or_default();
+            *mark = fence.mark;
+            passed_over.extend(&silent);
             self.tell_of_fences(server);
         }
         self.give(group, &plan)
@@ -118,6 +121,7 @@ impl World {
     /// Deletes a server's record of orders.
     pub fn forget_orders(&mut self, server: usize) {
         self.servers[server].fences = Default::default();
+        self.servers[server].passed_over.clear();
         if self.is_alive(server) {
             self.tell_of_fences(server);
         }
@@ -128,6 +132,31 @@ impl World {
         let lacks_them =
             |it: usize| it == server || self.servers[it].fences != self.servers[server].fences;
         self.groups().all(|group| !self.is_quorum(group, lacks_them))
+    }
+
+    /// Whether the disks and processes bear out that this plan's founder cannot get the fleet's consent.
+    pub(crate) fn lacks_consent(&self, group: usize, plan: &Plan) -> bool {
+        let founder = self.server_named(&plan.founder);
+        let noted = |it| self.note(it, group).legible().map(|note| note.as_of);
+        let is_missed = |mark| noted(founder).is_none_or(|it| it.epoch.nonce != mark);
+        let has_a_fence = |it: usize| {
+            let fence = self.servers[it].passed_over.get(&group);
+            fence.is_some_and(|(mark, servers)| servers.contains(&founder) && is_missed(*mark))
+        };
+        let consents = |it| it == founder || self.is_running(it) && !has_a_fence(it);
+        self.servers().any(|it| self.is_running(it) && noted(it) > noted(founder))
+            || !self.is_quorum(group, consents)
+            || self.may_lack_a_witness(group, plan) && !self.servers().all(consents)
+    }
+
+    /// Whether this plan reports a possible loss, and no majority of the last view has stayed up in it.
+    pub(crate) fn may_lack_a_witness(&self, group: usize, plan: &Plan) -> bool {
+        plan.origin == Origin::MayHaveLost
+            && self.newest_decided(group).is_some_and(|view| {
+                let apps = self.servers_of(view).into_iter().filter_map(|it| self.app(it, group));
+                let stayed = apps.filter(|it| it.state_from == Some(view.id) && !it.is_from_a_file);
+                stayed.count() < view.majority()
+            })
     }
 
     fn is_quorum(&self, group: usize, test: impl Fn(usize) -> bool) -> bool {

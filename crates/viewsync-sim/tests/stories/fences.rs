@@ -6,8 +6,14 @@ use viewsync_sim::{Disk, Health, Path, SECOND};
 use crate::durable::{after_a_sale_in_a_fleet_of, cut_power};
 use crate::stage::Stage;
 
+type Return = (Stage, [usize; 2], [usize; 2]);
+
 /// The old roster is switched on again out of reach of the new one, which no other server's file lists.
-fn return_of_the_gone(fleet: usize, before: fn(&mut Stage)) -> (Stage, [usize; 2], [usize; 2]) {
+fn return_of_the_gone(fleet: usize, before: fn(&mut Stage)) -> Return {
+    return_with_disks(fleet, before, [Disk::Kept; 2])
+}
+
+fn return_with_disks(fleet: usize, before: fn(&mut Stage), disks: [Disk; 2]) -> Return {
     let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of(fleet), [2, 3]);
     before(&mut stage);
     cut_power(&mut stage, &old);
@@ -17,7 +23,7 @@ fn return_of_the_gone(fleet: usize, before: fn(&mut Stage)) -> (Stage, [usize; 2
     stage.until_view_of(&new);
     stage.send_until_stable(new[0]);
     stage.set_paths(&old, &new, Path::Cut);
-    stage.start_all(&old);
+    old.into_iter().zip(disks).for_each(|(server, disk)| stage.start(server, disk));
     stage.wait(20 * SECOND);
     assert!(stage.count("loaded its saved state") > 0);
     (stage, old, new)
@@ -35,6 +41,12 @@ fn the_gone_get_no_consent_from_outsiders_that_recorded_the_order() {
     assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
     let waits = stage.status(a, 0).unwrap().waiting_for;
     assert!(stage.named(&waits).contains(&(9, Why::Remembers)), "{waits:?}");
+}
+
+#[test]
+fn the_gone_found_no_epoch_on_one_log_beside_an_empty_disk() {
+    let (stage, ..) = return_with_disks(10, |_| {}, [Disk::Kept, Disk::Empty]);
+    assert_eq!(stage.epochs(), 2);
 }
 
 #[test]
@@ -107,6 +119,23 @@ fn known_issue_the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_
     let (mut stage, both @ [a, b], _) = after_a_sale_in_a_fleet_of(2);
     let copy = stage.copy_disk(a, 0);
     cut_power(&mut stage, &[b]);
+    stage.force_as_printed(&[b]);
+    stage.until_view_of(&[a]);
+    stage.send_until_stable(a);
+    stage.restart(a, copy);
+    stage.start_all(&both);
+    stage.wait(10 * SECOND);
+}
+
+/// The same in a group that is not durable.
+#[test]
+#[should_panic(expected = "one-epoch")]
+fn known_issue_the_gone_stay_out_beside_a_saved_file_that_is_restored_from_before_the_order() {
+    let (mut stage, both @ [a, b]) = Stage::of();
+    stage.shut_down_in_place(&both);
+    let copy = stage.copy_disk(a, 0);
+    stage.start(a, Disk::Kept);
+    stage.wait(2 * SECOND);
     stage.force_as_printed(&[b]);
     stage.until_view_of(&[a]);
     stage.send_until_stable(a);
