@@ -28,4 +28,19 @@ For the last, letting the whole fleet's answer overrule a record was rejected: i
 
 Afterwards 4,200 fresh durable seeds and 1,500 others ran, and not the 200,000 that were wanted. One failed, 92300270, on `epoch-keeps-applied`: the simulator restarted a gone server before the order had been carried out. The epoch reported a possible loss, and that server did not resume. The check was left as it is.
 
-A group that is not durable has the first of those faults too: seed 369 failed when it was put back. The seeds also keep a server's record of orders when its disk is restored, and their operator forces on a founder's own word that it lacks consent.
+A group that is not durable has the first of those faults too: seed 369 failed when it was put back. A story of the same name in `resuming.rs` shows it.
+
+**A model's review** found that the cures had made the simulator more lenient.
+
+| what was lenient | now |
+| --- | --- |
+| A failed order wiped every record before a calm restart | The wipe is deleted |
+| A record of orders outlived an old disk, and the new machine of a gone server | It is lost with them, unless those without it would be a quorum |
+| The operator forced on a founder's word that it lacked consent | The simulator's own records must show a later note, too few unfenced running servers for a quorum, or one that is silent or fenced where there may be no witness |
+| Dead outsiders were always revived for a founder that said it needed them | Only if no majority of the last view stayed up. They stay dead one time in five, and whenever the operator has given up on a server |
+| Nothing showed that an unprovable restart's check can fail | A doctored record does |
+| The story of a gone server beside an empty disk was replaced | Both are kept |
+
+The fixed seeds and all 649 stories then passed. So did 2,000 fresh durable seeds, from 93400000. No mistake was planted to show that the operator's new check catches one.
+
+**What still stands.** The seeds leave out the faults of 92001090, in groups of either kind, and of 92001385. Both are open bugs, which only their stories play. Outsiders are still healed when a founder asks for `force`, and the test for a missing witness is looser than the protocol's. Nothing was done about seed 92300270, which has no story.

@@ -127,23 +127,6 @@ fn known_issue_the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_
     stage.wait(10 * SECOND);
 }
 
-/// The same in a group that is not durable.
-#[test]
-#[should_panic(expected = "one-epoch")]
-fn known_issue_the_gone_stay_out_beside_a_saved_file_that_is_restored_from_before_the_order() {
-    let (mut stage, both @ [a, b]) = Stage::of();
-    stage.shut_down_in_place(&both);
-    let copy = stage.copy_disk(a, 0);
-    stage.start(a, Disk::Kept);
-    stage.wait(2 * SECOND);
-    stage.force_as_printed(&[b]);
-    stage.until_view_of(&[a]);
-    stage.send_until_stable(a);
-    stage.restart(a, copy);
-    stage.start_all(&both);
-    stage.wait(10 * SECOND);
-}
-
 /// The others cannot tell it from an order whose founder ran, and then lost its disk.
 #[test]
 #[should_panic(expected = "it waits for an operator")]

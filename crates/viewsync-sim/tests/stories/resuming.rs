@@ -356,3 +356,20 @@ fn a_member_that_resumes_keeps_the_promise_that_it_made_before_its_stop() {
     assert_eq!(stage.count("accepted a proposal"), accepted);
     assert_eq!(stage.count("gave way to a rival coordinator"), 1);
 }
+
+/// The known issue of this name in `fences.rs`, in a group that is not durable.
+#[test]
+#[should_panic(expected = "one-epoch")]
+fn known_issue_the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_the_order() {
+    let (mut stage, both @ [a, b]) = Stage::of();
+    stage.shut_down_in_place(&both);
+    let copy = stage.copy_disk(a, 0);
+    stage.start(a, Disk::Kept);
+    stage.wait(2 * SECOND);
+    stage.force_as_printed(&[b]);
+    stage.until_view_of(&[a]);
+    stage.send_until_stable(a);
+    stage.restart(a, copy);
+    stage.start_all(&both);
+    stage.wait(10 * SECOND);
+}
