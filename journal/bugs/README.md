@@ -208,3 +208,152 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [W47: the cache's own errors made libraries resend a pipeline that partly ran](2027-01-09-w47-errors-that-invite-a-resend.md)
 - [W48: a paused server confirmed a sale after a loss, a `RESUME` and a second sale](2027-01-09-w48-confirmation-after-a-pause.md)
 - [W49: a second `JOIN` forgot a move](2027-01-09-w49-a-second-join-forgets-a-move.md)
+
+## Found in 0.2.0, or in the cures that followed it
+
+- [An abandoned refill at a paused server outlived a restore](2027-01-09-abandoned-refill-at-a-paused-server.md)
+- [A changed default gave one member of a set another's patch](2027-01-09-a-changed-default-misnamed-a-sets-members.md)
+- [One failed read of `known-orders.json` kept a group from resuming](2027-01-09-a-failed-read-of-the-known-orders.md)
+- [A server set its own log aside if that outgrew its budget](2027-01-09-a-load-judged-by-the-budget.md)
+- [Faults in `deploy/` that were found by reading](2027-01-09-faults-in-deploy.md)
+- [H17: a slow disk prevented a view](2027-01-09-h17-a-slow-disk-prevents-a-view.md)
+- [H18: an outsider's relay stopped a group](2027-01-09-h18-an-outsiders-relay-stops-a-group.md)
+- [H19: two large reads at once were never answered, and hung other buyers](2027-01-09-h19-put-off-for-ever.md)
+- [H20: servers that shared 150 groups never came back from a pause](2027-01-09-h20-a-burst-of-answers.md)
+- [H24. A hung client was chosen as founder over a healthy one](2027-01-09-h24-hung-founder.md)
+- [H25: forwarded replies took memory without limit](2027-01-09-h25-kept-changes-held-replies.md)
+- [H26: a script that read similar records froze each owner](2027-01-09-h26-similar-records.md)
+- [H27: many expiries beside pattern subscribers evicted each owner](2027-01-09-h27-expiries-beside-patterns.md)
+- [H28: one message took gigabytes](2027-01-09-h28-a-copy-for-each-subscriber.md)
+- [H29: `SCRIPT LOAD` took gigabytes](2027-01-09-h29-a-copy-for-each-group.md)
+- [H30: runaway scripts in several groups got a server evicted](2027-01-09-h30-runaways-in-several-groups.md)
+- [H31: one failed sync of the directory refused writes until a restart](2027-01-09-h31-a-failed-sync-latches.md)
+- [H32: no write worked on a file system without `fallocate`](2027-01-09-h32-no-fallocate.md)
+- [H33: a full XFS disk could be neither freed nor restarted on](2027-01-09-h33-a-full-xfs-disk.md)
+- [H34: full btrfs disks stopped reads](2027-01-09-h34-a-full-btrfs-disk.md)
+- [H35: making a group durable on full disks stopped reads](2027-01-09-h35-made-durable-on-full-disks.md)
+- [H36: disks that filled during a large write stopped reads](2027-01-09-h36-a-half-sent-decision.md)
+- [One panic in `apply` ended every Go replica](2027-01-09-h37-a-panic-in-apply.md)
+- [A Sentinel client stayed at an owner that was cut off](2027-01-09-h38-a-sentinel-client-stayed.md)
+- [node-redis never heard of a new owner](2027-01-09-h39-node-redis-never-heard.md)
+- [ioredis 5 hung with the manual's setting](2027-01-09-h40-ioredis-5-hangs.md)
+- [Python's `unix://` never connected](2027-01-09-h41-python-unix-url.md)
+- [H44: certificates could not be renewed on Kubernetes](2027-01-09-h44-certificates-on-kubernetes.md)
+- [H45: silent DNS took every thread that could write the log](2027-01-09-h45-lookups-fill-the-pool.md)
+- [H46: SIGHUP killed a server that was starting](2027-01-09-h46-sighup-during-a-start.md)
+- [H47: a restore that had opened only some groups could not be run again](2027-01-09-h47-half-opened-restore.md)
+- [A state with a ZoneInfo time was lost at a graceful stop](2027-01-09-h48-a-zone-lost-the-state.md)
+- [One order under two seats locked the other language out](2027-01-09-h49-shared-objects-across-languages.md)
+- [Go refused a command with a time in a named zone](2027-01-09-h50-a-command-with-a-zone.md)
+- [A Go replica could not rejoin while a string was not UTF-8](2027-01-09-h51-text-that-is-not-utf8.md)
+- [H52: a starved relay left healthy servers' writes in doubt](2027-01-09-h52-starved-relay.md)
+- [H53: a starved forwarder never answered a write](2027-01-09-h53-starved-forwarder.md)
+- [H60: a graceful stop beside a slow disk stopped the group](2027-01-09-h60-a-stop-beside-a-slow-disk.md)
+- [One wrong replica stopped the right ones](2027-01-09-h70-one-wrong-replica.md)
+- [A forked worker kept a restarted replica out](2027-01-09-h71-an-orphan-kept-the-socket.md)
+- [A URL with decode_responses never joined](2027-01-09-h72-decode-responses.md)
+- [The checkout could not release seats in a full cache](2027-01-09-h73-the-checkout-in-a-full-cache.md)
+- [Tally.java gave no snapshot while counts waited](2027-01-09-h74-tally-java-shared-its-pool.md)
+- [Replicas rejoined for ever over an old rejection](2027-01-09-h75-rejoining-for-ever.md)
+- [A halted replica's snapshot grew at each restart](2027-01-09-h76-a-snapshot-grew-at-each-restart.md)
+- [States of their annotated type gave no snapshot](2027-01-09-h77-states-that-gave-no-snapshot.md)
+- [A generic dataclass could not be a state](2027-01-09-h78-a-generic-state.md)
+- [A changed default made a saved state unreadable](2027-01-09-h79-a-changed-record-in-a-set.md)
+- [`MSETEX` at a frozen owner ended holds early](2027-01-09-msetex-after-a-freeze.md)
+- [The other leads in the engine](2027-01-09-n-leads-of-the-engine.md)
+- [One decision's news could be too large to send](2027-01-09-n-news-too-large.md)
+- [Patterns were copied for every group without limit](2027-01-09-n-patterns-copied-for-every-group.md)
+- [A script that ran out of stack kept its writes](2027-01-09-n-script-out-of-stack.md)
+- [One fast clock postponed holds at every restart](2027-01-09-one-fast-clock-postponed-holds.md)
+- [P17. A crash after a move to one server needed `force`](2027-01-09-p17-crash-after-a-move-to-one.md)
+- [P18. One failed write halted a lone server that was growing](2027-01-09-p18-failed-write-while-growing.md)
+- [P19: one power cut could empty every note](2027-01-09-p19-a-power-cut-empties-notes.md)
+- [P22: `reload` accepted a file with other client addresses](2027-01-09-p22-other-client-addresses.md)
+- [P29: at committed, an owner whose disk hung was not replaced](2027-01-09-p29-an-owner-whose-disk-hangs.md)
+- [P30: large forwarded writes got `CLUSTERDOWN` from a healthy group](2027-01-09-p30-large-forwarded-writes.md)
+- [P31: an idle server answered `BUSY`](2027-01-09-p31-busy-when-idle.md)
+- [P32: one command on a large sorted set ran for three times the limit](2027-01-09-p32-prepaid-work.md)
+- [A Python call outlasted its timeout](2027-01-09-p33-a-call-outlasts-its-timeout.md)
+- [`restore` passed over an empty group whose keys all had deadlines](2027-01-09-restore-passed-over-a-group-of-holds.md)
+- [A `RESUME` with a token followed a refill that had failed](2027-01-09-resume-with-a-token-after-a-failed-refill.md)
+- [S9: keys with one hash crashed every owner](2027-01-09-s9-keys-with-one-hash.md)
+- [S10: one long pattern or channel name hung a server or a group](2027-01-09-s10-costly-patterns.md)
+- [S11: one set with a long name filled every disk](2027-01-09-s11-a-long-name-fills-disks.md)
+- [S12: slow senders blocked everyone's large writes](2027-01-09-s12-slow-senders.md)
+- [S13: `RESUME` allowed endless guesses at the operator's token](2027-01-09-s13-guesses-at-the-token.md)
+- [Small faults in the operator's commands](2027-01-09-small-faults-in-the-operators-commands.md)
+- [W30, W70 and W24 remained beside servers of 0.2.0](2027-01-09-the-operators-commands-beside-0.2.0.md)
+- [W17: a crash soon after `init` or a move discarded every copy](2027-01-09-w17-a-log-without-its-note.md)
+- [W18: one failed read discarded good logs](2027-01-09-w18-a-read-error-taken-for-damage.md)
+- [W19. Servers that were called gone resumed, and sold every seat again](2027-01-09-w19-gone-servers-resume.md)
+- [Ways round the first fences](2027-01-09-w19-ways-round-a-fence.md)
+- [One `PermissionError` in `apply` destroyed a group](2027-01-09-w20-an-oserror-in-apply.md)
+- [Tuple keys, NaN or infinity lost the state at a restart](2027-01-09-w21-a-state-that-json-cannot-carry.md)
+- [A snapshot changed the state](2027-01-09-w22-a-snapshot-changed-the-state.md)
+- [One replica skipped a command that another applied](2027-01-09-w23-a-command-that-one-replica-cannot-read.md)
+- [W24: a repeated restore opened a group with wrong seats](2027-01-09-w24-a-repeated-restore.md)
+- [W25: a write that got `INDOUBT` landed on top of a later one](2027-01-09-w25-late-write-in-doubt.md)
+- [W26: a second process on one directory lost sales](2027-01-09-w26-no-lock-on-the-directory.md)
+- [W27: a restart during a failing sync ruined the log](2027-01-09-w27-a-second-sync-proves-nothing.md)
+- [W28: servers logged to files that a late mount had hidden](2027-01-09-w28-a-log-hidden-by-a-mount.md)
+- [`Close` saved nothing after a change of token](2027-01-09-w29-close-saved-nothing-after-a-change-of-token.md)
+- [W30: `reload` succeeded before a group was durable](2027-01-09-w30-reload-before-the-disk.md)
+- [W31: `restore --resume` opened a copy of a halted group](2027-01-09-w31-a-backup-of-a-halted-group.md)
+- [W32: `backup` replaced the only copy of a lost group](2027-01-09-w32-backup-replaced-the-only-copy.md)
+- [W33: `backup` with an old fleet file left a group out](2027-01-09-w33-backup-with-an-old-file.md)
+- [W34. `force` said that nothing was lost beside one old disk](2027-01-09-w34-force-beside-an-old-disk.md)
+- [W35: an owner that was frozen with its clocks ended holds early](2027-01-09-w35-frozen-owner.md)
+- [W36: a lone server's wrong clock ended every hold](2027-01-09-w36-lone-clock.md)
+- [W37: damage to the last confirmed write counted as a torn write](2027-01-09-w37-damage-taken-for-a-tear.md)
+- [W38: under `auto_init`, a cache without its volumes sold everything again](2027-01-09-w38-auto-init-without-volumes.md)
+- [W39: a directory that was restored from a copy voted](2027-01-09-w39-a-copy-votes.md)
+- [`resume` opened a group whose repair had been lost](2027-01-09-w40-resume-after-a-lost-repair.md)
+- [`resume` said `Unavailable`, and had opened the group](2027-01-09-w41-resume-said-unavailable.md)
+- [A retried command was applied twice](2027-01-09-w42-a-retry-without-its-record.md)
+- [A forked worker's answer went to its parent's call](2027-01-09-w43-a-forked-worker.md)
+- [A late `hold` undid a release or an extension](2027-01-09-w44-a-late-hold.md)
+- [The two example shops sold one seat twice](2027-01-09-w45-the-shops-read-urls-differently.md)
+- [redis-py ran a transaction twice with its retries off](2027-01-09-w46-redis-py-repeats-a-transaction.md)
+- [W47: the cache's own errors made libraries resend a pipeline that partly ran](2027-01-09-w47-errors-that-invite-a-resend.md)
+- [W48: a paused server confirmed a sale after a loss, a `RESUME` and a second sale](2027-01-09-w48-confirmation-after-a-pause.md)
+- [W49: a second `JOIN` forgot a move](2027-01-09-w49-a-second-join-forgets-a-move.md)
+- [W50. A roster that was restored from before a move became a second primary](2027-01-09-w50-restored-roster.md)
+- [W51. A lone founder read replays that the next epoch lacked](2027-01-09-w51-lone-founders-replay.md)
+- [W52: new subscribers starved a server's feed](2027-01-09-w52-starved-feed.md)
+- [W53: subscribers missed a new group's first messages](2027-01-09-w53-new-group.md)
+- [W54: a removed group was never forgotten](2027-01-09-w54-removed-group.md)
+- [W55: a server that was cut off confirmed `PSUBSCRIBE`](2027-01-09-w55-cut-off-psubscribe.md)
+- [W56: tracked prefixes had no limit](2027-01-09-w56-prefixes.md)
+- [W57: a key that a script read was never invalidated](2027-01-09-w57-script-reads.md)
+- [W58: messages to a channel that begins with `__key` were dropped](2027-01-09-w58-key-channels.md)
+- [W59: a server that missed a reload left a group out](2027-01-09-w59-missed-reload.md)
+- [W60: `EXEC` ran unguarded after a refused `WATCH`](2027-01-09-w60-refused-watch.md)
+- [W61: `WAIT` counted another group's members](2027-01-09-w61-wait.md)
+- [W62: in a script, `KEYS` and `FLUSHDB` covered one group](2027-01-09-w62-a-script-saw-one-group.md)
+- [W63: a script that passed -0 stopped half way](2027-01-09-w63-minus-zero.md)
+- [W64: `cjson.decode` changed numbers](2027-01-09-w64-cjson-numbers.md)
+- [W65: a flushed script came back](2027-01-09-w65-flushed-script.md)
+- [W66: a small hash changed its order after a restart](2027-01-09-w66-order-of-a-shrunken-hash.md)
+- [W67: one script's seed fixed other clients' draws](2027-01-09-w67-shared-seed.md)
+- [W68: `force` opened a group under a stale survivor's `carry_on`](2027-01-09-w68-force-under-a-stale-file.md)
+- [W69: `RESUME` succeeded after a refill whose writes were refused](2027-01-09-w69-resume-after-a-failed-refill.md)
+- [W70: a backup from after a loss replaced the only copy](2027-01-09-w70-backup-after-a-loss.md)
+- [W71: a group that was left out of the file hid another](2027-01-09-w71-a-left-out-group-hides-another.md)
+- [A rolling upgrade cleared a doubt, and lost a sale](2027-01-09-w72-a-doubt-outlived-its-witnesses.md)
+- [A Go map with times for keys sold a seat twice](2027-01-09-w73-a-time-as-a-key.md)
+- [One sale took the seats of other rows](2027-01-09-w74-shared-rows-of-an-initial-state.md)
+- [A StrEnum came back as a str](2027-01-09-w75-a-scalar-changed-its-class.md)
+- [W76: a late `RESUME` with a token opened a half restored group](2027-01-09-w76-late-resume-with-a-token.md)
+- [W77 and P35. `force` and `restore` raised a group's format](2027-01-09-w77-an-order-raises-the-format.md)
+- [W78: an abandoned refill at a paused server outlived a restore](2027-01-09-w78-an-abandoned-refill-outlived-a-restore.md)
+- [W79: a backup with an old file left out a group whose servers were silent](2027-01-09-w79-backup-omits-a-silent-group.md)
+- [An error at a replay lost a confirmed sale](2027-01-09-w90-a-failure-at-a-replay.md)
+- [A local failure was forgotten after 1,024 rejections](2027-01-09-w91-a-forgotten-rejection.md)
+- [Replicas that failed at different steps differed](2027-01-09-w92-failures-at-different-steps.md)
+- [A Go slice changed between nil and empty](2027-01-09-w93-nil-and-empty-slices.md)
+- [A frozen Python object was split](2027-01-09-w94-a-frozen-object-was-split.md)
+- [A confirmed sale was rejected once its only witness had gone](2027-01-09-w95-the-only-witness-had-gone.md)
+- [A rejected command succeeded at a replay](2027-01-09-w96-a-rejection-succeeded-at-a-replay.md)
+- [A shared Go slice gained room in a snapshot](2027-01-09-w97-a-slice-gained-room.md)
+- [A snapshot moved a time to its reader's zone](2027-01-09-w98-a-time-moved-to-the-readers-zone.md)
+- [A whole number as a float key lost the state at a stop](2027-01-09-w99-a-whole-number-as-a-float-key.md)
