@@ -64,7 +64,8 @@ Plain claims lost 7 to 12% of their rate, claims with a deadline 18 to 25%, and 
   clock, the forgotten epoch and the next both have round 2, and their nonces happen to order them as that story wants.
   The patch now names `a_note_from_a_wrong_clock_costs_a_wait_and_not_the_only_state`, which wants the other order and
   catches it. No test changed. Forcing three epochs in the forgotten life did not make the first story catch it.
-- **`cache-read-without-follower`** was first "caught" by seed 3232, which fails without it too. No earlier seed catches it.
+- **`cache-read-without-follower`** was first "caught" by seed 3232, which fails without it too. Run on from there, it is caught by
+  seed 4180 (`cache-reads-the-latest`), which passes without it.
 
 A catch counts only if the same run passes without the mistake. So the catching seeds were replayed on a clean build of
 their commit, and the named stories at 804faf34. All pass but these:
