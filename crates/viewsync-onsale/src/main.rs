@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Parser;
 use tokio::runtime::{Builder, Handle};
+use viewsync::Format;
 
 use crate::cluster::{Cluster, System};
 use crate::faults::{Mix, Victim};
@@ -32,8 +33,11 @@ enum Test {
     Sale(Args),
     /// Race buyers while the servers roll to another build, back, and forward for good. No request may fail at a running server
     Roll {
-        /// A cache that has the format after this build's newest
+        /// A cache that has the format after that of --program
         next: PathBuf,
+        /// The newest format of --program
+        #[arg(long, default_value_t = Format::NEWEST.0)]
+        format: u16,
         #[command(flatten)]
         args: Args,
     },
@@ -60,7 +64,7 @@ enum Test {
 
 enum Clients {
     Sale,
-    Roll(PathBuf),
+    Roll(PathBuf, Format),
     Checkout,
     History(Workload),
 }
@@ -109,7 +113,9 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let (args, kind) = match Test::parse() {
         Test::Sale(args) => (args, Clients::Sale),
-        Test::Roll { next, args } => (args, Clients::Roll(std::path::absolute(next)?)),
+        Test::Roll { next, format, args } => {
+            (args, Clients::Roll(std::path::absolute(next)?, Format(format)))
+        }
         Test::Checkout(args) => (args, Clients::Checkout),
         Test::History { atomic: true, args, .. } => (args, Clients::History(Workload::Atomic)),
         Test::History { mostly_reads: true, args, .. } => {
@@ -139,8 +145,16 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         _ => Mix::Usual,
     };
     let faults = async {
-        if let Clients::Roll(next) = &kind {
-            return roll::play(&mut cluster, &args.dir, [&program, next], args.rate, &victim).await;
+        if let Clients::Roll(next, format) = &kind {
+            return roll::play(
+                &mut cluster,
+                &args.dir,
+                [&program, next],
+                *format,
+                args.rate,
+                &victim,
+            )
+            .await;
         }
         println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
         faults::inflict(&mut cluster, args.faults, mix, args.seed, &victim).await
@@ -153,10 +167,10 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         front_ends,
         timeout,
     };
-    let is_roll = matches!(kind, Clients::Roll(_));
+    let is_roll = matches!(kind, Clients::Roll(..));
     let buyers = load(if is_roll { roll::FRONT_ENDS } else { sale::FRONT_ENDS }, sale::TIMEOUT);
     match kind {
-        Clients::Sale | Clients::Roll(_) => {
+        Clients::Sale | Clients::Roll(..) => {
             let failed = sale::run(&buyers, args.seed, args.cold, &victim, faults).await?;
             anyhow::ensure!(failed == 0 || !is_roll, "requests failed at running servers");
         }

@@ -16,8 +16,6 @@ use crate::network::{self, HOSTS};
 
 pub const FRONT_ENDS: usize = 2;
 const LIMIT: Duration = Duration::from_secs(60);
-const OLD: Format = Format::NEWEST;
-const NEW: Format = Format(OLD.0 + 1);
 
 #[derive(Clone, Copy)]
 struct Build<'a> {
@@ -38,15 +36,17 @@ pub async fn play(
     cluster: &mut Cluster,
     dir: &Path,
     [old, new]: [&Path; 2],
+    format: Format,
     rate: u32,
     aim: &Victim,
 ) -> anyhow::Result<()> {
-    let (old, new) = (Build { program: old, format: OLD }, Build { program: new, format: NEW });
+    let old = Build { program: old, format };
+    let new = Build { program: new, format: Format(format.0 + 1) };
     let operator = Client::new(Fleet::load(dir.join("fleet.toml"))?, Duration::from_secs(10))?;
     let noticed_within = Duration::from_secs((25 * FRONT_ENDS * HOSTS) as u64) / rate;
     let mut roll = Roll { cluster, dir, operator, aim, noticed_within };
     aim.set(Victim::NOBODY);
-    roll.ask_for(OLD, &[]).await?;
+    roll.ask_for(old.format, &[]).await?;
     fs::copy(dir.join("fleet.toml"), dir.join("before.toml"))?;
 
     // A server that is rolled learns from the others, so only these show that each build loads the other's files.
@@ -57,25 +57,25 @@ pub async fn play(
         for host in 0..hosts {
             roll.replace(host, build).await?;
         }
-        roll.until_formats([OLD; 3]).await?;
+        roll.until_formats([old.format; 3]).await?;
         eprintln!("rolled {hosts} servers to the build of format {}", build.format);
     }
     // The last server holds up its own two groups, and forwards to the third.
-    roll.ask_for(NEW, &["s5"]).await?;
-    roll.until_formats([NEW, OLD, OLD]).await?;
+    roll.ask_for(new.format, &["s5"]).await?;
+    roll.until_formats([new.format, old.format, old.format]).await?;
     sleep(noticed_within).await;
     let stopped_at = roll.stop(HOSTS - 1).await?;
     sleep(noticed_within).await;
-    roll.until_formats([NEW, OLD, OLD]).await?;
+    roll.until_formats([new.format, old.format, old.format]).await?;
     roll.start(HOSTS - 1, new, stopped_at).await?;
-    roll.until_formats([NEW; 3]).await?;
-    eprintln!("every group has taken up format {NEW}");
+    roll.until_formats([new.format; 3]).await?;
+    eprintln!("every group has taken up format {}", new.format);
 
     let stopped_at = roll.stop(0).await?;
     roll.is_too_late_for(old).await?;
     roll.start(0, new, stopped_at).await?;
     roll.kill_all_and_start(new).await?;
-    roll.until_formats([NEW; 3]).await?;
+    roll.until_formats([new.format; 3]).await?;
     for host in 0..HOSTS {
         let log = fs::read_to_string(dir.join(format!("s{host}.log")))?;
         ensure!(!log.contains("aside"), "s{host} could not use one of its files");
