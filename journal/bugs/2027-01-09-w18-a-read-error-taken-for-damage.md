@@ -13,3 +13,5 @@
 **Cost, and what is left.** A group may wait for a server whose file never reads, until an operator moves that file away. A snapshot that the application refuses is still set aside. The places for callers that have yet to authenticate still do not shrink with the limit on open files.
 
 **A failed run.** `a_server_that_cannot_spend_its_file_is_named_and_votes_once_its_disk_works` found that a server which was trying a load again did not name its own disk among those that the group waits for. It now does.
+
+**Why the simulator missed it.** It excused any loss after a disk had been unreadable. That excuse has gone, a glitch now fails a read too, and a crash loses the notes that a bad disk had yet to take. Of 6,000 durable seeds, 2614 then failed `epoch-justified`: both servers that a `force` named as gone started during it. That is not traced.

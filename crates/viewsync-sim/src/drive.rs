@@ -20,7 +20,7 @@ pub enum Health {
     /// It works.
     #[default]
     Sound,
-    /// One write, rename or sync fails, after so many that work.
+    /// One write, rename or sync fails, after so many that work. So does one read.
     Glitch(u64),
     /// Files cannot grow.
     Full,
@@ -52,7 +52,10 @@ pub(crate) struct Drive {
     dir: MemoryDir,
     file: SavedFile,
     health: Health,
-    /// The rest ends with the process.
+    /// Since its health last changed.
+    reads: u64,
+    /// The rest ends with the process. These are its latest notes, which wait until the disk takes writes again.
+    pub late_notes: usize,
     requests: VecDeque<(Target, FileRequest)>,
     /// That of a request which has been carried out. A crash may come before the node hears it.
     answer: Option<Answer>,
@@ -64,16 +67,34 @@ impl Drive {
     pub fn new(group: &str) -> Drive {
         let dir = MemoryDir::default();
         let file = SavedFile::new(Arc::new(dir.clone()), group);
-        let (health, requests, answer, writing, reading) = Default::default();
-        Drive { log: Log::default(), dir, file, health, requests, answer, writing, reading }
+        let (health, reads, requests, answer, writing, reading) = Default::default();
+        Drive {
+            log: Log::default(),
+            dir,
+            file,
+            health,
+            reads,
+            late_notes: 0,
+            requests,
+            answer,
+            writing,
+            reading,
+        }
     }
 
     pub fn health(&self) -> Health {
         self.health
     }
 
+    pub fn takes_notes(&self) -> bool {
+        matches!(self.health, Health::Sound | Health::Glitch(_))
+    }
+
     pub fn set_health(&mut self, health: Health) {
-        self.health = health;
+        (self.health, self.reads) = (health, 0);
+        if self.takes_notes() {
+            self.late_notes = 0;
+        }
         self.log.set_health(health);
         self.dir.set_capacity((health == Health::Full).then_some(0));
         self.dir.fail_steps(match health {
@@ -133,6 +154,9 @@ impl Drive {
             && let Some((target, request)) = self.requests.pop_front()
         {
             let outcome = match target {
+                _ if matches!(request, FileRequest::Read { .. }) && self.fails_a_read() => {
+                    Err(io::Error::other("the simulated disk cannot be read"))
+                }
                 Target::Saved => self.carry_out(request),
                 Target::Log => self.log.carry_out(request),
             };
@@ -153,6 +177,11 @@ impl Drive {
         if loses_power {
             self.dir.cut_power(dice.any());
         }
+    }
+
+    fn fails_a_read(&mut self) -> bool {
+        self.reads += 1;
+        [Health::Dead, Health::Glitch(self.reads - 1)].contains(&self.health)
     }
 
     fn carry_out(&mut self, request: FileRequest) -> io::Result<Vec<Bytes>> {
@@ -184,9 +213,7 @@ impl Drive {
     }
 
     fn read(&mut self, is_first: bool, mut bytes: usize) -> io::Result<Vec<Bytes>> {
-        if self.health == Health::Dead {
-            return Err(io::Error::other("the simulated disk is dead"));
-        } else if is_first {
+        if is_first {
             self.reading = Some(self.file.read()?);
         }
         debug!("read part of a saved file");

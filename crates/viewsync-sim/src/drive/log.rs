@@ -138,9 +138,7 @@ impl Log {
     }
 
     fn read(&mut self, is_first: bool, mut bytes: usize) -> io::Result<Vec<Bytes>> {
-        if self.health == Health::Dead {
-            return Err(io::Error::other("the simulated disk is dead"));
-        } else if is_first {
+        if is_first {
             self.unread =
                 self.files.checkpoint.iter().chain(&self.files.appended).cloned().collect();
         }

@@ -2,7 +2,6 @@
 
 use viewsync_proto::{FileRequest, Name, Unsaved};
 
-use super::backups::Rollback;
 use super::{Task, World, group_name};
 use crate::disk::Disk;
 use crate::drive::{Health, Target};
@@ -39,11 +38,6 @@ impl World {
 
     /// Changes how a living server's disk treats its saved files.
     pub fn set_health(&mut self, server: usize, health: Health) {
-        // A log that cannot be read is set aside, and the promises assume no empty disk beside an old one.
-        let is_one_too_many = health == Health::Dead
-            && self.layout.durable
-            && self.groups().any(|group| self.restored_server(group).is_some());
-        let health = if is_one_too_many { Health::ReadOnly } else { health };
         if self.is_alive(server) && self.servers[server].slots[0].drive.health() != health {
             self.announce(server, format_args!("has a disk that is {health:?}"));
             for group in self.groups() {
@@ -117,10 +111,6 @@ impl World {
             return;
         }
         marks::attribute(now, server);
-        self.oracles[group].is_harmed |= slot.drive.health() == Health::Dead;
-        if self.layout.durable && slot.drive.health() == Health::Dead {
-            slot.rollback = slot.rollback.max(Some(Rollback::Note));
-        }
         if let Some(answer) = slot.drive.step() {
             let process = self.process(server);
             process.node.handle_file(process.clock(now), &group_name(group), answer);
