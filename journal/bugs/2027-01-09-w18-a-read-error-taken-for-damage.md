@@ -14,4 +14,9 @@
 
 **A failed run.** `a_server_that_cannot_spend_its_file_is_named_and_votes_once_its_disk_works` found that a server which was trying a load again did not name its own disk among those that the group waits for. It now does.
 
-**Why the simulator missed it.** It excused any loss after a disk had been unreadable. That excuse has gone, a glitch now fails a read too, and a crash loses the notes that a bad disk had yet to take. Of 6,000 durable seeds, 2614 then failed `epoch-justified`: both servers that a `force` named as gone started during it. That is not traced.
+**Why the simulator missed it.** It excused any loss after a disk had been unreadable. That excuse has gone, a glitch now fails a read too, and a crash loses the notes that a bad disk had yet to take. Of 6,000 durable seeds, 2614 then failed `epoch-justified`: both servers that a `force` named as gone started during it.
+
+**Seed 2614 was an error in the check.** The simulator empties the disk of a gone server that starts during an order, but not beside an old disk, so these two kept their logs. Each loaded its place and asked for consent, which the fences withheld. The check counted them as a live majority all the same.
+Emptying their disks would have taken a fault out. Instead, when an order founds the epoch, the check no longer counts a member that has no consent to vote. If such members ever do install a view, `one-epoch` fails. The story `servers_that_load_their_places_while_an_order_is_carried_out_never_vote_there` plays it, and seed 2614 passes to its end.
+
+Of 3,000 fresh durable seeds from 95100000, and 1,000 with the cache from 95200000, none lost anything. In 95102309 a restart needed `force` after three orders that had failed.

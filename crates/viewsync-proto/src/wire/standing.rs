@@ -128,7 +128,12 @@ impl Standing {
 
     /// Whether it has its place from a saved file, in a view that does not list its present name.
     pub fn has_resumed(&self) -> bool {
-        self.is_at(Stage::Asking) || self.is_at(Stage::Resumed)
+        self.awaits_consent() || self.is_at(Stage::Resumed)
+    }
+
+    /// Whether it has loaded a place, and may not vote in it yet.
+    pub fn awaits_consent(&self) -> bool {
+        self.is_at(Stage::Asking)
     }
 
     pub(crate) fn is_at(&self, stage: Stage) -> bool {

@@ -632,3 +632,24 @@ fn known_issue_views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
     stage.until_view_of(&everyone);
     assert!(stage.history(0).all(|view| view.origin != Origin::MayHaveLost), "nothing was lost");
 }
+
+#[test]
+fn servers_that_load_their_places_while_an_order_is_carried_out_never_vote_there() {
+    let (mut stage, [a, b, survivor], _) = after_a_sale();
+    let gone = [a, b];
+    stage.isolate(survivor);
+    stage.until_view_of(&gone);
+    stage.wait(A_MOMENT);
+    cut_power(&mut stage, &gone);
+    stage.start_all(&gone);
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.count("loaded its saved state"), 2);
+    gone.into_iter().for_each(|server| stage.pause(server, false));
+    assert!(stage.force_without(0, &gone, &gone));
+    gone.into_iter().for_each(|server| stage.resume(server));
+    stage.until_view_of(&[survivor]);
+    stage.wait(10 * SECOND);
+    stage.heal();
+    stage.wait(10 * SECOND);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
+}
