@@ -11,3 +11,10 @@
 **Tests:** `a_group_is_forgotten_once_it_has_been_removed_and_no_sooner`.
 
 **Cost.** One question a second from each server that has seen the group, between the reload and `remove`. While a server of its roster is silent or runs 0.2.0, commands for every group still fail, until that server answers or leaves the file, or the asker restarts.
+
+## Silent and old servers
+
+That cost is gone. A group is now forgotten once more than half of its servers disown it, since the rest cannot serve. The inquiry follows referrals, so servers that the group has moved to count as well.
+A server of 0.2.0 is sent an empty batch, which it declines only if it has not joined the group. `operator/a-silent-server-of-a-removed-group-breaks-scan` failed before, also with `HOW=old`.
+
+While half of a group's servers are silent and in the fleet file, nothing tells it from one that is down, so commands for every group fail.

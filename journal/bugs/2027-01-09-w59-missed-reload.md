@@ -12,8 +12,27 @@ It waits for half of them, for up to 500 ms. It does the same every 3 s while a 
 **A failed attempt.** The first form waited for all eight, but for those that had been silent before. A second model tester showed that after an outage it awaited nobody, and that one distant server slowed every `SCAN`.
 It also missed sharded channels and scripts. The four scripts are in `tests/bugs/operator`.
 
-**What is left.** The group is still left out if the servers that answer first all lack it too, or if it has had no majority whenever this server looked for it.
-
 **Tests:** `a_server_that_missed_a_reload_lists_and_flushes_the_new_group`, and W53's test.
 
 **Cost.** Each such command, and so each page of `SCAN`, takes one more round trip and up to eight small questions, which commands that wait together share. It waits 500 ms if most of those servers are silent.
+
+## Its corners
+
+**How they showed.** The group was still left out if it had no majority, or if the servers that answered first lacked it too. Listeners and scripts learnt of it 3 s late, or never.
+In a fleet of twelve where one server had the new file, `KEYS` gave nothing and a subscriber stayed deaf.
+
+**Cause.** A server only pulled, from a few others, and believed only a group with a view.
+
+**Fix.** One rule: a group that a server has heard of counts until most of the group's servers disown it (`net/inquiry.rs`). Every server hears before the group starts, since `init` and `force` already send their record to all of them.
+With no such order, the founder tells every server at its first view. A group that leaves the file has been heard of too. The list is kept in `other-groups.json`, and the census passes it on.
+
+**Considered and dropped.** Asking a majority of 600 servers for each page of `SCAN`. Gossip at each reload, which races with `init` and adds connections to every start.
+
+**A failed attempt.** The first inquiry left the asker off a roster that another server gave it. One silent server of three was then half of the roster, and the group was never forgotten.
+
+**Tests.** The scripts `operator/a-group-that-most-files-lack-is-left-out` and `operator/flushdb-omits-a-missed-group-that-has-no-majority` failed before. `the_founder_tells_every_server_of_a_group_that_starts_with_no_order` covers `auto_init`.
+
+**Cost.** A command for every group now fails at a server with an old file whenever it would at one with the new. Between the reload that drops a group and its `remove`, every server asks one question a second, and not only those that had used it.
+If a removed group's servers have all been switched off, one old file that still has it fails such commands at up to eight other servers, until it is reloaded.
+
+**What is left.** A server that was absent at the start, and still has its old file, depends on the census. If it reaches no server that knows, it answers for the groups that it has. `operator/an-absent-server-that-reaches-nobody-omits-a-group` shows that.

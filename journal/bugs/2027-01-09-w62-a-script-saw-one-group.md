@@ -12,4 +12,4 @@
 
 **Cost.** A script that meant to flush or count only its own group must now list by that group's prefix.
 
-**Left open.** The owner judges whether the fleet has one group. If it has missed the reload that added a second, with another prefix, it still lets such a script through.
+An owner that had missed the reload which added a second group still let such a script through. [W59's cure](2027-01-09-w59-missed-reload.md#its-corners) covers that.

@@ -11,3 +11,7 @@ The first draft counted every error. Reading `restore` showed that it expects `E
 **Test.** `a_refill_with_a_failed_line_opens_nothing_unless_that_was_for_another_group`. In `a_file_with_a_mistaken_first_line_neither_writes_nor_resumes`, one `RESUME` now gets the new error, and a connection that has not written checks the old one.
 
 **Cost.** After one mistyped command the operator must reconnect. A `RESUME` on another connection is still the operator's word.
+
+## `ERR no such key`
+
+That exception let a refill with a mistyped `RENAME` open its group. It is gone: `restore` now renames a collection that has a deadline only if it is still there. The test above has that file too.

@@ -13,3 +13,17 @@ The other design was to count from the last moment at which the backlog was seen
 **Test.** `a_restore_shuts_out_a_refill_that_a_paused_server_had_yet_to_accept`, and `tests/bugs/operator/an-abandoned-refill-at-a-paused-server-outlives-a-restore`, also with `HOW=resume` and `OPEN=1`.
 
 **Cost.** One system call for each connection. The age can be short by two ticks of the kernel's clock, or 20 ms. A connection that is held up before this kernel completes its handshake, as by a paused proxy, still counts from then.
+
+## Through a proxy
+
+**How it showed.** A proxy that connected only after the restore sold 10 seats again, or 50 with a `RESUME`.
+
+**Cause.** Such a connection has the same bytes and the same age as a fresh refill, so no server can tell them apart unless the operator sends something that the restore has changed.
+
+**Fix.** Each `HALT` adds one to the nonce of the epoch that `REFILL`, `RESUME` and `HALT` must name. `status` shows that epoch while the group is halted, in its steps and in `view.epoch`, so a program that takes it from there keeps working.
+The connection that sent the `HALT` goes on with the epoch that it named. This begins with format 7, since a router of 0.2.0 does not say which connection that is.
+
+**Tests.** `operator/a-refill-held-by-a-proxy-outlives-a-restore` failed before, also with `HOW=resume`. So would `a_restore_shuts_out_a_refill_that_a_proxy_had_yet_to_connect`.
+The script above and the tests in `backups.rs` reused an epoch from before a restore, and now take it from `status` again.
+
+**Cost.** A refill file that was exported before a restore must be exported again. The `restore` of 0.2.0 cannot fill a group in format 7. Logs and `/status` show the view's own epoch.

@@ -17,6 +17,10 @@ const MOST_BYTES: usize = 256 << 10;
 /// What follows the group's prefix in every scratch key.
 const SCRATCH: &str = "\0restoring:";
 
+/// To rename a key that has expired is an error, and after any error the group refuses this connection's `RESUME`.
+const RENAME_UNLESS_EXPIRED: &[u8] =
+    b"return redis.call('EXISTS', KEYS[1]) == 1 and redis.call('RENAMENX', KEYS[1], KEYS[2]) or 0";
+
 #[derive(Default)]
 pub struct Filler {
     share: Share,
@@ -128,8 +132,10 @@ impl Filler {
         it.write_words(out);
         if let Some(deadline) = it.deadline_ms {
             out.add(&[b"PEXPIREAT", &it.scratch, deadline.to_string().as_bytes()]);
+            out.add(&[b"EVAL", RENAME_UNLESS_EXPIRED, b"2", &it.scratch, &it.key]);
+        } else {
+            out.add(&[b"RENAMENX", &it.scratch, &it.key]);
         }
-        out.add(&[b"RENAMENX", &it.scratch, &it.key]);
         out.add(&[b"DEL", &it.scratch]).add(&[b"EXEC"]);
     }
 
@@ -156,10 +162,7 @@ impl Filler {
         anyhow::ensure!(!self.has_stray, "the file has a key that is not this group's");
         self.stages.push(std::mem::take(&mut self.present));
         for stage in std::mem::take(&mut self.stages) {
-            let mut lines = connection.exchange(&stage).await?;
-            // The collection's time was up.
-            lines.retain(|it| it != "-ERR no such key");
-            check_replies(&lines)?;
+            check_replies(&connection.exchange(&stage).await?)?;
         }
         Ok(())
     }

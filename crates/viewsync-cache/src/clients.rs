@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
+use viewsync::Name;
 use viewsync_resp::{Conversation, Flow, Handshake};
 use viewsync_router::{ClientId, Router};
 
@@ -34,6 +35,12 @@ impl SharedRouter {
 
     pub fn lock(&self) -> MutexGuard<'_, Driven> {
         self.0.lock().expect("a panic in the router ends the process")
+    }
+
+    pub fn hear_of(&self, group: &Name, roster: &[Name]) {
+        let mut driven = self.lock();
+        driven.router.hear_of(group, roster.into());
+        driven.poller.wake_by_ref();
     }
 
     pub fn open(&self, handshake: Handshake) -> Client {

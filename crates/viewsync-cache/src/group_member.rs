@@ -16,6 +16,7 @@ use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
 use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
+use viewsync_owners::Input;
 use viewsync_replica::{Config, Moment, Replica, SharedLongRequests, Surroundings, Trouble};
 
 use crate::fleet_clocks::FleetClocks;
@@ -40,8 +41,8 @@ pub struct GroupMember {
     clocks: FleetClocks,
     asking: FuturesUnordered<BoxFuture<'static, ClockAnswer>>,
     measure_at_us: i64,
-    /// What operators were last told, and why.
-    reported: (AppState, Option<Trouble>),
+    /// What operators were last told in this view, and why.
+    reported: Option<(AppState, Option<Trouble>)>,
 }
 
 /// What all of a server's members share.
@@ -88,6 +89,7 @@ impl GroupMember {
             joined => joined?,
         };
         port.group().allow_quick_return();
+        port.group().promise_reports();
         let config = Config {
             server: server.name().clone(),
             group: group.clone(),
@@ -133,9 +135,9 @@ impl GroupMember {
             let (port, replica) = self.parts();
             match port.poll_event(cx) {
                 Poll::Ready(Some(Heard::Input(event, network))) => {
-                    let now = clock::read();
+                    let (now, is_view) = (clock::read(), matches!(event, Input::View { .. }));
                     replica.handle_event(network, now, event);
-                    // Before the next event, since a joiner counts as ready once it has taken its view.
+                    self.reported.take_if(|_| is_view);
                     self.report(now);
                 }
                 Poll::Ready(Some(Heard::SnapshotWanted(writer))) => {
@@ -174,7 +176,9 @@ impl GroupMember {
     fn report(&mut self, now: Moment) {
         let Some(replica) = &self.replica else { return };
         let (group, trouble) = (self.port.group(), replica.trouble());
-        if trouble == self.reported.1 && now.steady_us < self.measure_at_us {
+        if self.reported.as_ref().is_some_and(|it| it.1 == trouble)
+            && now.steady_us < self.measure_at_us
+        {
             return;
         }
         self.measure_at_us = now.steady_us + MEASURE_EVERY_US;
@@ -182,10 +186,10 @@ impl GroupMember {
         self.gauges.measure(&replica.summary());
         self.gauges.set_clock_skew(replica.own_skew(now));
         let health = health::of(group.name(), replica, now);
-        if health != self.reported.0 {
+        if self.reported.as_ref().is_none_or(|it| it.0 != health) {
             group.report(health.clone());
         }
-        self.reported = (health, trouble);
+        self.reported = Some((health, trouble));
     }
 }
 

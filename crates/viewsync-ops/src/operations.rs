@@ -14,7 +14,7 @@ use viewsync::{Configuration, Name, Server};
 use crate::application::Application;
 use crate::error::Error;
 use crate::files::Secrets;
-use crate::http::{self, Answerer, Port};
+use crate::http::{self, Answerer, OrderWatcher, Port};
 use crate::reload::{Reloader, is_guarded};
 use crate::signals::catch_hangups;
 use crate::usage::Usage;
@@ -180,6 +180,12 @@ impl Operations {
         F: Future<Output = Result<Vec<u8>, String>> + Send + 'static,
     {
         self.port.answerer.get_or_init(|| Answerer(Box::new(move |it| Box::pin(answer(it)))));
+    }
+
+    /// Tells the program of each group that an `init` or a `force` is about to start anywhere in the fleet, and
+    /// of its roster. That is on the operator thread. Only the first call counts.
+    pub fn watch_orders(&self, hear: impl Fn(&Name, &[Name]) + Send + Sync + 'static) {
+        self.port.order_watcher.get_or_init(|| OrderWatcher(Arc::new(hear)));
     }
 
     /// The tokens in force. It changes after each reload, by when [`Server::fleet`] has too. Unlike

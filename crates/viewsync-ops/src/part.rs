@@ -62,9 +62,24 @@ impl Part {
 mod tests {
     use std::time::Duration;
 
-    use viewsync::{Event, Fleet};
+    use viewsync::{AppState, Event, Fleet};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_founder_is_not_ready_until_it_has_reported_on_its_first_view() {
+        let address = format!("127.0.0.1:{}", crate::free_ports(1).unwrap());
+        let fleet = Fleet::builder("test").auto_init(true).server("a", address).group("g", ["a"]);
+        let server = Server::start(fleet.build().unwrap(), "a").await.unwrap();
+        let (group, mut events) = server.join("g").unwrap();
+        group.promise_reports();
+        group.report(AppState::Serving);
+        while !matches!(events.next().await, Some(Event::View { .. })) {}
+        let is_in_primary = || Part::all(&server, &server.status())[0].in_primary;
+        assert!(!is_in_primary(), "it is ready for a moment");
+        group.report(AppState::Halted("data may have been lost".into()));
+        assert!(is_in_primary());
+    }
 
     #[test]
     fn a_server_whose_first_view_waits_for_its_note_is_learning_and_not_ready() {

@@ -7,6 +7,8 @@
 //! The client's server judges the connection's age, and its batch names the era that it judged by. An owner
 //! that is in another leaves the write undone, so it does not matter how long a batch is on its way.
 //!
+//! A proxy can hold back the opening too. So each `HALT` also changes the epoch that a refill must name.
+//!
 //! A restore needs more, since it opens the group on the strength of what it has written and checked. So each `HALT`
 //! is given a number, and a connection that refills its own halt is refused once any other has written or halted.
 
@@ -101,9 +103,9 @@ impl Era {
         self.id().orders.wrapping_add(HALT_STEP)
     }
 
-    /// Whether there has been a `HALT` since the last loss.
-    pub fn follows_a_halt(self) -> bool {
-        self.id().orders >= HALT_STEP
+    /// How many `HALT`s there have been since the last loss.
+    pub fn halts(self) -> u64 {
+        self.id().orders / HALT_STEP
     }
 
     pub fn heard(age: EraAge, now: Time) -> Era {

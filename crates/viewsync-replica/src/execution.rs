@@ -185,7 +185,9 @@ impl<'a> Execution<'a> {
             // The other members could not apply its edits.
             _ if state.skipped.may_differ_from_others() => refuse(refusal::halted),
             None => refuse(refusal::unnamed),
-            named if named != state.epoch => refuse(refusal::refills_another_epoch),
+            Some(named) if !self.names_this_halt(caller, named) => {
+                refuse(refusal::refills_another_epoch)
+            }
             Some(_) if self.is_displaced(operator) => refuse(refusal::displaced),
             Some(_) => Ok(last),
         }
@@ -196,7 +198,7 @@ impl<'a> Execution<'a> {
     }
 
     fn check_order(&self, caller: &Caller, order: Order, epoch: Epoch) -> Result<(), Bar> {
-        if self.state.epoch != Some(epoch) {
+        if !self.state.has_had_epoch(epoch) {
             Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into()))
         } else if self.is_disk_full {
             Err(Bar::Refused(refusal::disk_full(self.group)))
@@ -204,16 +206,25 @@ impl<'a> Execution<'a> {
         {
             Err(Bar::Refused(refusal::not_empty(self.group)))
         } else {
-            caller.operator.map_or(Ok(()), |operator| self.check_not_late(operator, order))
+            caller.operator.map_or(Ok(()), |operator| self.check_not_late(operator, order))?;
+            match self.state.is_halted && !self.names_this_halt(caller, epoch) {
+                true => Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into())),
+                false => Ok(()),
+            }
         }
     }
 
-    /// The epoch that an order names ties it to a loss, but does not tell one `HALT` from another.
+    /// A connection that has sent the `HALT` itself goes on with the epoch from before.
+    fn names_this_halt(&self, caller: &Caller, named: Epoch) -> bool {
+        let has_halted = caller.operator.is_some_and(|it| it.own_halt.is_some());
+        Some(named) == self.state.epoch_of_halt() || has_halted && self.state.has_had_epoch(named)
+    }
+
     fn check_not_late(&self, operator: Operator, order: Order) -> Result<(), Bar> {
         let is_idle = order == Order::Resume && !self.state.is_halted;
         if order == Order::Resume && self.is_displaced(operator) {
             Err(Bar::Refused(refusal::displaced(self.group)))
-        } else if is_idle || !self.state.era.follows_a_halt() {
+        } else if is_idle || self.state.era.halts() == 0 {
             Ok(())
         } else if operator.era != self.state.era.id() {
             Err(Bar::OtherEra)

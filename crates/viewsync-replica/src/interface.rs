@@ -103,7 +103,7 @@ pub enum Trouble {
     JoiningHalted,
     /// It is halted for something that it could not read, and that another member may have.
     Skipped,
-    /// The group is halted in this epoch, and waits for a refill.
+    /// The group is halted, and waits for a refill that names this epoch.
     Halted(Epoch),
     /// Writes get `OOM`.
     Full,

@@ -3,7 +3,7 @@
 use viewsync_proto::Name;
 
 pub(crate) const NAMES_ANOTHER_EPOCH: &str = "ERR the group is in another epoch, so it may have \
-    lost data again: start over from `viewsync status`";
+    lost data again, or been restored: start over from `viewsync status`";
 
 /// For an operator's connection that is older than the group's era.
 pub fn outdated(group: &Name) -> String {

@@ -236,7 +236,7 @@ impl Replica {
             (None, None) if state.is_halted => Trouble::JoiningHalted,
             (None, None) => return None,
             _ if state.is_halted && state.skipped.may_differ_from_others() => Trouble::Skipped,
-            _ if state.is_halted => Trouble::Halted(state.epoch?),
+            _ if state.is_halted => Trouble::Halted(state.epoch_of_halt()?),
             _ if state.engine.memory_bytes() + LEAST_ROOM_BYTES > limit => Trouble::Full,
             _ if *state.host.share.get()? != self.settings.share => Trouble::OtherShare,
             _ => return None,

@@ -29,6 +29,8 @@ pub struct State {
     uncounted_era: Option<Era>,
     /// The number of the `HALT` that began this era, while only the connection that sent it has written.
     pub exclusive_halt: Option<u64>,
+    /// The group's format rules out release 0.2.0, whose routers do not say which `HALT` is a connection's own.
+    halts_change_the_epoch: bool,
     pub skipped: Skipped,
     /// That of the latest decision.
     pub stamp: Option<Stamp>,
@@ -56,6 +58,7 @@ impl State {
             era: Era::default(),
             uncounted_era: None,
             exclusive_halt: None,
+            halts_change_the_epoch: false,
             skipped: Skipped::default(),
             stamp: None,
             epoch: None,
@@ -71,6 +74,21 @@ impl State {
         Position { epoch: self.epoch.unwrap_or_default(), edits: self.applied.0 }
     }
 
+    /// The epoch that the operator must name: the view's, with one added to its nonce for each `HALT`.
+    pub fn epoch_of_halt(&self) -> Option<Epoch> {
+        let halts = self.uncounted_era.unwrap_or(self.era).halts();
+        let halts = if self.halts_change_the_epoch { halts } else { 0 };
+        self.epoch.map(|it| Epoch { nonce: it.nonce.wrapping_add(halts), ..it })
+    }
+
+    /// Whether that has ever been `named`, in the view's epoch.
+    pub fn has_had_epoch(&self, named: Epoch) -> bool {
+        self.epoch.zip(self.epoch_of_halt()).is_some_and(|(first, last)| {
+            let halts = |it: Epoch| it.nonce.wrapping_sub(first.nonce);
+            named.round == first.round && halts(named) <= halts(last)
+        })
+    }
+
     /// Every view of an epoch tells how the epoch began, but it is news only once. There are no
     /// settings if the view's cannot be read.
     pub fn enter(&mut self, view: &View, settings: Option<&GroupSettings>, now: Time) {
@@ -80,6 +98,7 @@ impl State {
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
         if view.configuration.format >= Format::SECOND {
             self.engine.allow_compact_snapshots();
+            self.halts_change_the_epoch = true;
         }
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);

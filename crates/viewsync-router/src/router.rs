@@ -88,6 +88,17 @@ impl Router {
         self.net.learn(id, configuration);
     }
 
+    /// This group is being started on these servers, or was among the [unfiled](Router::unfiled_groups) of an earlier process.
+    pub fn hear_of(&mut self, group: &Name, roster: Vec<Name>) {
+        self.net.hear_of(group, roster);
+    }
+
+    /// The groups that count although the file lacks them, with their servers.
+    pub fn unfiled_groups(&self) -> BTreeMap<Name, Vec<Name>> {
+        let groups = self.net.groups.unfiled().iter().map(|id| &self.net.groups[*id]);
+        groups.map(|it| (it.name.clone(), it.likely_members())).collect()
+    }
+
     /// Asks the group's servers, and these, for its members' addresses and its share.
     pub fn look_up(&mut self, now: Time, group: &Name, also: Vec<Name>) {
         self.net.clock.set(now);
@@ -193,6 +204,7 @@ impl Router {
             Output::Route(route) => {
                 if let Route::Primary(placement) = &route {
                     self.announce(id, placement.owner());
+                    self.net.tell_of_first_start(id, placement.view());
                 }
                 self.net.set_route(id, route);
             }
@@ -274,6 +286,10 @@ impl Router {
                 self.net.lead(self.net.groups.place(&key).map(|it| it.group), None)
             }
             Question::Groups(digest) => self.net.name_groups(digest),
+            Question::Started(group, roster) => {
+                self.net.hear_of(&group, roster);
+                Reply::Declined
+            }
             Question::Relay(server, question) => return self.relay(asker, server, question),
         };
         self.net.reply(asker, reply);
@@ -350,7 +366,11 @@ impl Router {
                 net.groups[id].answer_is_after = None;
             }
             Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply, &mut clients.sink()),
-            Purpose::Test(_) | Purpose::Search(_) | Purpose::Census | Purpose::Removal(_) => {}
+            Purpose::Test(_)
+            | Purpose::Search(_)
+            | Purpose::Census
+            | Purpose::Inquiry(_)
+            | Purpose::Notice => {}
         }
     }
 }
@@ -405,7 +425,7 @@ impl Router {
         }
         feeds.poll(net, &mut clients.sink());
         busy_lanes.retain(|id| lanes.get_mut(id).is_some_and(|lane| lane.poll(net, clients)));
-        net.poll_removals();
+        net.poll_inquiries();
         net.poll_searches();
         net.poll_census();
     }

@@ -37,9 +37,12 @@ pub enum Question {
     /// Ask that server this encoded question, and pass its reply back as it is.
     #[n(4)]
     Relay(#[n(0)] Name, #[cbor(n(1), with = "tagged::bytes")] Bytes),
-    /// Name the groups that you have joined or that your file has, unless their names have this digest.
+    /// Name the groups that you know of, unless their names have this digest.
     #[n(5)]
     Groups(#[n(0)] Option<u64>),
+    /// This group has just started on these servers. The reply says nothing.
+    #[n(6)]
+    Started(#[n(0)] Name, #[n(1)] Vec<Name>),
 }
 
 #[derive(Encode, Decode)]
@@ -98,6 +101,9 @@ pub struct Lead {
     /// Those that it would ask itself, with their addresses.
     #[n(2)]
     pub servers: Vec<(Name, String)>,
+    /// It has joined the group, or its file has it. Release 0.2.0 does not say.
+    #[n(3)]
+    pub is_vouched_for: Option<bool>,
 }
 
 /// Asks an owner for the next changes that are of interest. It is held until there are some.

@@ -30,7 +30,12 @@ fn placement_after(change: impl FnOnce(&mut View)) -> Placement {
 }
 
 fn lead(route: Route) -> Reply {
-    Reply::Lead(Lead { group: "g".parse().unwrap(), route, servers: Vec::new() })
+    Reply::Lead(Lead {
+        group: "g".parse().unwrap(),
+        route,
+        servers: Vec::new(),
+        is_vouched_for: Some(true),
+    })
 }
 
 struct Outsider {

@@ -189,6 +189,14 @@ impl Group {
         }
     }
 
+    /// Promises a [`report`](Group::report) after this member's first view, and after the first that follows each
+    /// exclusion. Until then the server is not ready. Call it just after joining, if a view can halt the application.
+    pub fn promise_reports(&self) {
+        if let Some(mut state) = self.0.server.lock() {
+            state.await_reports(self.0.id);
+        }
+    }
+
     // Gains: checkpoints of a growing state took 32% of a busy cache's CPU time. Off until it is called, because
     // only the application knows the size. Call it if most sends add to the state. See
     // journal/2027-01-08-a-faster-group.md.

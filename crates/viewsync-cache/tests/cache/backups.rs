@@ -98,7 +98,7 @@ fn the_sample_of_format_1_fills_an_empty_group_which_stays_halted_until_it_is_re
     run(&fleet, "restore copy", true, "still halted: g");
     fleet.client(0).transcript("SET seat:2 eve NX => HALTED...\nSET h:1 x => OK");
     run(&fleet, "restore copy", true, "restored 0 keys, and kept its own 6");
-    let lines = ["AUTH operator client-secret", &fleet.resume(0, "g")];
+    let lines = ["AUTH operator client-secret", &resume(&fleet)];
     assert_eq!(fleet.client(0).pipeline(lines), ["OK", "OK"]);
     fleet.client(0).transcript(READS);
 }
@@ -107,13 +107,13 @@ fn the_sample_of_format_1_fills_an_empty_group_which_stays_halted_until_it_is_re
 fn a_halted_group_keeps_what_is_newer_than_the_backup() {
     let fleet = running("");
     std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
-    let halt = fleet.resume(0, "g").replace("RESUME", "HALT");
+    let halt = resume(&fleet).replace("RESUME", "HALT");
     let refill = halt.replace("HALT g EPOCH", "REFILL g");
     let lines = ["AUTH operator client-secret", &halt, &refill, "SET seat:1 cat", "SADD free 8"];
     assert_eq!(fleet.client(0).pipeline(lines), ["OK", "OK", "OK", "OK", ":1"]);
     run(&fleet, "restore copy g --resume", false, "restored 4 keys, and kept its own 2");
     fleet.client(1).transcript("GET seat:1 => HALTED...");
-    assert_eq!(fleet.client(0).pipeline([lines[0], &fleet.resume(0, "g")]), ["OK", "OK"]);
+    assert_eq!(fleet.client(0).pipeline([lines[0], &resume(&fleet)]), ["OK", "OK"]);
     fleet.client(1).transcript("GET seat:1 => cat\nSMEMBERS free => 8\nLLEN jobs => :3");
 }
 
@@ -122,14 +122,14 @@ fn a_halted_group_keeps_what_is_newer_than_the_backup() {
 fn a_group_with_keys_of_its_own_is_not_opened_until_it_has_been_emptied() {
     let fleet = running("");
     std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
-    let halt = fleet.resume(0, "g").replace("RESUME", "HALT");
+    let halt = resume(&fleet).replace("RESUME", "HALT");
     let (auth, refill) = ("AUTH operator client-secret", halt.replace("HALT g EPOCH", "REFILL g"));
     fleet.client(0).transcript("SET h:1 x => OK");
     assert_eq!(fleet.client(0).pipeline([auth, &halt, &refill, "SADD unsold 1"])[3], ":1");
     run(&fleet, "restore copy --resume", false, "may be older than the backup: g.");
     fleet.client(1).transcript("SPOP unsold => HALTED...");
 
-    fleet.client(0).pipeline([auth, &refill, "FLUSHDB"]);
+    refiller(&fleet, 0).transcript("FLUSHDB => OK");
     run(&fleet, "restore copy --resume", true, "open to clients: g.");
     fleet.client(1).transcript(&format!("{READS}\nSPOP unsold => nil\nGET h:1 => x"));
 }
@@ -139,7 +139,7 @@ fn a_copy_of_a_halted_group_replaces_no_backup() {
     let fleet = running("");
     let copy = fleet.dir.path().join("copy");
     std::fs::copy(SAMPLE, &copy).unwrap();
-    let lines = ["AUTH operator client-secret", &fleet.resume(0, "g").replace("RESUME", "HALT")];
+    let lines = ["AUTH operator client-secret", &resume(&fleet).replace("RESUME", "HALT")];
     assert_eq!(fleet.client(0).pipeline(lines), ["OK", "OK"]);
     run(&fleet, "backup copy g", false, "will not replace copy, since g is halted");
     assert!(std::fs::read(copy).unwrap() == std::fs::read(SAMPLE).unwrap());
@@ -220,17 +220,44 @@ fn a_backup_by_the_released_program_opens_a_new_group_that_carries_on_beside_a_b
     fleet.client(0).transcript(READS);
 }
 
+/// With the epoch that `status` gives now.
+fn resume(fleet: &Fleet) -> String {
+    let group = fleet.status().groups.into_iter().find(|it| &*it.group == "g");
+    format!("RESUME g EPOCH {}", group.unwrap().view.unwrap().epoch)
+}
+
+#[test]
+fn a_restore_shuts_out_a_refill_that_a_proxy_had_yet_to_connect() {
+    let fleet = running("");
+    for _ in 0..2 {
+        let held = resume(&fleet);
+        drop(begin_restoring(&fleet, 0));
+        for lines in [
+            format!("{} => OK\nSET seat:1 eve", held.replace("RESUME g EPOCH", "REFILL g")),
+            held.replace("RESUME", "HALT"),
+            held,
+        ] {
+            fleet
+                .client(1)
+                .transcript(&format!("AUTH operator client-secret => OK\n{lines} => ERR..."));
+        }
+    }
+    let present = resume(&fleet);
+    refiller(&fleet, 1)
+        .transcript(&format!("SET seat:1 ann NX => OK\n{present} => OK\n{present} => OK"));
+    fleet.client(2).transcript("GET seat:1 => ann");
+}
+
 /// Does what `restore` does before it writes.
 fn begin_restoring(fleet: &Fleet, server: usize) -> Client {
-    let (mut client, halt) =
-        (refiller(fleet, server), fleet.resume(0, "g").replace("RESUME", "HALT"));
+    let (mut client, halt) = (refiller(fleet, server), resume(fleet).replace("RESUME", "HALT"));
     assert_eq!(client.say(&halt), "OK");
     client
 }
 
 fn refiller(fleet: &Fleet, server: usize) -> Client {
     let (mut client, refill) =
-        (fleet.client(server), fleet.resume(0, "g").replace("RESUME g EPOCH", "REFILL g"));
+        (fleet.client(server), resume(fleet).replace("RESUME g EPOCH", "REFILL g"));
     assert_eq!(client.pipeline(["AUTH operator client-secret", &refill]), ["OK", "OK"]);
     client
 }
@@ -266,7 +293,7 @@ fn the_late_end_of_a_restore_does_not_open_a_group_that_has_been_emptied_since()
 fn a_restore_shuts_out_a_refill_that_a_paused_server_had_yet_to_accept() {
     let fleet = running("");
     let owner = fleet.owner(0..3, "g");
-    let (sleeper, resume) = ((owner + 1) % 3, fleet.resume(0, "g"));
+    let (sleeper, resume) = ((owner + 1) % 3, resume(&fleet));
     let refill = resume.replace("RESUME g EPOCH", "REFILL g");
     fleet.signal(sleeper, "STOP");
     fleet.until([owner], "members=2");

@@ -73,3 +73,16 @@ fn a_sharded_channel_of_a_group_that_its_server_has_missed_is_closed() {
     add_gala(&fleet, 0..2);
     assert_closed(&mut sharded);
 }
+
+#[test]
+fn the_founder_tells_every_server_of_a_group_that_starts_with_no_order() {
+    let fleet = Fleet::start(12, SEATS);
+    fleet.until([0], "state=serving");
+    // s3 never asks s1 which groups there are.
+    let mut listener = fleet.client(3);
+    listener.transcript("PSUBSCRIBE gala:* => psubscribe...");
+    add_gala(&fleet, 1..2);
+    assert_closed(&mut listener);
+    fleet.client(1).transcript("SET gala:1 ann => OK");
+    fleet.client(3).transcript("KEYS * => gala:1");
+}

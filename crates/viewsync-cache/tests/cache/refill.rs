@@ -655,6 +655,7 @@ fn a_refill_with_a_failed_line_opens_nothing_unless_that_was_for_another_group()
         &[head, "SET g:seat ann smith"],
         &[head, "SET g:seat"],
         &[head, "ST g:seat ann"],
+        &[head, "SET g:draft ann", "RENAME g:darft g:seat"],
         &[head, "MSET g:seat ann h:seat ann"],
         &[head, "MULTI", "SET g:other ann", "SET g:seat ann smith", "EXEC"],
     ] {

@@ -7,4 +7,4 @@ mod listener;
 mod routes;
 
 pub(crate) use listener::serve;
-pub(crate) use routes::{Answerer, Port};
+pub(crate) use routes::{Answerer, OrderWatcher, Port};

@@ -60,6 +60,18 @@ impl fmt::Debug for Answerer {
     }
 }
 
+type HearOrder = dyn Fn(&Name, &[Name]) + Send + Sync;
+
+/// Is told of each group that an operator is about to start.
+#[derive(Clone)]
+pub(crate) struct OrderWatcher(pub Arc<HearOrder>);
+
+impl fmt::Debug for OrderWatcher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("OrderWatcher")
+    }
+}
+
 /// What the operator port knows.
 #[derive(Debug)]
 pub(crate) struct Port {
@@ -72,6 +84,7 @@ pub(crate) struct Port {
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
     pub answerer: OnceLock<Answerer>,
+    pub order_watcher: OnceLock<OrderWatcher>,
     readiness: Readiness,
     pub(crate) owned: OwnedGroups,
     /// Whether the server is ready. Finding out takes the lock that the groups work under.
@@ -95,6 +108,7 @@ impl Port {
             app_metrics: Mutex::default(),
             owned: OwnedGroups::default(),
             answerer: OnceLock::new(),
+            order_watcher: OnceLock::new(),
             glance: Glance::default(),
             glance_at_groups: Glance::default(),
             survey: tokio::sync::Mutex::default(),
@@ -326,6 +340,9 @@ impl Port {
     }
 
     async fn record_orders(&self, fences: Vec<viewsync::Fence>) -> Response {
+        if let Some(OrderWatcher(hear)) = self.order_watcher.get() {
+            fences.iter().for_each(|it| hear(&it.group, &it.configuration.roster));
+        }
         let server = self.server.clone();
         self.carry_out(async move { server.record_orders(fences).await }).await
     }

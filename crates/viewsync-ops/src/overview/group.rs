@@ -89,7 +89,7 @@ pub enum Health {
 /// A view, as an operator reads it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ViewSummary {
-    /// The epoch, as logs show it.
+    /// The epoch, as logs show it. If a halted application asks the operator to name another, it is that one.
     pub epoch: String,
     /// The view's number in its epoch.
     pub number: u64,
@@ -241,6 +241,9 @@ impl GroupOverview {
             overview.waiting_for = vec![Wait { server, why: Why::Lagging }];
         }
         overview.health = if is_split { Health::TwoPrimaries } else { overview.judge(&primary) };
+        if let Some((asked, view)) = overview.epoch_asked_for().zip(overview.view.as_mut()) {
+            view.epoch = asked;
+        }
         overview.remedy = match (&overview.hung_founder, &obstacle) {
             _ if overview.sides.len() > 1 => {
                 Some(Remedy::choose_a_side(group, &overview.sides, survey))
@@ -273,6 +276,13 @@ impl GroupOverview {
         });
         let full = "it refuses sends, since its members' disks are full: make room on them";
         of_apps.or(self.lacks_room().then_some(full))
+    }
+
+    /// A cache's steps end with the epoch for its `RESUME`, whose nonce changes at each restore.
+    fn epoch_asked_for(&self) -> Option<String> {
+        let (_, asked) = self.app_trouble()?.rsplit_once(" EPOCH ")?;
+        let (round, _) = self.view.as_ref()?.epoch.split_once('-')?;
+        (asked.split_once('-')?.0 == round).then(|| asked.into())
     }
 
     /// Whether too few members have room for the rest to be left out.

@@ -240,17 +240,6 @@ fn a_joiner_reports_a_halt_before_it_is_in_a_view() {
     assert_eq!(group.replicas[1].trouble(), None);
 }
 
-/// A server counts as ready from when it is in a view, unless it has reported a halt by then.
-#[test]
-#[should_panic(expected = "it is ready for a moment")]
-fn known_issue_a_founder_reports_a_halt_before_it_is_in_a_view() {
-    let mut group = Group::new();
-    group.handle(0, Input::Excluded);
-    let before = group.replicas[0].trouble();
-    group.lose_data();
-    assert!(before.is_some() || !group.halts()[0], "it is ready for a moment");
-}
-
 #[test]
 fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     let mut group = Group::new();

@@ -212,6 +212,7 @@ impl Connection {
                         &self.parser.refused_name(),
                         Value::error(format!("ERR command is larger than {max} bytes")),
                     );
+                    self.end_command(b"");
                     if !self.handshake.is_admitted() {
                         self.stage = Stage::Finishing;
                     }
@@ -241,6 +242,7 @@ impl Connection {
             }
         }
         self.held_since = None;
+        self.end_command(words[0]);
         Some(())
     }
 

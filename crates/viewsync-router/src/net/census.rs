@@ -1,15 +1,15 @@
 //! Finding the groups that this server's file lacks, for clients that mean every group.
 //!
-//! A key can be looked up, but a group that nobody has named cannot. So a few servers across the fleet are asked which
-//! groups they know, and each new name is looked up. It counts only if it is found running, so an old file at another
-//! server brings back no removed group.
+//! Every server is told as a group starts. It may have missed that, so a few servers across the fleet are also asked which
+//! groups they know, and there is an [inquiry](super::inquiry) after each that the file lacks. So an old file at
+//! another server brings back no removed group.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use viewsync_proto::{Name, Time};
+use viewsync_proto::{MAX_MEMBERS, Name, Origin, Time, View};
 
-use super::{Asked, Goal, GroupId, Net, Purpose, Way};
+use super::{Asked, GroupId, Net, Purpose, Way};
 use crate::timing::{CENSUS_EVERY, LOOKUP_WAIT};
 use crate::wire::{Question, Reply};
 
@@ -20,13 +20,15 @@ pub struct Census {
     as_of: Option<Time>,
     due: Time,
     being_asked: BTreeSet<Name>,
+    /// The groups whose start the whole fleet has been told of.
+    announced: BTreeSet<GroupId>,
 }
 
 struct Round {
     began: Time,
     /// With this server, that many make a majority. So a slow one holds nothing up.
     missing_answers: usize,
-    lookups: BTreeSet<GroupId>,
+    inquiries: BTreeSet<GroupId>,
 }
 
 /// Another build may hash differently, which only costs it a longer reply.
@@ -35,6 +37,31 @@ fn digest(names: &[&Name]) -> u64 {
 }
 
 impl Net {
+    pub fn hear_of(&mut self, group: &Name, mut roster: Vec<Name>) {
+        let Some(id) = self.groups.add_if_room(group) else { return };
+        roster.truncate(2 * MAX_MEMBERS);
+        roster.shrink_to_fit();
+        self.groups.hear_of(id, roster);
+        self.census.announced.insert(id);
+    }
+
+    /// An operator's order tells every server. If there was none, as under `auto_init`, the founder does.
+    pub fn tell_of_first_start(&mut self, id: GroupId, view: &View) {
+        let is_founder = view.members.first().is_some_and(|it| it.server == self.config.server);
+        let is_first = view.origin == Origin::FirstStart && view.id.number == 1;
+        if is_founder && is_first && self.census.announced.insert(id) {
+            let others =
+                self.servers.names().into_iter().filter(|it| !view.configuration.lists(it));
+            for server in Vec::from_iter(others.cloned()) {
+                let news = Question::Started(
+                    self.groups[id].name.clone(),
+                    view.configuration.roster.clone(),
+                );
+                self.ask(server, Way::Usual, news, Purpose::Notice);
+            }
+        }
+    }
+
     /// Call it again and again, for as long as a new group would matter.
     pub fn keep_census_fresh(&mut self) {
         if self.clock.has_reached(self.census.due) {
@@ -56,26 +83,29 @@ impl Net {
 
     fn begin_census(&mut self) {
         let (own, missing_answers) =
-            (digest(&self.vouched_for()), self.paths.sample.len().div_ceil(2));
+            (digest(&self.known_groups()), self.paths.sample.len().div_ceil(2));
         for server in self.paths.sample.clone() {
             if self.census.being_asked.insert(server.clone()) {
                 self.ask(server, Way::Usual, Question::Groups(Some(own)), Purpose::Census);
             }
         }
-        self.census.round =
-            Some(Round { began: self.clock.running, missing_answers, lookups: BTreeSet::new() });
+        let inquiries = BTreeSet::from_iter(self.doubted_groups());
+        inquiries.iter().for_each(|id| self.inquire(*id, None));
+        self.census.round = Some(Round { began: self.clock.running, missing_answers, inquiries });
     }
 
     pub fn poll_census(&mut self) {
-        let Some(round) = &mut self.census.round else { return };
+        let Some(mut round) = self.census.round.take() else { return };
         let has_heard = round.missing_answers == 0
             || self.census.being_asked.is_empty()
             || self.clock.has_reached(round.began + self.clock.paced(LOOKUP_WAIT));
-        round.lookups.retain(|id| self.searches.contains_key(&Goal::Roster(*id)));
-        if has_heard && round.lookups.is_empty() {
+        round.inquiries.retain(|id| self.is_inquiring_after(*id));
+        if has_heard && round.inquiries.is_empty() {
             self.census.as_of = Some(round.began);
             self.census.due = self.clock.running + CENSUS_EVERY;
-            (self.census.round, self.has_news) = (None, true);
+            self.has_news = true;
+        } else {
+            self.census.round = Some(round);
         }
     }
 
@@ -86,20 +116,20 @@ impl Net {
         let mut new =
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
         new.retain(|id| !self.groups[*id].may_hold_keys());
-        new.iter().for_each(|id| self.look_up_roster(*id, vec![asked.to.clone()]));
+        new.iter().for_each(|id| self.inquire(*id, Some(asked.to.clone())));
         if let Some(round) = &mut self.census.round {
             round.missing_answers = round.missing_answers.saturating_sub(usize::from(is_answer));
-            round.lookups.append(&mut new);
+            round.inquiries.append(&mut new);
         }
     }
 
     /// Answers another server's census.
     pub fn name_groups(&self, known: Option<u64>) -> Reply {
-        let names = self.vouched_for();
+        let names = self.known_groups();
         Reply::Groups((known != Some(digest(&names))).then(|| names.into_iter().cloned().collect()))
     }
 
-    fn vouched_for(&self) -> Vec<&Name> {
-        self.groups.all().filter(|it| it.is_vouched_for()).map(|it| &it.name).collect()
+    fn known_groups(&self) -> Vec<&Name> {
+        self.groups.all().filter(|it| it.may_hold_keys()).map(|it| &it.name).collect()
     }
 }

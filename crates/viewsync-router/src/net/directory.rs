@@ -68,7 +68,7 @@ impl Directory {
         &self.holders
     }
 
-    /// The groups that have been seen running, and that the file lacks.
+    /// The groups that the file lacks, and that are not known to have been removed.
     pub fn unfiled(&self) -> &[GroupId] {
         &self.unfiled
     }
@@ -81,7 +81,16 @@ impl Directory {
     /// This group no longer runs.
     pub fn forget(&mut self, id: GroupId) {
         self[id].agreed = None;
+        self[id].heard_on.clear();
         self.sort_keys();
+    }
+
+    /// This group may have been started on these servers.
+    pub fn hear_of(&mut self, id: GroupId, roster: Vec<Name>) {
+        if !self[id].may_hold_keys() {
+            self[id].heard_on = roster;
+            self.sort_keys();
+        }
     }
 
     pub fn place(&self, key: &[u8]) -> Option<Place> {
@@ -111,10 +120,14 @@ impl Directory {
     }
 
     pub fn file(&mut self, filed: BTreeMap<Name, FiledGroup>) {
-        self.groups.iter_mut().for_each(|group| group.filed = None);
+        for group in &mut self.groups {
+            if let Some(old) = group.filed.take().filter(|_| group.agreed.is_none()) {
+                group.heard_on = old.roster;
+            }
+        }
         for (name, group) in filed {
             let id = self.add(&name);
-            self[id].filed = Some(group);
+            (self[id].filed, self[id].heard_on) = (Some(group), Vec::new());
         }
         self.sort_keys();
     }
@@ -133,6 +146,7 @@ impl Directory {
 
     /// Call it when a group's share has been learnt. Nearly always the file was right, which is quick to note.
     pub fn note_share(&mut self, id: GroupId) {
+        self[id].heard_on.clear();
         let Some((share, place)) = self.claim_of(id) else { return };
         let mut alike = self.by_prefix.get_mut(share.prefix.as_bytes()).into_iter().flatten();
         match alike.find(|(old, its)| its.group == id && *old == share) {
@@ -148,9 +162,12 @@ impl Directory {
             self[place.group].agreed_share().is_some()
                 && claims.iter().any(|(other, its)| its.rank < place.rank && other.overlaps(share))
         };
-        self.holders = claims.iter().filter(|it| !is_overruled(it)).map(|it| it.1.group).collect();
-        let groups = claims.iter().map(|it| it.1.group);
-        self.unfiled = groups.filter(|id| self[*id].filed.is_none()).collect();
+        let overruled = Vec::from_iter(claims.iter().filter(is_overruled).map(|it| it.1.group));
+        self.holders =
+            self.by_name.values().copied().filter(|id| self[*id].may_hold_keys()).collect();
+        self.unfiled =
+            self.holders.iter().copied().filter(|id| self[*id].filed.is_none()).collect();
+        self.holders.retain(|id| !overruled.contains(id));
         self.revision += 1;
         self.by_prefix.clear();
         for claim in claims {

@@ -37,6 +37,8 @@ pub struct Group {
     pub filed: Option<FiledGroup>,
     /// From the latest view that this process has heard of, or else from its note.
     pub agreed: Option<(Arc<Configuration>, GroupSettings)>,
+    /// Its servers, if the file lacks it and its share is not known.
+    pub(super) heard_on: Vec<Name>,
     /// `None` while no roster lists this server.
     pub membership: Option<Membership>,
     pub reach: Reach,
@@ -67,6 +69,7 @@ impl Group {
             name,
             filed,
             agreed,
+            heard_on: Vec::new(),
             membership,
             reach,
             confirmed_at,
@@ -101,7 +104,7 @@ impl Group {
 
     /// If not, it has been removed, or only its name has been heard.
     pub fn may_hold_keys(&self) -> bool {
-        self.filed.is_some() || self.agreed.is_some()
+        self.filed.is_some() || self.agreed.is_some() || !self.heard_on.is_empty()
     }
 
     /// Whether this server's file has it, or this server has joined it.
@@ -118,6 +121,7 @@ impl Group {
         let agreed = self.agreed.as_ref().map(|(configuration, _)| &configuration.roster);
         let filed = self.filed.as_ref().map(|it| &it.roster);
         let mut servers = Vec::from_iter(agreed.into_iter().chain(filed).flatten().cloned());
+        servers.extend_from_slice(&self.heard_on);
         servers.sort();
         servers.dedup();
         let owner = agreed.or(filed).and_then(|roster| likely_owner(&self.name, roster));

@@ -4,9 +4,9 @@ mod allowance;
 mod census;
 mod directory;
 mod group;
+mod inquiry;
 mod passes;
 mod paths;
-mod removal;
 mod search;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,9 +17,9 @@ use allowance::{Allowance, Expense};
 use census::Census;
 pub use directory::{Directory, GroupId};
 pub use group::{Membership, Reach};
+use inquiry::Inquiries;
 use passes::Passes;
 use paths::{Paths, Way};
-use removal::Inquiry;
 pub use search::Goal;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
@@ -40,8 +40,10 @@ pub enum Purpose {
     Search(Goal),
     /// To hear of groups that the file lacks.
     Census,
-    /// To see whether this one has been removed.
-    Removal(GroupId),
+    /// To see whether this one exists.
+    Inquiry(GroupId),
+    /// Only to tell.
+    Notice,
 }
 
 /// A question that is under way.
@@ -79,7 +81,7 @@ pub struct Net {
     /// When each lookup last ended, and whether for lack of time.
     looked_up: BTreeMap<Goal, (Time, bool)>,
     census: Census,
-    inquiries: BTreeMap<GroupId, Inquiry>,
+    inquiries: Inquiries,
     asked: BTreeMap<u64, Asked>,
     tickets: u64,
     pub actions: VecDeque<Action>,
@@ -109,7 +111,7 @@ impl Net {
             searches,
             looked_up,
             census: Census::default(),
-            inquiries: BTreeMap::new(),
+            inquiries: Inquiries::default(),
             asked,
             tickets,
             actions,
@@ -289,12 +291,13 @@ impl Net {
         }
         let id = match asked.purpose {
             Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,
+            Purpose::Notice => return None,
             Purpose::Census => {
                 self.handle_census_reply(&asked, reply);
                 return None;
             }
-            Purpose::Removal(id) => {
-                self.handle_inquiry_reply(id, asked.to, reply);
+            Purpose::Inquiry(id) => {
+                self.handle_inquiry_reply(id, ticket, asked, reply);
                 return None;
             }
             Purpose::Search(goal) => {

@@ -18,7 +18,7 @@ use crate::wire::{Lead, Question, Reply};
 
 /// A correct server refers to a roster from its file and an agreed one.
 const MOST_REFERRALS: usize = 2 * MAX_MEMBERS;
-const MOST_CANDIDATES: usize = 2 * MOST_REFERRALS;
+pub(super) const MOST_CANDIDATES: usize = 2 * MOST_REFERRALS;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Goal {
@@ -341,7 +341,7 @@ impl Net {
     /// Returns the servers that it refers to.
     pub(super) fn follow_lead(
         &mut self,
-        Lead { group, route, servers }: Lead,
+        Lead { group, route, servers, .. }: Lead,
         asked_at: Time,
     ) -> Vec<Name> {
         let mut referrals = Vec::new();
@@ -379,6 +379,7 @@ impl Net {
             group: group.name.clone(),
             route: group.membership.as_ref().map(|it| it.route.clone()).unwrap_or_default(),
             servers: group.likely_members().into_iter().filter_map(with_address).collect(),
+            is_vouched_for: Some(group.is_vouched_for()),
         })
     }
 }

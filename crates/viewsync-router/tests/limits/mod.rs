@@ -220,8 +220,12 @@ fn a_lookup_follows_no_more_referrals_than_a_correct_server_could_give() {
     let ticket = |it: &Action| if let Action::Ask(ticket, ..) = it { Some(*ticket) } else { None };
     let first = actions(&mut it).iter().find_map(ticket).unwrap();
     let servers = (0..1000).map(|it| (format!("n{it}").parse().unwrap(), "127.0.0.1:1".into()));
-    let lead =
-        Lead { group: "g".parse().unwrap(), route: Route::Loading, servers: servers.collect() };
+    let lead = Lead {
+        group: "g".parse().unwrap(),
+        route: Route::Loading,
+        servers: servers.collect(),
+        is_vouched_for: None,
+    };
     it.router.handle_reply(it.now, first, Ok(encode(&Reply::Lead(lead))));
     let actions = actions(&mut it);
     let introduced = actions.iter().filter(|it| matches!(it, Action::Introduce(..)));

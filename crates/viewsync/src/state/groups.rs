@@ -41,6 +41,8 @@ pub(super) struct GroupSlot {
     held_view: Option<Event>,
     /// Whether the application has been handed a view since it was last excluded.
     in_view: bool,
+    /// Whether it has reported since it was handed the first. `None` unless it has promised to.
+    has_reported: Option<bool>,
     leaving: bool,
     /// The application has dropped its `Events`.
     abandoned: bool,
@@ -73,6 +75,7 @@ impl State {
             note_writes: 0,
             held_view: None,
             in_view: false,
+            has_reported: None,
             leaving: false,
             abandoned: false,
             app_state: AppState::Serving,
@@ -116,7 +119,12 @@ impl State {
     pub fn set_app_state(&mut self, id: GroupId, app_state: AppState) {
         if let Some(slot) = self.groups.get_mut(&id) {
             slot.app_state = app_state;
+            slot.has_reported = slot.has_reported.and(Some(true));
         }
+    }
+
+    pub fn await_reports(&mut self, id: GroupId) {
+        self.tell(id, |slot| slot.has_reported = Some(true));
     }
 
     pub fn set_save_problem(&mut self, group: &Name, error: Option<&FileError>) {
@@ -155,9 +163,11 @@ impl State {
         self.notes.get(group)
     }
 
-    /// The groups whose applications cannot send yet, because their first view waits for its note.
+    /// The groups whose applications do not serve yet, because their first view waits for its note, or for their report.
     pub fn held_back(&self) -> impl Iterator<Item = &Name> {
-        let held = self.groups.values().filter(|slot| slot.held_view.is_some() && !slot.in_view);
+        let held = self.groups.values().filter(|slot| {
+            slot.held_view.is_some() && !slot.in_view || slot.has_reported == Some(false)
+        });
         held.map(|slot| &slot.name)
     }
 
@@ -231,6 +241,9 @@ impl State {
                 self.node.hold_events(id, Time::NEVER);
             }
             Some(event) => {
+                if is_view && !slot.in_view {
+                    slot.has_reported = slot.has_reported.and(Some(false));
+                }
                 slot.in_view = is_view || slot.in_view && !matches!(event, Event::Excluded);
                 return Poll::Ready(event);
             }

@@ -93,7 +93,9 @@ impl Connection {
             Route::EveryGroup if cx.net.groups.holders().len() > 1 => Span::Several,
             // Subscribers hear of every group, so it can go wherever the rest of its transaction does.
             Route::Channel if command.name == "publish" && self.transaction.is_open() => Span::Any,
-            Route::Channel => cx.net.groups.home_of_channel(words[1]).map_or(Span::Any, Span::One),
+            Route::Channel if command.name == "publish" => {
+                cx.net.groups.home_of_channel(words[1]).map_or(Span::Any, Span::One)
+            }
             _ => self.span_of(cx, command.keys(words))?,
         };
         self.track_reads(cx, command, words)?;

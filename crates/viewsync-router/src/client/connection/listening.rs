@@ -82,10 +82,6 @@ impl Listening {
         (self.next_reads, self.next_has_script) = Default::default();
     }
 
-    pub fn end_request(&mut self) {
-        self.is_excepted = false;
-    }
-
     pub fn begin_reads(&mut self, cx: &mut Context, client: ClientId, id: GroupId, slot: u64) {
         let named = self.next_reads.remove(&id).unwrap_or_default();
         let touched = std::mem::take(&mut self.next_has_script).then(Touched::default);
@@ -439,8 +435,13 @@ impl Connection {
         for (id, key) in reads {
             self.listening.next_reads.entry(id).or_default().push(Bytes::copy_from_slice(key));
         }
-        self.listening.is_excepted &= self.transaction.is_open();
         Ok(())
+    }
+
+    /// As in Redis, `CLIENT CACHING` lasts until a command other than `CLIENT` ends outside a transaction.
+    pub(super) fn end_command(&mut self, name: &[u8]) {
+        self.listening.is_excepted &=
+            self.transaction.is_open() || name.eq_ignore_ascii_case(b"client");
     }
 }
 

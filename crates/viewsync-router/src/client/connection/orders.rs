@@ -71,9 +71,7 @@ fn may_hold_error(reply: &[u8]) -> bool {
     fn holds_error(value: &Value) -> bool {
         match value {
             Value::Array(items) => items.iter().any(holds_error),
-            // A restore renames each collection into place, and one whose time is up has gone by then.
-            Value::Error(text) => text != "ERR no such key",
-            _ => false,
+            other => matches!(other, Value::Error(_)),
         }
     }
     let parsed = || Value::parse(&mut reply.into(), reply.len()).ok().flatten();

@@ -134,7 +134,6 @@ impl Connection {
 
     fn exec(&mut self, cx: &mut Context, exec: &'static Command, words: &Words) -> Outcome {
         let transaction = std::mem::take(&mut self.transaction);
-        self.listening.end_request();
         let Some(queued) = transaction.queued.filter(|it| !it.is_doomed) else {
             return fail("EXECABORT Transaction discarded because of previous errors.");
         };

@@ -1,0 +1,165 @@
+//! Finding out whether a group that the file lacks still exists.
+//!
+//! **A group that this server has heard of counts until most of its servers disown it.** It may have been heard of from an
+//! earlier file, an operator's order or another server. A server disowns a group that it has not joined, and that its own
+//! file lacks. Silence counts as that only from a server that has left the fleet, and only if nobody vouches for the group.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use viewsync_proto::{Name, Time, ViewId};
+use viewsync_replica::{Batch, Route, Term};
+
+use super::search::MOST_CANDIDATES;
+use super::{Asked, GroupId, Net, Purpose, Reach, Way};
+use crate::timing::{ASK_AGAIN, LOOKUP_WAIT, NEWS_LASTS};
+use crate::wire::{Question, Reply};
+
+#[derive(Default)]
+pub struct Inquiries {
+    under_way: BTreeMap<GroupId, Inquiry>,
+    next_at: Time,
+}
+
+/// It asks one server after another, and ends early if one has a view of the group.
+#[derive(Default)]
+struct Inquiry {
+    /// Every server that is said to be on one of the group's rosters.
+    roster: BTreeSet<Name>,
+    unasked: VecDeque<Name>,
+    /// Whether each vouches for the group, once it has answered.
+    answers: BTreeMap<Name, Option<bool>>,
+    tickets: BTreeSet<u64>,
+    asked_at: Time,
+}
+
+impl Inquiry {
+    fn add(&mut self, servers: impl IntoIterator<Item = Name>) {
+        for server in servers {
+            if !self.answers.contains_key(&server) {
+                self.answers.insert(server.clone(), None);
+                self.unasked.push_back(server);
+            }
+        }
+    }
+
+    fn shows_removal(&self, has_left: impl Fn(&Name) -> bool) -> bool {
+        let is_vouched_for = self.answers.values().any(|it| *it == Some(true));
+        let disowns = |server: &&Name| match self.answers[*server] {
+            Some(vouches) => !vouches,
+            None => has_left(server) && !is_vouched_for,
+        };
+        self.roster.is_empty() || 2 * self.roster.iter().filter(disowns).count() > self.roster.len()
+    }
+}
+
+impl Net {
+    /// `informant` has named the group, and can say who its servers are.
+    pub(super) fn inquire(&mut self, id: GroupId, informant: Option<Name>) {
+        let mut inquiry = self.inquiries.under_way.remove(&id).unwrap_or_default();
+        self.add_to_roster(&mut inquiry, self.groups[id].likely_members());
+        inquiry.add(informant);
+        self.inquiries.under_way.insert(id, inquiry);
+    }
+
+    pub(super) fn is_inquiring_after(&self, id: GroupId) -> bool {
+        self.inquiries.under_way.contains_key(&id)
+    }
+
+    /// The groups that count although this server does not vouch for them.
+    pub(super) fn doubted_groups(&self) -> Vec<GroupId> {
+        let unfiled = self.groups.unfiled().iter().copied();
+        unfiled.filter(|id| !self.groups[*id].is_vouched_for()).collect()
+    }
+
+    fn add_to_roster(&self, inquiry: &mut Inquiry, mut servers: Vec<Name>) {
+        servers.retain(|it| !inquiry.roster.contains(it));
+        servers.truncate(MOST_CANDIDATES - inquiry.roster.len());
+        let has_stranger = servers.iter().any(|it| self.servers.get(it).is_none());
+        inquiry.roster.extend(servers.iter().cloned());
+        inquiry.add(servers);
+        // Only other servers' files can tell whether it has left the fleet, or is newer than this file.
+        if has_stranger {
+            inquiry.add(self.paths.sample.iter().cloned());
+        }
+    }
+
+    pub fn poll_inquiries(&mut self) {
+        let doubted = self.doubted_groups();
+        if !doubted.is_empty() && self.clock.has_reached(self.inquiries.next_at) {
+            self.inquiries.next_at = self.clock.running + self.clock.paced(NEWS_LASTS);
+            doubted.into_iter().for_each(|id| self.inquire(id, None));
+        }
+        for (id, mut inquiry) in std::mem::take(&mut self.inquiries.under_way) {
+            if !self.groups[id].is_vouched_for() && self.poll_inquiry(id, &mut inquiry) {
+                self.inquiries.under_way.insert(id, inquiry);
+            }
+        }
+    }
+
+    /// Returns whether it goes on.
+    fn poll_inquiry(&mut self, id: GroupId, inquiry: &mut Inquiry) -> bool {
+        loop {
+            let wait =
+                self.clock.paced(if inquiry.unasked.is_empty() { LOOKUP_WAIT } else { ASK_AGAIN });
+            if !inquiry.tickets.is_empty() && !self.clock.has_reached(inquiry.asked_at + wait) {
+                return true;
+            }
+            let Some(server) = inquiry.unasked.pop_front() else { break };
+            let group = self.groups[id].name.clone();
+            let question = Question::Locate { group, known: None, is_overdue: false };
+            inquiry.tickets.insert(self.ask(server, Way::Usual, question, Purpose::Inquiry(id)));
+            inquiry.asked_at = self.clock.running;
+        }
+        if !inquiry.shows_removal(|server| self.servers.get(server).is_none()) {
+            self.groups.hear_of(id, inquiry.roster.iter().cloned().collect());
+        } else if self.groups[id].may_hold_keys() {
+            self.set_reach(id, Reach::Loading);
+            self.groups.forget(id);
+        }
+        self.has_news = true;
+        false
+    }
+
+    pub(super) fn handle_inquiry_reply(
+        &mut self,
+        id: GroupId,
+        ticket: u64,
+        asked: Asked,
+        reply: Reply,
+    ) {
+        let (mut referrals, mut is_running, mut is_unclear) = (Vec::new(), false, false);
+        let vouches = match reply {
+            Reply::Lead(lead) => {
+                let vouches = lead.is_vouched_for;
+                (is_running, is_unclear) =
+                    (matches!(lead.route, Route::Primary(_)), vouches.is_none());
+                let me = &self.config.server;
+                referrals.extend(lead.servers.iter().any(|it| it.0 == *me).then(|| me.clone()));
+                referrals.append(&mut self.follow_lead(lead, asked.at));
+                vouches
+            }
+            Reply::Answer(_) | Reply::AnswerAfter(..) => Some(true),
+            Reply::Declined => Some(false),
+            _ => None,
+        };
+        let Some(mut inquiry) = self.inquiries.under_way.remove(&id).filter(|_| !is_running) else {
+            return;
+        };
+        if inquiry.tickets.remove(&ticket) {
+            self.add_to_roster(&mut inquiry, referrals);
+            inquiry.answers.insert(asked.to.clone(), vouches);
+            if is_unclear {
+                inquiry.tickets.insert(self.ask_whether_joined(id, asked.to));
+            }
+        }
+        self.inquiries.under_way.insert(id, inquiry);
+    }
+
+    /// Release 0.2.0 shows that only by declining a batch. This one is empty, and for no owner's term.
+    fn ask_whether_joined(&mut self, id: GroupId, server: Name) -> u64 {
+        let term = Term { view: ViewId::default(), partition: u8::MAX, number: 0 };
+        let batch = Batch::new(0, 0, term, Vec::new());
+        let question = Question::Execute(self.groups[id].name.clone(), batch, None);
+        self.ask(server, Way::Usual, question, Purpose::Inquiry(id))
+    }
+}
