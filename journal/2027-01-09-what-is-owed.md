@@ -24,4 +24,4 @@
 - `tests/upgrade/samples` has no sample of format 7. Make it when the format is final.
 - The open ends in the entries of 2027-01-08 have no rows among the known issues.
 
-**Leads.** At `"stable"` with syncs of 250 ms, requests stalled for up to 3 s, perhaps for the end mark. A sidecar's check for room asks for only 4 MiB. `auto_init` seems to ignore fences. Old and new servers may each defer to the other as founder. Release 0.2.0 takes no lock, so an upgrade that overlaps it is unguarded. `RESUME` overlooks a line that failed with `ERR no such key`.
+**Leads.** At `"stable"` with syncs of 250 ms, requests stalled for up to 3 s, perhaps for the end mark. A sidecar's check for room asks for only 4 MiB. `auto_init` seems to ignore fences. Old and new servers may each defer to the other as founder. Release 0.2.0 takes no lock, so an upgrade that overlaps it is unguarded.

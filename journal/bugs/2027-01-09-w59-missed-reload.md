@@ -35,4 +35,4 @@ With no such order, the founder tells every server at its first view. A group th
 **Cost.** A command for every group now fails at a server with an old file whenever it would at one with the new. Between the reload that drops a group and its `remove`, every server asks one question a second, and not only those that had used it.
 If a removed group's servers have all been switched off, one old file that still has it fails such commands at up to eight other servers, until it is reloaded.
 
-**What is left.** A server that was absent at the start, and still has its old file, depends on the census. If it reaches no server that knows, it answers for the groups that it has. `operator/an-absent-server-that-reaches-nobody-omits-a-group` shows that.
+**What is left.** A server that was absent at the start, and still has its old file, depends on the census. So these commands now fail unless half of the census answers, where a new group is possible at all (`operator/an-absent-server-that-reaches-nobody-omits-a-group`). If that half were absent too, and have old files, the group is still left out (`operator/absent-servers-agree-to-omit-a-group`). Only a census of a fifth of the fleet would rule that out. A listener at an absent server is told only once a census finds the group.

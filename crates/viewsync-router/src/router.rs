@@ -166,7 +166,7 @@ impl Router {
 impl Router {
     /// Whether one group has all the fleet's keys.
     pub fn has_one_group(&self) -> bool {
-        self.net.groups.holders().len() == 1
+        self.net.groups.holders().len() == 1 && !self.net.may_lack_a_group()
     }
 
     /// What a replica of this group should answer `PUBLISH` with.

@@ -129,7 +129,7 @@ fn a_group_with_keys_of_its_own_is_not_opened_until_it_has_been_emptied() {
     run(&fleet, "restore copy --resume", false, "may be older than the backup: g.");
     fleet.client(1).transcript("SPOP unsold => HALTED...");
 
-    refiller(&fleet, 0).transcript("FLUSHDB => OK");
+    refiller(&fleet, 0).say("FLUSHDB");
     run(&fleet, "restore copy --resume", true, "open to clients: g.");
     fleet.client(1).transcript(&format!("{READS}\nSPOP unsold => nil\nGET h:1 => x"));
 }

@@ -10,7 +10,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use viewsync_proto::{MAX_MEMBERS, Name, Origin, Time, View};
 
 use super::{Asked, GroupId, Net, Purpose, Way};
-use crate::timing::{CENSUS_EVERY, LOOKUP_WAIT};
+use crate::timing::{BELIEVE_CUT_OFF, CENSUS_EVERY, LOOKUP_WAIT};
 use crate::wire::{Question, Reply};
 
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub struct Census {
     /// When the last whole round began, and when listeners need the next.
     as_of: Option<Time>,
     due: Time,
+    /// Too few answered that round.
+    has_failed: bool,
     being_asked: BTreeSet<Name>,
     /// The groups whose start the whole fleet has been told of.
     announced: BTreeSet<GroupId>,
@@ -28,6 +30,7 @@ struct Round {
     began: Time,
     /// With this server, that many make a majority. So a slow one holds nothing up.
     missing_answers: usize,
+    declined: usize,
     inquiries: BTreeSet<GroupId>,
 }
 
@@ -81,6 +84,17 @@ impl Net {
         self.census.round.is_none()
     }
 
+    /// Whether too few servers answered the last time, although some keys are left for a group that it does not know.
+    pub fn may_lack_a_group(&self) -> bool {
+        self.census.has_failed && self.has_keys_left()
+    }
+
+    /// A group with no prefix leaves none for a later one.
+    fn has_keys_left(&self) -> bool {
+        let mut filed = self.groups.all().filter_map(|it| it.filed.as_ref());
+        !filed.any(|it| it.settings.share.prefix.is_empty())
+    }
+
     fn begin_census(&mut self) {
         let (own, missing_answers) =
             (digest(&self.known_groups()), self.paths.sample.len().div_ceil(2));
@@ -91,17 +105,20 @@ impl Net {
         }
         let inquiries = BTreeSet::from_iter(self.doubted_groups());
         inquiries.iter().for_each(|id| self.inquire(*id, None));
-        self.census.round = Some(Round { began: self.clock.running, missing_answers, inquiries });
+        self.census.round =
+            Some(Round { began: self.clock.running, missing_answers, declined: 0, inquiries });
     }
 
     pub fn poll_census(&mut self) {
         let Some(mut round) = self.census.round.take() else { return };
+        let wait = if self.has_keys_left() { BELIEVE_CUT_OFF } else { LOOKUP_WAIT };
         let has_heard = round.missing_answers == 0
             || self.census.being_asked.is_empty()
-            || self.clock.has_reached(round.began + self.clock.paced(LOOKUP_WAIT));
+            || self.clock.has_reached(round.began + self.clock.paced(wait));
         round.inquiries.retain(|id| self.is_inquiring_after(*id));
         if has_heard && round.inquiries.is_empty() {
-            self.census.as_of = Some(round.began);
+            (self.census.as_of, self.census.has_failed) =
+                (Some(round.began), round.missing_answers > round.declined);
             self.census.due = self.clock.running + CENSUS_EVERY;
             self.has_news = true;
         } else {
@@ -111,7 +128,9 @@ impl Net {
 
     pub(super) fn handle_census_reply(&mut self, asked: &Asked, reply: Reply) {
         self.census.being_asked.remove(&asked.to);
-        let is_answer = matches!(reply, Reply::Groups(_));
+        // Release 0.2.0 declines, and is not held against the round, but nor does it end it early.
+        let (is_answer, is_declined) =
+            (matches!(reply, Reply::Groups(_)), matches!(reply, Reply::Declined));
         let names = if let Reply::Groups(Some(names)) = reply { names } else { Vec::new() };
         let mut new =
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
@@ -119,6 +138,7 @@ impl Net {
         new.iter().for_each(|id| self.inquire(*id, Some(asked.to.clone())));
         if let Some(round) = &mut self.census.round {
             round.missing_answers = round.missing_answers.saturating_sub(usize::from(is_answer));
+            round.declined += usize::from(is_declined);
             round.inquiries.append(&mut new);
         }
     }

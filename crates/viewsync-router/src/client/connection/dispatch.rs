@@ -11,6 +11,7 @@ use crate::net::GroupId;
 use crate::timing::TIMEOUT;
 
 const NO_GROUP: &str = "ERR the fleet file has no group";
+const TOO_FEW_ANSWERS: &str = "CLUSTERDOWN too few servers answer to tell which groups there are";
 
 /// The groups that some keys are in.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -89,6 +90,10 @@ impl Connection {
         let span = match command.route {
             Route::EveryGroup if !cx.net.knows_every_group(self.read_at) => {
                 return Err(Halt::Later);
+            }
+            // A group that misses a script only says `NOSCRIPT`, and buyers need their scripts.
+            Route::EveryGroup if command.name != "script" && cx.net.may_lack_a_group() => {
+                return fail(TOO_FEW_ANSWERS);
             }
             Route::EveryGroup if cx.net.groups.holders().len() > 1 => Span::Several,
             // Subscribers hear of every group, so it can go wherever the rest of its transaction does.
