@@ -14,7 +14,7 @@ Waiting for a checkpoint to be counted would not work: a restarted server has a 
 
 An owner of 0.2.0 does not name its group's last loss, and `backup` took that for no loss. One key replaced 100.
 It now records the view's own epoch as the last loss, unless that is the group's first. So after any recovery under 0.2.0, the old file is replaced only if the new copy has all its lasting keys.
-The epoch is from the start of the run. A loss during a run, before that group is copied, still goes unnoticed under 0.2.0.
+A loss during a run [was cured later](2027-01-09-w70-backup-after-a-loss.md).
 
 **Test.** `tests/bugs/operator/backup-through-a-0.2.0-owner-replaces-the-only-copy`, with `OLD_BIN` set to the released programs.
 

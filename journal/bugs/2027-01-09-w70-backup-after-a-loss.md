@@ -9,3 +9,13 @@ A model tester found it. A `carry_on` group lost every disk and was forced. It d
 **Cost.** After a loss, the job fails until the old file is moved away, if any lasting key has changed. The check reads both files once more for each such group.
 
 **Tests.** `tests/bugs/operator/backup-of-a-lost-carry-on-group-replaces-the-only-copy` shows it before the fix and not after. `a_backup_follows_deletions_but_replaces_none_from_before_a_loss_unless_it_has_every_key` covers members and deadlines.
+
+## A loss while the backup runs
+
+Found by a model, by reading. The identity and the epoch came from the survey at the start, and the keys from minutes later. Under an owner of 0.2.0 that hid any loss in between. On this build it still hid a fresh `init`, which changes only the identity.
+
+**Fix.** After each snapshot, `backup` asks its server for the epoch. If that has changed, it takes the snapshot again. Recording the later epoch alone would not do: beside keys from before the loss, it would hide the loss from the next backup.
+
+**Cost.** One request for a status, for each group.
+
+**Tests.** `tests/bugs/operator/backup-misses-a-loss-that-comes-while-it-runs` and `backup-misses-a-fresh-start-that-comes-while-it-runs` both showed it before the fix.

@@ -12,4 +12,6 @@
 
 **Cost.** A new fleet that is started with `--absent` has format 6 until its file names 7.
 
-**What is left.** A fleet that has lost every disk of every group looks new, so a `restore` or `force` there still takes format 7.
+**A fleet that has lost every group** looks new, so at first a `restore` or `force` there still took format 7. Now a backup records each group's format, and that is the limit. A `force` has nothing to go by, and takes 6, since that can be raised and 7 cannot be lowered. `tests/bugs/operator/a-restore-raises-the-format-and-ends-rollback` showed it before.
+
+That costs a fleet which began in 7, and whose file names no format, a return to 6 at such a `force`. `status` then says how to raise it.

@@ -182,15 +182,15 @@ async fn copy(
     group: &GroupOverview,
     to: &mut Writer<impl Write>,
 ) -> anyhow::Result<bool> {
-    let app = group.agreed.as_ref().context("it has no settings")?.app.to_vec().into();
-    let fetch = Fetch::begin(client, group).await?;
+    let (fetch, view) = Fetch::begin_in_a_known_epoch(client, group, survey).await?;
+    let (app, format) = (view.configuration.app.to_vec().into(), Some(view.configuration.format));
     let (name, is_halted) = (&group.group, fetch.first.is_halted);
-    let view = *survey.primaries(name).first().context("it has no primary")?;
     // Release 0.2.0 does not say, so any epoch but the first may follow a loss.
     let at_the_latest = LastLoss(Some(view.id.epoch).filter(|_| view.origin != Origin::FirstStart));
     let last_loss = fetch.first.last_loss.unwrap_or(at_the_latest);
     let lineage = Some(Lineage { identity: view.identity, last_loss });
-    to.write(Record::Group { name: name.clone(), app, was_halted: Some(is_halted), lineage })?;
+    let was_halted = Some(is_halted);
+    to.write(Record::Group { name: name.clone(), app, was_halted, lineage, format })?;
     fetch.read(&format!("copying {name}"), |part| Ok(to.write(Record::Part(part))?)).await?;
     Ok(is_halted)
 }

@@ -94,7 +94,7 @@ fn check_groups(
     held: &BTreeMap<Name, Held>,
 ) -> anyhow::Result<BTreeMap<Name, Plan>> {
     let (fleet, mut new) = (client.fleet(), BTreeMap::new());
-    for (name, Held { app, .. }) in held {
+    for (name, Held { app, format, .. }) in held {
         ensure!(fleet.group(name).is_some(), "the fleet file has no group {name}");
         let configuration = match survey.primaries(name)[..] {
             [view] => view.configuration.clone(),
@@ -107,6 +107,7 @@ fn check_groups(
                 // With that doubt it begins halted, like any other.
                 let settings: GroupSettings = app_table(&plan.configuration.app)?.try_into()?;
                 plan.doubt_is_ordered = settings.on_loss == OnLoss::CarryOn;
+                plan.format_limit = Some(*format);
                 new.entry(name.clone()).or_insert(plan).configuration.clone()
             }
         };

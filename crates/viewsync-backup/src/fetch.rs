@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use minicbor::bytes::ByteVec;
-use viewsync::Name;
-use viewsync_ops::{Client, GroupOverview, Role, few};
+use viewsync::{Name, View};
+use viewsync_ops::{Client, GroupOverview, Role, Survey, few};
 
 use crate::progress::Progress;
 use crate::source::{Page, Request};
@@ -39,6 +39,32 @@ impl<'a> Fetch<'a> {
                 began.elapsed() < BEGIN_WITHIN,
                 "no member gave a snapshot ({})",
                 few(refusals, 3)
+            );
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// A snapshot does not name its epoch, so it counts only if the group was in the same one before and after.
+    pub async fn begin_in_a_known_epoch(
+        client: &'a Client,
+        group: &'a GroupOverview,
+        survey: &Survey,
+    ) -> anyhow::Result<(Fetch<'a>, View)> {
+        let epoch = |view: &View| (view.identity, view.id.epoch);
+        let (began, name) = (Instant::now(), &group.group);
+        let mut before = survey.primaries(name).first().map(|it| epoch(it));
+        loop {
+            let fetch = Fetch::begin(client, group).await?;
+            let groups = client.status(fetch.server).await.map_or(Vec::new(), |it| it.groups);
+            let view = groups.into_iter().find(|it| it.group == *name).and_then(|it| it.view);
+            if let Some(view) = view
+                && before.replace(epoch(&view)) == Some(epoch(&view))
+            {
+                return Ok((fetch, View::clone(&view)));
+            }
+            ensure!(
+                began.elapsed() < BEGIN_WITHIN,
+                "it may have lost data meanwhile: run this again"
             );
             tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }

@@ -12,7 +12,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use viewsync::{Identity, Name};
+use viewsync::{Format, Identity, Name};
 use viewsync_engine::Loader;
 use viewsync_store::Run;
 
@@ -57,9 +57,12 @@ pub enum Record {
         /// Whether it was halted, and so may have lacked keys. Format 1 does not say.
         #[n(2)]
         was_halted: Option<bool>,
-        /// Neither format 1 nor a server of release 0.2.0 gives it.
+        /// Format 1 lacks this and the next.
         #[n(3)]
         lineage: Option<Lineage>,
+        /// The one that the group ran in.
+        #[n(4)]
+        format: Option<Format>,
     },
     #[n(1)]
     Part(#[n(0)] ByteVec),
@@ -120,6 +123,7 @@ pub struct Held {
     pub keys: u64,
     pub was_halted: bool,
     pub lineage: Option<Lineage>,
+    pub format: Format,
 }
 
 impl<R: Read> Reader<R> {
@@ -150,7 +154,7 @@ impl<R: Read> Reader<R> {
         let (mut groups, mut progress) = (BTreeMap::new(), Progress::new(Some(self.total_bytes)));
         let mut next = self.next()?;
         while let Some(record) = next {
-            let Record::Group { name, app, was_halted, lineage } = record else {
+            let Record::Group { name, app, was_halted, lineage, format } = record else {
                 bail!("it has data of no group")
             };
             let (mut loader, mut last_key, mut keys) = (Loader::default(), None, 0);
@@ -165,8 +169,9 @@ impl<R: Read> Reader<R> {
                 next = self.next()?;
             }
             ensure!(loader.is_whole(), "its copy of {name} is not whole");
-            let was_halted = was_halted == Some(true);
-            let earlier = groups.insert(name, Held { app: app.into(), keys, was_halted, lineage });
+            let (was_halted, format) = (was_halted == Some(true), format.unwrap_or(Format::FIRST));
+            let earlier =
+                groups.insert(name, Held { app: app.into(), keys, was_halted, lineage, format });
             ensure!(earlier.is_none(), "it has one group twice");
         }
         Ok((self.header, groups))

@@ -300,6 +300,13 @@ impl Client {
         survey
     }
 
+    /// Asks one server for its status.
+    pub async fn status(&self, server: &Name) -> Result<ServerStatus, RequestError> {
+        let asking = self.ask(server, Method::GET, "/status", Bytes::new());
+        let Report { status, .. } = within(self.timeout, asking).await?;
+        self.check_sender(server, &status.server, &status.cluster).and(Ok(status))
+    }
+
     /// A wrong address in the file can lead to another server, which would answer for itself.
     fn check_sender(
         &self,
