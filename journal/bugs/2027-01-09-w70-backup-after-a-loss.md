@@ -19,3 +19,7 @@ Found by a model, by reading. The identity and the epoch came from the survey at
 **Cost.** One request for a status, for each group.
 
 **Tests.** `tests/bugs/operator/backup-misses-a-loss-that-comes-while-it-runs` and `backup-misses-a-fresh-start-that-comes-while-it-runs` both showed it before the fix.
+
+## A file of 0.2.0, and a group that began afresh
+
+A model tester found it. Such a file names no identity, and a first start reports no loss, so one new key replaced 100. The keys are now compared if the group's epoch began after the file was written, or up to an hour before, for clocks that differ. So the first backup after an upgrade can fail if a recovery has come between. `tests/bugs/operator/backup-replaces-a-0.2.0-file-after-a-total-loss` shows it.

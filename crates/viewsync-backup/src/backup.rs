@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
-use viewsync::{Name, Origin};
+use viewsync::{Epoch, Name, Origin};
 use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
 
 use crate::coverage::Entries;
@@ -16,6 +16,9 @@ use crate::fetch::Fetch;
 use crate::file::{Header, Held, Lineage, Reader, Record, Writer};
 use crate::source::LastLoss;
 use crate::target::Target;
+
+/// How far this machine's clock may be ahead of a server's.
+const CLOCKS_DIFFER_MS: u64 = 3_600_000;
 
 /// The arguments of `backup`.
 #[derive(Debug, clap::Args)]
@@ -44,10 +47,12 @@ impl Backup {
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let header = Header::new(client.fleet().cluster().clone(), now_ms, lacks.clone());
         let mut writer = Writer::new(BufWriter::new(&draft), &header)?;
+        let mut epochs = BTreeMap::new();
         for group in &groups {
             let (name, copied) = (&group.group, copy(&client, &survey, group, &mut writer).await);
-            let is_halted =
+            let (is_halted, epoch) =
                 copied.with_context(|| format!("cannot copy {name}, so nothing was written"))?;
+            epochs.insert(name, epoch);
             ensure!(
                 !(is_halted && earlier.is_some()),
                 "will not replace {shown}, since {name} is halted and may have lost keys that only \
@@ -58,7 +63,10 @@ impl Backup {
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
         let (earlier, held_before) = earlier.unzip();
         for (name, before) in held_before.iter().flatten() {
-            self.check_lineage(name, before, &held[name], draft.path())
+            // An epoch's round is no lower than the time at which it began.
+            let began_ms = epochs[name].round.saturating_add(CLOCKS_DIFFER_MS);
+            let may_be_newer = earlier.as_ref().is_some_and(|it| it.taken_at_ms < began_ms);
+            self.check_lineage(name, before, &held[name], may_be_newer, draft.path())
                 .with_context(will_not_replace)?;
         }
         ensure!(
@@ -115,12 +123,13 @@ impl Backup {
         name: &Name,
         before: &Held,
         now: &Held,
+        epoch_may_be_newer: bool,
         draft: &Path,
     ) -> anyhow::Result<()> {
         let may_have_lost = match before.lineage.zip(now.lineage) {
             Some((before, now)) => before != now,
             // A file of release 0.2.0 does not say.
-            None => now.keys == 0 || now.lineage.is_some_and(|it| it.last_loss.0.is_some()),
+            None => now.keys == 0 || epoch_may_be_newer,
         };
         if may_have_lost {
             // Keys with a deadline are meant to go.
@@ -175,13 +184,13 @@ impl Backup {
     }
 }
 
-/// Returns whether the group was halted.
+/// Returns whether the group was halted, and its epoch.
 async fn copy(
     client: &Client,
     survey: &Survey,
     group: &GroupOverview,
     to: &mut Writer<impl Write>,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<(bool, Epoch)> {
     let (fetch, view) = Fetch::begin_in_a_known_epoch(client, group, survey).await?;
     let (app, format) = (view.configuration.app.to_vec().into(), Some(view.configuration.format));
     let (name, is_halted) = (&group.group, fetch.first.is_halted);
@@ -192,5 +201,5 @@ async fn copy(
     let was_halted = Some(is_halted);
     to.write(Record::Group { name: name.clone(), app, was_halted, lineage, format })?;
     fetch.read(&format!("copying {name}"), |part| Ok(to.write(Record::Part(part))?)).await?;
-    Ok(is_halted)
+    Ok((is_halted, view.id.epoch))
 }

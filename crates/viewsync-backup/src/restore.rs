@@ -119,7 +119,8 @@ impl Restore {
     /// Of the groups that may lack sales from before the backup.
     fn warn(&self, mixed: &[Name], doubtful: &[&Name]) -> anyhow::Result<()> {
         const REFILL: &str = "Refill all sales, from before the backup too, and send RESUME, as \
-                              `viewsync status` says. Or send its REFILL and then FLUSHDB, and restore";
+                              `viewsync status` says. Or send its REFILL and then FLUSHDB (other groups \
+                              refuse that, so it may say INDOUBT), and restore";
         let mut warnings = Vec::new();
         if !mixed.is_empty() {
             warnings.push(format!(

@@ -1,6 +1,6 @@
 //! Reading a group's `app` table.
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use viewsync::{Configuration, Fleet, GroupSpec};
 use viewsync_replica::GroupSettings;
 
@@ -15,7 +15,9 @@ pub fn misplaced(key: &str) -> String {
 /// What a fleet asks of one of its groups.
 pub fn wanted(fleet: &Fleet, group: &GroupSpec) -> anyhow::Result<GroupSettings> {
     let app = fleet.configuration(&group.name).expect("the group is this fleet's").app;
-    from_agreed(&app).with_context(|| format!("in [groups.{}.app]", group.name))
+    // The server fills that one in.
+    let unoffered = |error: anyhow::Error| anyhow!(format!("{error:#}").replace(", `share`", ""));
+    from_agreed(&app).map_err(unoffered).with_context(|| format!("in [groups.{}.app]", group.name))
 }
 
 /// What a group's members have agreed on.

@@ -60,7 +60,10 @@ impl Survey {
     /// with an older build could not hear of the epoch. Only a fleet that is seen to be new has no limit.
     fn format_limit(&self) -> Option<Format> {
         let groups = self.answers.values().flat_map(|it| &it.groups);
-        let in_use = groups.filter_map(|it| Some(it.configuration.as_ref()?.format)).max();
+        let notes = self.answers.values().flat_map(|it| it.notes.values());
+        let noted = notes.filter_map(|it| Some(it.legible()?.configuration.format));
+        let in_use =
+            groups.filter_map(|it| Some(it.configuration.as_ref()?.format)).chain(noted).max();
         let is_any_silent = !self.unreachable.is_empty() || !self.unlisted.is_empty();
         in_use.or(is_any_silent.then_some(Format::FIRST))
     }
