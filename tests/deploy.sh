@@ -29,22 +29,30 @@ mkdir "$work/stand-in"
 install /dev/stdin "$work/stand-in/kubectl" <<'END'
 #!/usr/bin/env bash
 case $* in
-    *metadata.generation*) mkdir "$RUN/asked" 2>/dev/null && echo 2,2,new,3,2,3 ;; # A second pass ends the rollout.
+    *metadata.generation*) echo >>"$RUN/passes" && (($(wc -l <"$RUN/passes") <= ${PASSES:-1})) && echo 2,2,new,3,2,3 ;;
+    *deletionTimestamp*) echo "${STOPPING:-}" ;;
+    *status.phase*) echo "${PHASE:-Running}" ;;
     "get pods"*) echo cache-0,uid ;;
     "get poddisruptionbudget"*) echo "$COVERED" ;;
-    "exec $DEAD "*) exit 1 ;;
+    "exec $DEAD "*) echo "${REFUSAL:-}" >&2 && exit 1 ;;
     create*) touch "$RUN/evicted" ;;
 esac
 END
 # evicts COVERED_PODS DEAD_POD
 evicts() {
     run=$(mktemp -d -p "$work")
-    RUN=$run COVERED=$1 DEAD=$2 PATH=$work/stand-in:$PATH KUBECONFIG=/dev/null deploy/rollout cache || true
+    RUN=$run COVERED=$1 DEAD=$2 PATH=$work/stand-in:$PATH KUBECONFIG=/dev/null deploy/rollout cache 2>"$work/said" || true
     [ -e "$run/evicted" ]
 }
 evicts 3 none || fail "it does not evict a healthy group's pod"
 ! evicts "" none || fail "it evicts with no budget"
 ! evicts 3 cache-2 || fail "it evicts beside a dead node"
+
+echo "== it does not wait for ever"
+PHASE=Pending evicts 3 cache-2 || fail "it replaces neither of two pods that cannot start"
+! REFUSAL=Forbidden evicts 3 cache-2 && grep -q Forbidden "$work/said" || fail "it hides that it may not exec"
+! PASSES=3 PATIENCE=2 evicts 3 cache-2 && grep -q "cache-2 does not answer" "$work/said" || fail "it does not give up"
+! PASSES=3 PATIENCE=2 STOPPING=now evicts 3 cache-2 && [ ! -s "$work/said" ] || fail "it gives up during a save"
 
 echo "== Kubernetes manifests, and the fleet files in them"
 # check_manifest FILE DIRECTORY

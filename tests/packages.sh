@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Every public crate can be packed, and the cache from the Debian package sells a seat once, outside the checkout.
-# needs: dpkg-dev iproute2 redis-tools util-linux
+# needs: dpkg-dev iproute2 redis-tools systemd util-linux
 # cores: 1
 set -euo pipefail
 
@@ -19,6 +19,11 @@ done
 # Neither an upgrade nor needrestart stops a server, but removal does.
 perl -e 'do "./etc/needrestart/conf.d/viewsync.conf"; %rule = %{$nrconf{override_rc}};
   for $unit (@ARGV) { grep { $unit =~ $_ && !$rule{$_} } keys %rule or die $unit }' viewsync{,-cache}.service
+# Nor does a shutdown that takes long.
+for target in reboot poweroff; do
+  loaded=$(SYSTEMD_UNIT_PATH=$PWD/usr/lib/systemd/system: SYSTEMD_LOG_LEVEL=debug systemd-analyze verify --man=no $target.target 2>&1)
+  [[ $loaded == *"$target.target.d/viewsync.conf"* && $loaded != *"Job Timeout: 30min"* ]]
+done
 dpkg-deb --control "$package" control
 mkdir stand-in && printf '#!/bin/sh\necho "$@"\n' | install /dev/stdin stand-in/systemctl
 unshare --map-root-user --mount bash -euc '

@@ -12,5 +12,5 @@
 | The cluster autoscaler kills a server ten minutes into its stop | Pods are marked as not safe to evict, so their nodes are not scaled down | `tests/deploy-rules.py` |
 | The alert of a loss needs a sample that is 15 minutes old | With no such sample, the loss counts as new | `deploy/alerts.test.yaml` |
 | A new Docker volume is root's | The image has `/var/lib/viewsync`, owned by its user | none: the image has not been built |
-
-systemd forces a reboot after 30 minutes. That is a setting of the whole machine, so the package leaves it alone, and the fault remains.
+| systemd forces a reboot after 30 minutes, though a server is saving | The package lifts that limit. It is the whole machine's, so any unit that never stops now holds a reboot up | `tests/packages.sh` |
+| `rollout` waited for ever if it might not `exec`, or if two pods could not start | It fails at a refusal, evicts a pod that has not started without asking the others, and gives up after ten minutes with no progress unless a pod is stopping | `tests/deploy.sh` |
