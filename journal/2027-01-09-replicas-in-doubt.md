@@ -14,6 +14,6 @@ The rule now asks for evidence. A doubt ends only when a right copy has a record
 
 A `PermissionError` with no `errno` needs no note, since only the application raises one.
 
-One gap remains, by reading. The same error with the same text at every member is taken to have struck at the same step, unless it is a `MemoryError`.
+At first, the same error with the same text at every member was taken to have struck at the same step. [Digests of the states](bugs/2027-01-09-w150-one-text-at-different-steps.md) were built for that after all.
 
 A second gap was left as too narrow to hit, and a model tester hit it at the first try (W95).

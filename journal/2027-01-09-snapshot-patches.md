@@ -19,4 +19,4 @@ One Python run on a busy machine gave these seconds, before and after. Go was no
 | 200,000 dataclasses | 0.46, 0.56 | 0.85, 0.97 |
 | 100,000 `StrEnum`s where `str` is annotated | 0.03, 0.02 | 0.06, 1.71 |
 
-The last snapshot grew from 1.3 to 5.8 MB. Sorting every set took the check of a million members from 0.39 to 3.3 s, so sets of plain strings or integers are compared with `==`.
+The last snapshot grew from 1.3 to 5.8 MB. Sorting every set took the check of a million members from 0.39 to 3.3 s, so sets of plain strings or integers were compared with `==`. [Sets are now treated as lists](bugs/2027-01-09-w151-a-sets-members-had-names.md), and none is sorted.

@@ -16,6 +16,7 @@ python() { tests/lib/private-network "$deps/venv/bin/python" "$@"; }
 
 if [ "$language" = python ]; then
   python tests/clients/test_values.py
+  PYTHONHASHSEED=1 python tests/clients/shapes.py 1000
   python tests/clients/test_python.py
   python tests/clients/sale.py 50 python python python
 else

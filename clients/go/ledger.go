@@ -21,7 +21,6 @@ const (
 	mostFailures = 1024
 	unreadable   = "it cannot read a command that another replica sent"
 	deliberate   = "apply itself raised"
-	stateLeft    = ", which left the state "
 )
 
 // With neither a command nor an epoch to resume, a message only takes a place in the order, for a read or a review.
@@ -194,14 +193,14 @@ func (l *ledger) failure(position uint64) string {
 func (l *ledger) noteOf(positions []uint64, halts bool) message {
 	note := message{Client: "note", Failed: map[uint64]string{}, Halts: halts}
 	for _, position := range positions {
-		note.Failed[position] = l.errorAt(position)
+		note.Failed[position] = l.failure(position)
 	}
 	return note
 }
 
 func (l *ledger) takeNote(note message) {
 	for position, failure := range note.Failed {
-		if l.Doubts[position] != "" && l.errorAt(position) == failure && !slices.Contains(l.Noted, position) {
+		if l.Doubts[position] != "" && l.failure(position) == failure && !slices.Contains(l.Noted, position) {
 			l.Noted = append(l.Noted, position)
 		} else if l.failure(position) == "" && l.forgotten() < position && position <= l.Commands {
 			l.Doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
@@ -218,11 +217,6 @@ func (l *ledger) forgotten() uint64 {
 		return 0
 	}
 	return slices.Min(slices.Collect(maps.Keys(l.Failures)))
-}
-
-func (l *ledger) errorAt(position uint64) string {
-	why, _, _ := strings.Cut(l.Doubts[position], stateLeft)
-	return digest(why)
 }
 
 func (l *ledger) forgetNote(position uint64) {

@@ -5,10 +5,13 @@ package viewsync
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 )
 
@@ -250,9 +253,22 @@ func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 	})
 	if failure != nil {
 		l.Doubts[l.Commands] = strings.ToValidUTF8(failure.Error(), "?")
+		// An index out of range follows from the data alone. Another panic can strike each member at another step.
+		if _, followsFromData := errors.AsType[runtime.Error](failure); !followsFromData {
+			l.Doubts[l.Commands] += ", which left the state " + fingerprint(&m.State)
+		}
 		return rejection(failure.Error())
 	}
 	return told
+}
+
+// If the state cannot be written, it is like no other.
+func fingerprint(root any) string {
+	plain, err := plainCopy(root)
+	if err != nil {
+		return rand.Text()
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256(plain.State))
 }
 
 func rejection(why string) *answer { return &answer{Error: cmp.Or(why, "an error")} }
@@ -260,7 +276,11 @@ func rejection(why string) *answer { return &answer{Error: cmp.Or(why, "an error
 // guarded turns a panic in the application's code into an error.
 func guarded(run func() error) (err error) {
 	defer func() {
-		if reason := recover(); reason != nil {
+		switch reason := recover().(type) {
+		case nil:
+		case runtime.Error:
+			err = fmt.Errorf("panic: %w", reason)
+		default:
 			err = fmt.Errorf("panic: %v", reason)
 		}
 	}()

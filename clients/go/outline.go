@@ -72,6 +72,8 @@ type span struct {
 	of          reflect.Type
 }
 
+func spanOf(v reflect.Value) span { return span{v.Pointer(), sizeBehind(v), v.Kind(), v.Type().Elem()} }
+
 // The level counts the pointers that lead to a value within its place.
 type holder struct {
 	at    *place
@@ -94,8 +96,9 @@ type outline struct {
 
 // outlineOf takes a pointer to the value.
 func outlineOf(root any) *outline {
-	o := &outline{spans: map[span][]holder{}}
-	o.add(reflect.ValueOf(root).Elem(), &place{}, 0, 0)
+	whole := reflect.ValueOf(root)
+	o := &outline{spans: map[span][]holder{spanOf(whole): nil}}
+	o.add(whole.Elem(), &place{}, 0, 0)
 	var end uintptr
 	links := 0
 	for _, memory := range slices.SortedFunc(maps.Keys(o.spans), func(a, b span) int { return cmp.Compare(a.start, b.start) }) {
@@ -173,9 +176,8 @@ func (o *outline) add(v reflect.Value, at *place, level, depth int) {
 
 // note takes in what a value holds apart from its parts.
 func (o *outline) note(v reflect.Value, at *place, level int) {
-	if size := sizeBehind(v); size > 0 {
-		memory := span{v.Pointer(), size, v.Kind(), v.Type().Elem()}
-		own := holder{at: at, level: level}
+	if sizeBehind(v) > 0 {
+		memory, own := spanOf(v), holder{at: at, level: level}
 		if v.Kind() == reflect.Slice {
 			own.room = v.Cap() - v.Len()
 		}

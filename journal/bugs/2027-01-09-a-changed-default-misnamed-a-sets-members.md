@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/clients/python-a-changed-default-misnames-the-members-of-a-set`: its four ways failed before the fix. `tests/clients/test_values.py` has the failed attempt's case.
 
 **Cost.** Names are longer. If the common fields pick out no member or several, a patch that does more than join frozen copies still refuses the snapshot.
+
+**Replaced.** [Members no longer have names](2027-01-09-w151-a-sets-members-had-names.md).

@@ -9,3 +9,5 @@
 **Test.** `tests/cache-libraries/node/once.mjs` runs versions 5 and 6. The bug's script passed on a sentence, and now uses the manual's settings.
 
 **Cost.** The error takes two seconds.
+
+**No cure is known** without that setting, and `tests/bugs/clients/ioredis-5-hangs-without-a-timeout` shows it. At a close, the library moves its open commands to a queue that no reply is matched with. Once it is ready again, it discards that queue. A server could fail them only by refusing the new connection, which it cannot tell from any other.

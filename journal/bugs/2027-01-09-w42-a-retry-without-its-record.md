@@ -9,3 +9,5 @@
 **Test.** `test_a_call_in_doubt_is_not_sent_again_after_a_loss` failed with the old client. `test_a_call_is_not_sent_again_once_its_record_could_be_displaced` and its Go twin test the bound.
 
 **Cost.** Some calls that would have run once get `InDoubt`.
+
+**The script was replaced.** `known-a11-a-displaced-record-applies-a-command-twice` ran 18 servers through 2,064 view changes, and timed its fault by sleeps, so a crowded machine could not play it. It now sends the other clients' messages through a sidecar, and waits for the command to arrive. It also demands `InDoubt`. It and `known-a14`, which shares the fault, still show their bugs with the client of 0.2.0.

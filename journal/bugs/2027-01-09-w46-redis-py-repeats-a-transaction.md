@@ -9,3 +9,13 @@
 **Test.** `tests/cache-libraries.sh` runs every row against a hung and a killed owner. The bug's script passed on a sentence in the manual, and now runs the manual's recipe. Without the receipt, `once.py` counts twice.
 
 **Cost.** A key for each transaction. A program that keeps the old pattern can still charge twice, as on Redis.
+
+## No server can cure it
+
+`tests/bugs/clients/a-repeated-transaction-looks-like-a-second-one` runs two programs against a healthy server. One charges once, and its connection breaks after the server has sent the answer. The other charges twice, on two connections. The server gets the same bytes on the same connections from both, so whatever stops the first also refuses a right program.
+
+| Idea, tried on paper | Why not |
+| --- | --- |
+| A new owner refuses one `WATCH` of keys that its predecessor may not have confirmed. | Another buyer's `WATCH` uses that refusal up. |
+| It refuses all of them for a time. | The client chooses its timeout, so no time is enough. Neither idea helps where no owner fails, as above. |
+| Refuse `WATCH` to a client that calls itself redis-py. | That ends every right program too, the recipe included. |

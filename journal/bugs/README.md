@@ -357,3 +357,10 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [A shared Go slice gained room in a snapshot](2027-01-09-w97-a-slice-gained-room.md)
 - [A snapshot moved a time to its reader's zone](2027-01-09-w98-a-time-moved-to-the-readers-zone.md)
 - [A whole number as a float key lost the state at a stop](2027-01-09-w99-a-whole-number-as-a-float-key.md)
+- [Replicas that failed with one text at different steps differed](2027-01-09-w150-one-text-at-different-steps.md)
+- [A snapshot treated a set's members apart from all else](2027-01-09-w151-a-sets-members-had-names.md)
+- [A float in an `int` field lost the state at a stop](2027-01-09-w152-a-float-in-an-int-field.md)
+- [A frozen record's `cached_property` was lost](2027-01-09-w153-a-frozen-records-cached-property.md)
+- [A Go pointer to a field of the state became a pointer to a copy](2027-01-09-w154-a-pointer-into-the-state.md)
+- [An `OrderedDict` gave no snapshot after `move_to_end`](2027-01-09-h150-a-reordered-dict.md)
+- [A replica took 30 s to notice that its sidecar's machine had rebooted](2027-01-09-h151-a-rebooted-sidecar.md)

@@ -114,6 +114,40 @@ class Values(unittest.TestCase):
         fares = {(Fare(), london), (Fare(0.5), datetime(2027, 3, 2, tzinfo=UTC))}
         self.assertCountEqual(map(repr, copy(set[tuple[Fare, datetime]], fares)), map(repr, fares))
 
+    def test_a_sets_members_are_taken_as_they_were_at_the_snapshot(self):
+        @dataclass(eq=False)
+        class Show:
+            left: float
+
+        donor, joiner = (machine(tuple[set[Show], list[Show]], (set(), [])) for _ in range(2))
+        shows = [Show(0.0), Show(0.0), Show(math.inf)]
+        donor.state = {*shows, Show(0.0)}, shows
+        checked = donor.capture()
+        shows[0].left += 1
+        joiner.restore(checked())
+        self.assertEqual([it.left for it in joiner.state[1]], [0, 0, math.inf])
+        self.assertEqual([it.left for it in joiner.state[0].difference(joiner.state[1])], [0])
+
+    def test_a_later_program_gets_no_stand_in_for_what_it_cannot_read(self):
+        donor = machine(tuple[int, str], (0, ""))
+        donor.state = 2.5, "ann"
+        self.assertRaises(msgspec.ValidationError, machine(tuple[int, int], (0, 0)).restore, donor.snapshot())
+        (mended := machine(tuple[float, str], (0, ""))).restore(donor.snapshot())
+        self.assertEqual(mended.state, donor.state)
+
+    def test_equal_states_have_one_fingerprint(self):
+        def after_a_failure(state):
+            def apply(rows: dict[int, set[frozenset[int]]], command: int) -> None:
+                rows.update(state)
+                raise OSError
+
+            deliver(failing := Machine({}, apply), b"1")
+            return failing.ledger.failure(1)
+
+        first = after_a_failure({1: {frozenset([0, 8])}, 2: set()})
+        self.assertEqual(first, after_a_failure({2: set(), 1: {frozenset([8, 0])}}))
+        self.assertNotEqual(first, after_a_failure({1: {frozenset([0, 9])}, 2: set()}))
+
     def test_nan_and_infinity_come_back(self):
         seats = {"A1": Seat(price=math.inf), "A2": Seat(price=math.nan), "A3": Seat(price=1.5)}
         self.assertEqual(repr(copy(dict[str, Seat], seats)), repr(seats))
@@ -126,6 +160,7 @@ class Values(unittest.TestCase):
             (dict[str, str], {"A1": Status.SOLD, Status.SOLD: "sold"}),
             (set[str], {Status.SOLD}),
             (set[tuple[float, frozenset[str]]], {(0, frozenset({Status.SOLD}))}),
+            (tuple[int, int | None, str, datetime, Status, list[float]], (2.5, True, None, None, "held", [None, math.inf])),
             (dict[float, int], {0: 1, 0.5: 2}),
             (list[Sequence[int]], [(1, 2), [3], ()]),
             (list[Set[int]], [frozenset({1}), {2}]),

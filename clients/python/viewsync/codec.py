@@ -2,58 +2,75 @@
 
 import dis
 import re
-from collections.abc import Iterator
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, get_origin
 
 from msgspec import Raw, ValidationError, json
 from msgspec import inspect as kinds
 
-RECORDS = kinds.DataclassType, kinds.StructType, kinds.TypedDictType, kinds.NamedTupleType
+from .schema import CLASSES, RECORDS, Schema
+from .sets import Orders, sets_in
+
 NOT_KEYS = *RECORDS, kinds.CollectionType, kinds.TupleType, kinds.BoolType, kinds.NoneType, kinds.UnionType
 NANOSECONDS = re.compile(rb":\d\d\.\d{6}0{0,2}[1-9]")
 UNTYPED = json.Decoder(float_hook=Raw)
+SORTED = json.Encoder(order="sorted")
+STAND_INS = None, 0, "", False, "1970-01-01T00:00:00Z", "1970-01-01", "00:00:00", "P0D", "0" * 32
+
+Fitted = Callable[[Any, kinds.Type], Any]
 
 
 class Codec:
     def __init__(self, annotation: Any, *, is_state: bool = False) -> None:
-        self._kind = kinds.type_info(annotation)
-        parts = list(_parts(self._kind, set()))
-        for part in parts if is_state else ():
+        self._schema = Schema(annotation)
+        for part in self._schema.parts if is_state else ():
             _check_part_of_state(part)
-        self._has_times = any(isinstance(part, kinds.DateTimeType) for part in parts)
+        self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
         self.decode_own = json.Decoder(annotation).decode
 
-    def decode(self, data: bytes | Raw, *, lacks_numbers: bool = False) -> Any:
-        """Reads what a replica in either language wrote. With `lacks_numbers`, null can stand for a float."""
-        try:
+    def decode(self, data: bytes | Raw) -> Any:
+        """Reads what a replica in either language wrote."""
+        return self._decode(data, lambda scalar, _: scalar)[0]
+
+    def decode_for_patch(self, data: Raw, *, lacks_numbers: bool, most_misfits: float) -> tuple[Any, Orders, int]:
+        """Puts in stand-ins for what a patch is to restore: numbers that JSON lacks, and scalars that are not of their
+        annotated types, which it counts."""
+        misfits = 0
+
+        def fitted(scalar: Any, kind: kinds.Type) -> Any:
+            nonlocal misfits
+            if self._fits(scalar, kind):
+                return scalar
+            if scalar is None and lacks_numbers and self._fits(0.0, kind):
+                return 0.0
+            misfits += 1
+            choices = kind.values if isinstance(kind, kinds.LiteralType) else list(kind.cls) if isinstance(kind, kinds.EnumType) else STAND_INS
+            return next((it for it in choices if misfits <= most_misfits and self._fits(it, kind)), scalar)
+
+        value, adapted = self._decode(data, fitted)
+        written = UNTYPED.decode(adapted) if self._schema.holders_of_sets else None
+        return value, Orders(sets_in(value, written, self._schema.whole, self._schema)), misfits
+
+    def canonical(self, value: Any) -> bytes:
+        """JSON that is the same in every process, whatever the order of the value's sets and dicts."""
+        written = UNTYPED.decode(json.encode(value))
+        for _, members, _ in sets_in(value, written, self._schema.whole, self._schema):
+            members.sort(key=SORTED.encode)
+        return SORTED.encode(written)
+
+    def _fits(self, scalar: Any, kind: kinds.Type) -> bool:
+        with suppress(ValidationError):
+            return type(scalar) is CLASSES.get(type(kind)) or bool(self._schema.read_each([scalar], kind))
+        return False
+
+    def _decode(self, data: bytes | Raw, fitted: Fitted) -> tuple[Any, bytes | Raw]:
+        with suppress(ValidationError):
             if not (self._has_times and NANOSECONDS.search(memoryview(data))):
-                return self.decode_own(data)
-        except ValidationError:
-            pass
-        return self.decode_own(json.encode(_adapted(UNTYPED.decode(data), self._kind, lacks_numbers)))
-
-
-def _parts(kind: kinds.Type, seen: set[int]) -> Iterator[kinds.Type]:
-    if id(kind) in seen:
-        return
-    seen.add(id(kind))
-    yield kind
-    inner: tuple[kinds.Type, ...] = ()
-    if isinstance(kind, RECORDS):
-        inner = tuple(field.type for field in kind.fields)
-    elif isinstance(kind, kinds.DictType):
-        inner = kind.key_type, kind.value_type
-    elif isinstance(kind, kinds.CollectionType):
-        inner = (kind.item_type,)
-    elif isinstance(kind, kinds.TupleType):
-        inner = kind.item_types
-    elif isinstance(kind, kinds.UnionType):
-        inner = kind.types
-    elif isinstance(kind, kinds.Metadata):
-        inner = (kind.type,)
-    for part in inner:
-        yield from _parts(part, seen)
+                return self.decode_own(data), data
+        adapted = json.encode(_adapted(UNTYPED.decode(data), self._schema.whole, fitted))
+        return self.decode_own(adapted), adapted
 
 
 def _check_part_of_state(kind: kinds.Type) -> None:
@@ -73,19 +90,22 @@ def _check_part_of_state(kind: kinds.Type) -> None:
                     )
 
 
-def _adapted(value: Any, kind: kinds.Type, lacks_numbers: bool) -> Any:
+def _adapted(value: Any, kind: kinds.Type, fitted: Fitted) -> Any:
+    value = _from_go(value, kind, fitted)
+    return value if isinstance(value, (list, dict)) else fitted(value, kind)
+
+
+def _from_go(value: Any, kind: kinds.Type, fitted: Fitted) -> Any:
     """Go writes null for an unset slice or map, and its times are finer than Python's."""
-    within = partial(_adapted, lacks_numbers=lacks_numbers)
+    within = partial(_adapted, fitted=fitted)
     match value, kind:
         case _, kinds.Metadata():
-            return within(value, kind.type)
+            return _from_go(value, kind.type, fitted)
         case _, kinds.UnionType() if value is not None or not kind.includes_none:
             for choice in kind.types:
-                value = within(value, choice)
+                value = _from_go(value, choice, fitted)
         case None, kinds.CollectionType():
             return []
-        case None, kinds.FloatType() if lacks_numbers:
-            return 0.0
         case None, kinds.DictType():
             return {}
         case None, kinds.BytesType() | kinds.ByteArrayType():
@@ -98,6 +118,9 @@ def _adapted(value: Any, kind: kinds.Type, lacks_numbers: bool) -> Any:
             return list(map(within, value, kind.item_types))
         case list(), kinds.NamedTupleType() if len(value) <= len(kind.fields):
             return list(map(within, value, (field.type for field in kind.fields)))
+        case list(), kinds.StructType(array_like=True) if kind.tag is None or value[:1] == [kind.tag]:
+            types = [kinds.AnyType()] * (kind.tag is not None) + [field.type for field in kind.fields]
+            return list(map(within, value, types)) + value[len(types) :]
         case dict(), kinds.DictType():
             return {key: within(item, kind.value_type) for key, item in value.items()}
         case dict(), kinds.StructType() if kind.tag_field and value.get(kind.tag_field, kind.tag) != kind.tag:

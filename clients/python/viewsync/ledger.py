@@ -13,7 +13,6 @@ MOST_SESSIONS = 1024
 MOST_FAILURES = 1024
 UNREADABLE = "it cannot read a command that another replica sent"
 DELIBERATE = "apply itself raised"
-STATE_LEFT = ", which left the state "
 ADDRESS = re.compile("0x[0-9a-f]{6,}")
 NOTHING = Raw()
 
@@ -128,20 +127,17 @@ class Ledger(Struct):
         return _digest(self.doubts[position]) if position in self.doubts else self.failures.get(position)
 
     def note_of(self, positions: list[int], *, halts: bool) -> Message:
-        return Message("note", 0, 0, failed={at: self._error(at) for at in positions}, halts=halts)
+        return Message("note", 0, 0, failed={at: _digest(self.doubts[at]) for at in positions}, halts=halts)
 
     def take_note(self, message: Message) -> None:
         forgotten = min(self.failures) if len(self.failures) == MOST_FAILURES else 0
         for position, error in message.failed.items():
-            if position in self.doubts and self._error(position) == error:
+            if position in self.doubts and self.failure(position) == error:
                 self.noted.add(position)
             elif forgotten < position <= self.commands and not self.failure(position):
                 self.doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
         if message.halts:
             self._halt()
-
-    def _error(self, position: int) -> str:
-        return _digest(self.doubts[position].partition(STATE_LEFT)[0])
 
     def distrust(self, why: str) -> None:
         self.doubts[self.commands] = f"a snapshot changed the state: {why} {self.doubts.get(self.commands, '')}".strip()

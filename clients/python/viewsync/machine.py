@@ -2,17 +2,18 @@
 
 import inspect
 import logging
+import math
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
-from typing import Generic, TypeVar, get_type_hints
+from typing import Generic, TypeVar, cast, get_type_hints
 
 from msgspec import DecodeError, Raw, Struct, json, structs
 
 from .codec import Codec
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
-from .ledger import DELIBERATE, STATE_LEFT, UNREADABLE, Answer, Ledger, Message
+from .ledger import DELIBERATE, UNREADABLE, Answer, Ledger, Message
 from .outline import Outline
 from .patch import Patch, SharedSliceError, patched
 
@@ -123,9 +124,10 @@ class Machine(Generic[State, Command, Result]):
         ledger = Raw(json.encode(structs.replace(self.ledger, format=written)))
 
         def checked() -> bytes:
-            copy = self._states.decode(state, lacks_numbers=bool(live.numbers))
-            if patch := live.patch_for(copy):
-                live.check_copy(Outline("state", patched(copy, patch, {})))
+            copy, orders, misfits = self._states.decode_for_patch(state, lacks_numbers=bool(live.numbers), most_misfits=math.inf)
+            if patch := live.patch_for(copy, orders):
+                live.check_copy(patched(copy, patch, orders, {}), orders)
+                patch.misfits = misfits
             return json.encode(Snapshot(ledger, state, patch))
 
         return checked
@@ -156,8 +158,10 @@ class Machine(Generic[State, Command, Result]):
         self.repair_seen, self.source = self.repair_seen or ledger.repair, Source(data)
 
     def _read_state(self, data: Raw, patch: Patch | None) -> State:
-        state: State = patched(self._states.decode(data, lacks_numbers=bool(patch)), patch, {})
-        return state
+        if not patch:
+            return cast(State, self._states.decode(data))
+        copy, orders, _ = self._states.decode_for_patch(data, lacks_numbers=True, most_misfits=patch.misfits)
+        return cast(State, patched(copy, patch, orders, {}))
 
     def enter(self, epoch: str, origin: str, *, has_lost_a_member: bool = False) -> None:
         if has_lost_a_member or not self.is_in_view:
@@ -207,20 +211,17 @@ class Machine(Generic[State, Command, Result]):
             stage = "the command was applied, but JSON cannot carry its result: "
             return Answer(encode("result", result))
         except BaseException as error:
-            if isinstance(error, MemoryError):  # which can strike each member at another step
-                ledger.doubts[ledger.commands] = describe(error) + STATE_LEFT + fingerprint(self.state)
-            elif isinstance(error, PermissionError) and error.errno is None:  # which the system would have set
+            if isinstance(error, PermissionError) and error.errno is None:  # which the system would have set
                 ledger.doubts[ledger.commands] = f"{DELIBERATE} {describe(error)}"
-            elif isinstance(error, MAY_BE_LOCAL):
-                ledger.doubts[ledger.commands] = describe(error)
+            elif isinstance(error, MAY_BE_LOCAL):  # which can strike each member at another step
+                ledger.doubts[ledger.commands] = f"{describe(error)}, which left the state {self._fingerprint()}"
             return Answer(error=stage + describe(error))
 
-
-def fingerprint(state: object) -> str:
-    """If the state cannot be written, it is like no other."""
-    with suppress(Exception):
-        return sha256(json.encode(state, order="deterministic")).hexdigest()[:16]
-    return secrets.token_hex(8)
+    def _fingerprint(self) -> str:
+        """If the state cannot be written, it is like no other."""
+        with suppress(Exception):
+            return sha256(self._states.canonical(self.state)).hexdigest()[:16]
+        return secrets.token_hex(8)
 
 
 def encode(name: str, value: object) -> Raw:

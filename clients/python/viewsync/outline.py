@@ -6,18 +6,19 @@ in C, since the member waits meanwhile.
 
 import math
 from bisect import bisect
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import fields, is_dataclass
 from datetime import datetime, time
 from decimal import Decimal
 from functools import cache, cached_property
 from itertools import accumulate, chain, compress, count, repeat
-from operator import is_, is_not, methodcaller
+from operator import is_, is_not
 from typing import Any
 from zoneinfo import ZoneInfo
 
-from .patch import CONTAINERS, SCALARS, Patch, SharedSlice, describe_scalar, key_text, member_text, offset_name, patched, renamed_fields
+from .patch import CONTAINERS, SCALARS, Patch, SharedSlice, describe_scalar, is_cached, key_text, offset_name, patched, renamed_fields
+from .sets import Orders
 
 # A column, and a row in it.
 Cell = tuple[str, int]
@@ -28,19 +29,17 @@ Locate = Callable[[Patch, int], Patch]
 class Outline:
     """The value must have no cycle."""
 
-    def __init__(self, name: str, value: Any) -> None:
+    def __init__(self, name: str, value: Any, copy_of: tuple["Outline", Orders] | None = None) -> None:
+        self._name, self._copy_of = name, copy_of
         self._shapes: dict[str, list[Any]] = {}
         self._scalars: dict[str, list[Any]] = {}
         self._objects: dict[str, list[Any]] = {}
         self._cached: list[Cell] = []  # the `cached_property`s that have been filled
         self._locate: dict[str, Locate] = {}
         self._sets: dict[str, list[Any]] = {}
+        self._reordered: dict[Cell, list[int]] = {}
         self.numbers: list[tuple[Cell, float]] = []  # NaN and the infinities
-        self._pending: list[tuple[str, list[Any], Locate]] = []
-        self._add_all(name, [value], lambda whole, _: whole)
-
-    def _add_all(self, path: str, values: list[Any], locate: Locate) -> None:
-        self._pending.append((path, values, locate))
+        self._pending: list[tuple[str, list[Any], Locate]] = [(name, [value], lambda whole, _: whole)]
         while self._pending:
             self._add(*self._pending.pop())
 
@@ -53,7 +52,7 @@ class Outline:
             for sort in sorts:
                 rows = list(compress(count(), map(is_, self._shapes[path], repeat(sort))))
                 column = list(map(values.__getitem__, rows))
-                self._pending.append((f"{path}<{sort.__module__}.{sort.__qualname__}>", column, _among(locate, rows)))
+                self._pending.append((f"{path}<{sort.__qualname__} {id(sort):x}>", column, _among(locate, rows)))
         elif sorts == {object}:
             self._shapes[path], self._scalars[path] = [object, len(values)], values
             if float in classes:
@@ -66,25 +65,31 @@ class Outline:
         self._shapes[path], self._objects[path] = [sort], values
         if issubclass(sort, (bytearray, memoryview)):
             self._shapes[path] += map(bytes, values)
-        elif issubclass(sort, (set, frozenset)):
-            self._sets[path] = [it.copy() for it in values]
         elif issubclass(sort, dict):
-            starts, keys = self._measure(path, values), list(chain.from_iterable(values))
-            items = list(chain.from_iterable(map(methodcaller("values"), values)))
+            starts, keys = self._measure(path, values), list(chain.from_iterable(map(dict.keys, values)))
+            items = list(chain.from_iterable(map(dict.values, values)))
+            for row in compress(count(), map(isinstance, values, repeat(OrderedDict))):
+                if list(ranks := dict(zip(dict.keys(values[row]), count()))) != list(values[row]):
+                    self._reordered[path, row] = [ranks[key] for key in values[row]]
             self._pending.append((f"{path}.keys()", keys, _within(locate, starts, "keys", lambda row: key_text(keys[row]))))
             self._pending.append((f"{path}[]", items, _within(locate, starts, "parts", lambda row: key_text(keys[row]))))
-        elif issubclass(sort, (list, tuple)):
+        elif issubclass(sort, (list, tuple, set, frozenset)):
+            values = self._in_order(path, values) if issubclass(sort, (set, frozenset)) else values
             items = list(chain.from_iterable(values))
             self._pending.append((f"{path}[]", items, _within(locate, self._measure(path, values), "parts")))
-        else:
+        elif is_dataclass(sort) or hasattr(sort, "__struct_fields__") or hasattr(sort, "__attrs_attrs__"):
             steps = renamed_fields(sort)
             for name in _attributes(sort, values):
-                if isinstance(getattr(sort, name, None), cached_property):
-                    column = [vars(it).get(name) for it in values]
-                    self._cached += ((f"{path}.{name}", row) for row, it in enumerate(values) if name in vars(it))
-                else:
+                if not is_cached(sort, name):
                     column = list(map(getattr, values, repeat(name), repeat(None)))
-                self._pending.append((f"{path}.{name}", column, _field(locate, steps.get(name, name))))
+                    self._pending.append((f"{path}.{name}", column, _field(locate, steps.get(name, name))))
+                elif "()" not in path:  # One may lead back to its own record.
+                    self._cached += ((f"{path}.{name}()", row) for row, it in enumerate(values) if name in vars(it))
+                    self._pending.append((f"{path}.{name}()", [vars(it).get(name) for it in values], _field(locate, name)))
+        elif issubclass(sort, Hashable):
+            self._shapes[path] += self._objects.pop(path)
+        else:
+            raise ValueError(f"JSON would lose the {sort.__name__} in {path}")
 
     def _measure(self, path: str, containers: list[Any]) -> list[int]:
         """The row at which each container's items start."""
@@ -92,24 +97,13 @@ class Outline:
         self._shapes[path].append(starts)
         return starts
 
-    def _open_sets(self, copy: "Outline") -> None:
-        """Sorting a set is slow, so it waits until the member has gone on, and is left out where `==` says all."""
-        seen: set[str] = set()
-        while paths := self._sets.keys() & copy._sets.keys() - seen:
-            seen |= paths
-            for path in paths:
-                ours, theirs = self._sets[path], copy._sets[path]
-                if set(map(type, chain(*ours, *theirs))) not in ({str}, {int}) or ours != theirs:
-                    self._add_members(path)
-                    copy._add_members(path)
-
-    def _add_members(self, path: str) -> None:
-        if f"{path}[]" in self._locate:
-            return
-        sets = self._sets[path]
-        members = [member for it in sets for member in sorted(it, key=member_text)]
-        locate = _within(self._locate[path], self._measure(path, sets), "members", lambda row: member_text(members[row]))
-        self._add_all(f"{path}[]", members, locate)
+    def _in_order(self, path: str, sets: list[Any]) -> list[Any]:
+        """A live set has the order of its JSON, and so has a copy's. One that JSON lacks is put in the live order."""
+        if not self._copy_of:
+            self._sets[path] = list(map(tuple, sets))
+            return self._sets[path]
+        live, orders = self._copy_of
+        return [orders.of(it) or _arranged(it, model) for it, model in zip(sets, live._sets.get(path, ()), strict=False)]
 
     @cached_property
     def _links(self) -> list[list[Cell]]:
@@ -129,32 +123,34 @@ class Outline:
             describe_scalar(self._locate[path](whole, row), number, None)
         return whole if self.numbers else None
 
-    def patch_for(self, decoded: Any) -> Patch | None:
+    def patch_for(self, decoded: Any, orders: Orders) -> Patch | None:
         """What a copy that has been through JSON lacks. It names keys as the copy has them, where 0 may be 0.0."""
         whole = Patch()
         for path, row in self._cached:
             self._locate[path](whole, row)
-        copy = Outline(next(iter(self._shapes)), patched(decoded, whole, {}))
+        copy = Outline(self._name, patched(decoded, whole, orders, {}), (self, orders))
         for path, row in self._changes(copy):
             describe_scalar(copy._locate[path](whole, row), self._scalars[path][row], copy._scalars[path][row])
         for path, containers in self._objects.items():
             for row in compress(count(), map(is_not, map(type, containers), map(type, copy._objects[path]))):
                 if type(containers[row]) in CONTAINERS:
                     copy._locate[path](whole, row).container = type(containers[row]).__name__
+        for (path, row), order in self._reordered.items():
+            copy._locate[path](whole, row).order = order
         for number, link in enumerate(self._links, 1):
             for path, row in link:
                 patch, cls = copy._locate[path](whole, row), self._objects[path][row].__class__
                 patch.links, patch.frozen, patch.slice = [number], _is_frozen(cls), cls is SharedSlice
         return None if whole == Patch() and not copy._links else whole
 
-    def check_copy(self, copy: "Outline") -> None:
+    def check_copy(self, restored: Any, orders: Orders) -> None:
+        copy = Outline(self._name, restored, (self, orders))
         for path, _ in self._changes(copy):
             raise ValueError(f"JSON would change {path}: look for a time whose zone is no ZoneInfo or timezone")
-        if self._links != copy._links:
-            raise ValueError("JSON would change which objects are in several places")
+        if (self._links, self._reordered) != (copy._links, copy._reordered):
+            raise ValueError("JSON would change which objects are in several places, or their order")
 
     def _changes(self, copy: "Outline") -> Iterator[Cell]:
-        self._open_sets(copy)
         for path in chain(self._shapes, copy._shapes.keys() - self._shapes.keys()):
             if self._shapes.get(path) != copy._shapes.get(path):
                 raise ValueError(f"JSON would change {path}: look for a value that is not of its annotated type")
@@ -162,6 +158,11 @@ class Outline:
             theirs, classes = copy._scalars[path], list(map(type, ours))
             if {datetime, time, Decimal}.intersection(classes) or classes != list(map(type, theirs)) or ours != theirs:
                 yield from ((path, row) for row, it in enumerate(ours) if _exactly(it) != _exactly(theirs[row]))
+
+
+def _arranged(members: Any, model: tuple[Any, ...]) -> list[Any]:
+    ranks = dict(zip(model, count()))
+    return sorted(members, key=lambda it: ranks.get(it, 0))
 
 
 def _among(locate: Locate, rows: list[int]) -> Locate:
@@ -208,4 +209,4 @@ def _attributes(cls: type, values: list[Any]) -> list[str]:
         names.update(field.name for field in fields(cls))
     if hasattr(values[0], "__dict__"):
         names.update(chain.from_iterable(map(vars, values)))
-    return [name for name in names if not (_is_frozen(cls) and isinstance(getattr(cls, name, None), cached_property))]
+    return sorted(names)

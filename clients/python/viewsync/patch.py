@@ -1,22 +1,22 @@
 """What JSON loses of a value, and how to put it back. The Go client reads and writes the same patches."""
 
 import math
-from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Hashable, Iterator
-from dataclasses import fields, is_dataclass
+from collections import Counter, OrderedDict
+from collections.abc import Iterator
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from enum import Enum
-from functools import cache
+from functools import cache, cached_property
 from typing import Any, NoReturn
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
-from msgspec import UNSET, Raw, Struct, json, structs
+from msgspec import Raw, Struct, json
+
+from .sets import Orders
 
 SCALARS = str, int, float, bytes, type(None), Enum, Decimal, UUID, date, time, timedelta, Raw
 GO_LOCAL_ZONE = "Local"
-UNORDERED = "*"  # marks a set within the name of a member
 
 # Containers that JSON does not tell apart, each with the plainest of its sort.
 CONTAINERS: dict[type, type] = {list: list, tuple: list, set: set, frozenset: set, dict: dict, OrderedDict: dict, Counter: dict}
@@ -25,7 +25,6 @@ CONTAINERS: dict[type, type] = {list: list, tuple: list, set: set, frozenset: se
 class Patch(Struct, omit_defaults=True):
     parts: dict[str, "Patch"] = {}  # by field, key or index, as JSON has it
     keys: dict[str, "Patch"] = {}  # for the keys themselves
-    members: dict[str, "Patch"] = {}  # of a set, by `member_text`
     links: list[int] = []  # places with the same number hold one object; Go has one for each level of pointer, or 0
     frozen: bool = False  # that object cannot change, so Go need not share it
     slice: bool = False  # that object is a Go slice
@@ -35,7 +34,9 @@ class Patch(Struct, omit_defaults=True):
     fold: int = 0
     python: tuple[str, str, str] | None = None  # a scalar's module, class and JSON, if its annotation gives another
     container: str = ""  # the same for a container
+    order: list[int] = []  # an `OrderedDict`'s keys by their positions in JSON, which overlooks `move_to_end`
     text: bytes = b""  # a Go string that is not UTF-8
+    misfits: int = 0  # at the root: how many scalars are not of their annotated types
 
 
 class SharedSliceError(Exception):
@@ -76,16 +77,20 @@ def offset_name(moment: datetime | time) -> str:
     return str(zone) if is_named else ""
 
 
-def patched(value: Any, patch: Patch | None, shared: dict[tuple[int, type], Any]) -> Any:
+def patched(value: Any, patch: Patch | None, orders: Orders, shared: dict[tuple[int, type], Any]) -> Any:
     """Changes the value in place where it can. `shared` gathers the objects that are in several places."""
     if patch is None:
         return value
     if patch.text:
         raise ValueError(f"Python cannot hold the Go string {patch.text[:40]!r}, which is not UTF-8")
-    if patch.parts or patch.keys or patch.members:
-        value = _with_parts(value, patch, shared)
+    if patch.parts or patch.keys:
+        value = _with_parts(value, patch, orders, shared)
     if patch.container:
-        value = {cls.__name__: cls for cls in CONTAINERS}[patch.container](value)
+        container, members = {cls.__name__: cls for cls in CONTAINERS}[patch.container], orders.of(value)
+        value = orders.make(container, members) if members else container(value)
+    if patch.order:
+        for key in map(list(value).__getitem__, patch.order):
+            value.move_to_end(key)
     if patch.python:
         module, name, text = patch.python
         value = json.decode(text, type=_scalar_class(module, name))
@@ -100,28 +105,29 @@ def patched(value: Any, patch: Patch | None, shared: dict[tuple[int, type], Any]
     return value
 
 
-def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -> Any:
+def _with_parts(value: Any, patch: Patch, orders: Orders, shared: dict[tuple[int, type], Any]) -> Any:
     def each(items: Any, steps: list[str], patches: dict[str, Patch]) -> list[Any]:
         if missing := patches.keys() - steps:
             raise ValueError(f"a snapshot describes a part {min(missing)!r}, which its {type(value).__name__} lacks")
-        return [patched(item, patches.get(step), shared) for item, step in zip(items, steps, strict=True)]
+        return [patched(item, patches.get(step), orders, shared) for item, step in zip(items, steps, strict=True)]
 
     if isinstance(value, dict):
         steps = list(map(key_text, value))
         return dict(zip(each(value, steps, patch.keys), each(value.values(), steps, patch.parts), strict=True))
-    if isinstance(value, (set, frozenset)) and not patch.parts:
-        steps = list(map(member_text, value))
-        return type(value)(each(value, steps, _by_present_name(patch.members, set(steps))))
+    if isinstance(value, (set, frozenset)):
+        if (members := orders.of(value)) is None:  # A set that JSON lacks stays as the program has made it.
+            return value
+        return orders.make(type(value), each(members, list(map(str, range(len(members)))), patch.parts))
     if isinstance(value, (list, tuple)):
         make = getattr(value, "_make", type(value))
         return make(each(value, list(map(str, range(len(value)))), patch.parts))
-    if isinstance(value, (*SCALARS, set, frozenset)):
+    if isinstance(value, SCALARS):
         raise ValueError(f"a snapshot describes the parts of what is a {type(value).__name__} here")
     names = {step: name for name, step in renamed_fields(value.__class__).items()}
-    for step, inner in patch.parts.items():
+    for step, inner in sorted(patch.parts.items(), key=lambda it: is_cached(type(value), it[0])):
         # A later program may have dropped the field. This also fills a `cached_property`.
         if hasattr(value, name := names.get(step, step)):
-            part = patched(getattr(value, name), inner, shared)
+            part = patched(getattr(value, name), inner, orders, shared)
             if isinstance(value, Struct):
                 getattr(type(value), name).__set__(value, part)
             else:
@@ -129,69 +135,12 @@ def _with_parts(value: Any, patch: Patch, shared: dict[tuple[int, type], Any]) -
     return value
 
 
-def _by_present_name(patches: dict[str, Patch], present: set[str]) -> dict[str, Patch]:
-    """Another program's records may have other fields, and so other names. Those that both know say which member is meant."""
-    lost = {name: json.decode(name) for name in patches if name not in present}
-    if not lost:
-        return patches
-    unclaimed = {name: json.decode(name) for name in present - patches.keys()}
-    common = set(_field_paths(list(lost.values()))) & set(_field_paths(list(unclaimed.values())))
-    matches = defaultdict(list)
-    for name, member in unclaimed.items():
-        matches[_trimmed(member, common)].append(name)
-    renamed = {name: patch for name, patch in patches.items() if name in present}
-    for name, member in lost.items():
-        if len(found := matches[_trimmed(member, common)]) == 1:
-            renamed[found[0]] = patches[name]
-        elif not _only_joins_frozen(patches[name]):  # for which an equal copy will do
-            raise ValueError(f"a snapshot describes a member {name}, and its set has {len(found)} like it")
-    return renamed
-
-
-def _field_paths(member: Any, path: str = "") -> Iterator[str]:
-    if isinstance(member, list):
-        for item in member:
-            yield from _field_paths(item, path)
-    elif isinstance(member, dict):
-        for name, part in member.items():
-            yield f"{path}.{name}"
-            yield from _field_paths(part, f"{path}.{name}")
-
-
-def _trimmed(member: Any, kept: set[str], path: str = "") -> Hashable:
-    if isinstance(member, list):
-        items = [_trimmed(item, kept, path) for item in member]
-        return frozenset(items) if path.endswith(UNORDERED) else tuple(items)
-    if isinstance(member, dict):
-        return frozenset((name, _trimmed(part, kept, inner)) for name, part in member.items() if (inner := f"{path}.{name}") in kept)
-    return repr(member)
-
-
-def _only_joins_frozen(patch: Patch) -> bool:
-    bare = Patch(patch.parts, members=patch.members, links=patch.links if patch.frozen else [], frozen=patch.frozen)
-    return patch == bare and all(map(_only_joins_frozen, (patch.parts | patch.members).values()))
+def is_cached(cls: type, name: str) -> bool:
+    return isinstance(getattr(cls, name, None), cached_property)
 
 
 def key_text(key: Any) -> str:
     return key if type(key) is str else next(iter(json.decode(json.encode({key: 0}))))
-
-
-def member_text(value: Any) -> str:
-    """Names a member of a set, in JSON, whatever the order of the sets in it."""
-    if isinstance(value, frozenset):
-        items = ",".join(sorted(map(member_text, value)))
-        return f'{{"{UNORDERED}":[{items}]}}'
-    if isinstance(value, tuple):
-        return f"[{','.join(map(member_text, value))}]"
-    declared: Any = structs.fields(value) if isinstance(value, Struct) else fields(value) if is_dataclass(value) else ()
-    omits_defaults = isinstance(value, Struct) and value.__struct_config__.omit_defaults
-    written = [
-        f'"{it.name}":{member_text(part)}'
-        for it in declared
-        if (part := getattr(value, it.name)) is not UNSET and not (omits_defaults and part == it.default)
-    ]
-    # The space sorts 0 before 0.5, as a copy's 0.0 is, whatever follows.
-    return f"{{{','.join(sorted(written))}}}" if declared else json.encode(value).decode() + " "
 
 
 def renamed_fields(cls: type) -> dict[str, str]:

@@ -1,6 +1,7 @@
 """Connections to the sidecar."""
 
 import os
+import socket
 import sys
 import time
 from collections import deque
@@ -15,6 +16,9 @@ from redis.retry import Retry
 MAX_PAYLOAD_BYTES = 256 << 10
 CONNECT_WITHIN_S = 5.0
 MOST_IDLE = 256  # of a sidecar's 2,048 places
+# A machine that has rebooted resets a waiting connection only when it is probed. A silent one gets half a minute.
+PROBES = {"TCP_KEEPIDLE": 1, "TCP_KEEPALIVE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 30}
+KEEPALIVE = {getattr(socket, name): value for name, value in PROBES.items() if hasattr(socket, name)}
 
 _connections: WeakSet[Any] = WeakSet()
 
@@ -37,7 +41,7 @@ class Sidecar:
             retry=Retry(NoBackoff(), 0),
             socket_timeout=CONNECT_WITHIN_S,
             socket_connect_timeout=CONNECT_WITHIN_S,
-            **({} if url.startswith("unix:") else {"socket_keepalive": True}),
+            **({} if url.startswith("unix:") else {"socket_keepalive": True, "socket_keepalive_options": KEEPALIVE}),
         )
         # The application may share its URL with a client of its own, but events are bytes.
         self._settings.connection_kwargs.update(decode_responses=False, encoding="utf-8")

@@ -1,0 +1,66 @@
+"""The types within an annotation, and how to read a value of any one of them."""
+
+from collections.abc import Iterator
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from typing import Any, Literal, Union
+from uuid import UUID
+
+from msgspec import Raw, json
+from msgspec import inspect as kinds
+
+RECORDS = kinds.DataclassType, kinds.StructType, kinds.TypedDictType, kinds.NamedTupleType
+BUILT_IN = None, bool, int, float, str, bytes, bytearray, datetime, date, time, timedelta, Decimal, UUID, Raw, list, set, frozenset, dict
+CLASSES: dict[type, Any] = {type(kinds.type_info(it)): it for it in BUILT_IN}
+CLASSES |= {kinds.TupleType: tuple, kinds.VarTupleType: tuple, kinds.UnionType: Union, kinds.LiteralType: Literal}
+
+
+class Schema:
+    def __init__(self, annotation: Any) -> None:
+        self.whole = kinds.type_info(annotation)
+        self.parts = list(_parts(self.whole, set()))
+        sets = kinds.SetType, kinds.FrozenSetType
+        self.holders_of_sets = {id(part) for part in self.parts if any(isinstance(it, sets) for it in _parts(part, set()))}
+        self._readers: dict[int, json.Decoder[list[Any]]] = {}
+
+    def read_each(self, written: list[Any], kind: kinds.Type) -> list[Any]:
+        if id(kind) not in self._readers:
+            self._readers[id(kind)] = json.Decoder(_annotation(kinds.ListType(kind)))
+        return self._readers[id(kind)].decode(json.encode(written))
+
+
+def _annotation(kind: kinds.Type) -> Any:
+    cls = CLASSES.get(type(kind), Any)
+    match kind:
+        case kinds.Metadata():
+            return _annotation(kind.type)
+        case kinds.LiteralType():
+            return cls[kind.values]
+        case kinds.VarTupleType():
+            return cls[_annotation(kind.item_type), ...]
+        case kinds.CollectionType() | kinds.TupleType() | kinds.DictType() | kinds.UnionType():
+            return cls[tuple(map(_annotation, _inner(kind)))]
+    return getattr(kind, "cls", cls)
+
+
+def _inner(kind: kinds.Type) -> tuple[kinds.Type, ...]:
+    match kind:
+        case kinds.DictType():
+            return kind.key_type, kind.value_type
+        case kinds.CollectionType():
+            return (kind.item_type,)
+        case kinds.TupleType():
+            return kind.item_types
+        case kinds.UnionType():
+            return kind.types
+        case kinds.Metadata():
+            return (kind.type,)
+    return tuple(field.type for field in kind.fields) if isinstance(kind, RECORDS) else ()
+
+
+def _parts(kind: kinds.Type, seen: set[int]) -> Iterator[kinds.Type]:
+    if id(kind) not in seen:
+        seen.add(id(kind))
+        yield kind
+        for part in _inner(kind):
+            yield from _parts(part, seen)

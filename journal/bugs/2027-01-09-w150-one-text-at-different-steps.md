@@ -1,0 +1,11 @@
+# W150. Replicas that failed with one text at different steps differed
+
+**How it showed.** A model found it by reading. With three logs that filled at three different seats, the replicas gave ann 1, 2 and 3 seats, in Python and in Go.
+
+**Cause.** Only a `MemoryError`'s digest covered the state.
+
+**Fix.** The digest covers the state after every failure that can come from the machine, and so does the note in the log. Two kinds follow from the data alone, as a `ValueError` does, and are left out: `apply`'s own `PermissionError`, and a runtime error in Go. Buyers can cause those in bursts, and a pass for each would get members evicted. Python's digest also no longer fails for a dict with numbers as keys.
+
+**Test.** `tests/bugs/clients/replicas-that-fail-with-one-text-at-different-steps-differ`, and `test_equal_states_have_one_fingerprint`.
+
+**Cost.** A pass over the state for each such failure: 0.1 s for 100,000 strings in Python. If a program with other fields replays a log that has such a failure, the group halts.

@@ -1,0 +1,11 @@
+# W152. A float in an `int` field lost the state at a stop
+
+**How it showed.** A model tester found it, with `/` in place of `//`.
+
+**Cause.** The JSON could not be read back, so not even the plain copy was saved.
+
+**Fix.** A scalar that is not of its type is read as a stand-in, and the patch puts it back. The snapshot counts them, so a later program with other types gets an error, and not stand-ins. Saving what cannot be read was rejected: it would replace a durable group's good log. So `None` in place of a record still gets `NotSaved`.
+
+**Test.** `tests/bugs/clients/python-a-float-in-an-int-field-loses-every-sale-at-a-stop`, and `test_a_later_program_gets_no_stand_in_for_what_it_cannot_read`.
+
+**Cost.** Such a state is read in a loop of Python, as one with infinity is.

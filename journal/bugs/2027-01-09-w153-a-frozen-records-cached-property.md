@@ -1,0 +1,11 @@
+# W153. A frozen record's `cached_property` was lost
+
+**How it showed.** A model tester found it. A restarted replica gave one ticket's number twice.
+
+**Cause.** A frozen record was taken to hold nothing that changes.
+
+**Fix.** The exception is gone. A cached value of a class that msgspec lacks is compared by `==` if it has a hash, and otherwise refused.
+
+**Test.** `tests/bugs/clients/python-frozen-records-cached-property-is-lost`.
+
+**Cost.** A state with a cached `deque`, or a helper object, gives no snapshot.
