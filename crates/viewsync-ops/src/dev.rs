@@ -89,10 +89,10 @@ impl DevArgs {
             }
         }
         drop(stop);
-        // They may be saving. Another signal kills them.
+        // They may be saving. SIGINT kills them.
         tokio::select! {
             _ = running.join_all() => {}
-            () = termination.requested() => {}
+            () = termination.interrupted() => {}
         }
         Ok(())
     }

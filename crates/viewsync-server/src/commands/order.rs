@@ -38,8 +38,9 @@ fn say_states_set_aside(group: &Name, survey: &Survey) {
         say(format_args!(
             "  Set aside:    {}. This plan uses none of that. Unless the server's log says that it is \
              damaged, you can use it instead: stop the server, take `-aside-N` off that name and off \
-             those of the logs that were set aside with it, make an empty {group}.note if there is \
-             none, and start the server.",
+             those of the logs that were set aside with it, make an empty {group}.outdated, since \
+             the group may have run without that state, make an empty {group}.note if there is none, \
+             and start the server.",
             places.join("; ")
         ));
     }

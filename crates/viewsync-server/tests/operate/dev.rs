@@ -1,6 +1,7 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::process::Stdio;
+use std::time::Duration;
 
 use viewsync_harness::{Process, Signal, signal};
 
@@ -59,4 +60,16 @@ fn no_server_outlives_a_killed_launcher_even_if_it_is_paused() {
     signal(dev.pids[1], Signal::STOP).unwrap();
     signal(dev.launcher.id(), Signal::KILL).unwrap();
     eventually("every port is closed", || (dev.open_ports() == 0).then_some(()));
+}
+
+#[test]
+fn further_sigterms_cut_no_save_short() {
+    let mut dev = Dev::start();
+    while dev.launcher.try_wait().unwrap().is_none() {
+        signal(dev.launcher.id(), Signal::TERM).unwrap();
+        std::thread::sleep(Duration::from_micros(100));
+    }
+    for server in ["s1", "s2", "s3"] {
+        assert!(dev.cluster.path(&format!("data/{server}/chat.saved")).exists(), "{server}");
+    }
 }
