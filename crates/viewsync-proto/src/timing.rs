@@ -492,8 +492,8 @@ impl Timing {
         (10 * self.tick).min(Duration::from_secs(5))
     }
 
-    /// How long in all it takes the others' word that their applications are catching up, and how long
-    /// its own may take over the next part of the snapshot that it saves (20 s). It never grows, since whoever stops a server waits for it.
+    /// How long in all it waits for others to catch up, as members or as learners, and how long its own application
+    /// may take over the next part of the snapshot that it saves (20 s). It never grows, since whoever stops a server waits for it.
     pub fn catching_up_believed(self) -> Duration {
         (200 * self.tick).min(Duration::from_secs(20))
     }

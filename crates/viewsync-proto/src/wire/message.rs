@@ -189,7 +189,7 @@ pub(crate) struct HealthReport {
     /// It has a vote that is waiting for its disk.
     #[cbor(n(9), skip_if = "std::ops::Not::not")]
     pub is_syncing_vote: bool,
-    /// It is in a flush, and wants no place in the next view.
+    /// It wants no place in the next view, and is in a flush or waits for a third member.
     #[cbor(n(10), skip_if = "std::ops::Not::not")]
     pub is_leaving: bool,
 }

@@ -61,6 +61,35 @@ fn a_leaver_is_not_kept_in_place_of_a_member_with_a_slow_disk() {
 }
 
 #[test]
+fn two_stops_just_after_two_slow_disks_are_evicted_stop_nothing() {
+    for (sync, _) in &SYNCS[1..4] {
+        for gap in [0, 5 * MS, 300 * MS] {
+            let (mut stage, [a, b, c, d, e], _) = after_a_sale::<5>();
+            [d, e].into_iter().for_each(|it| stage.set_sync_time(it, *sync));
+            while stage.view().members.len() > 3 {
+                stage.chatter(&[c], MS);
+            }
+            stage.stop(a);
+            stage.wait(gap);
+            stage.stop(b);
+            stage.wait(30 * SECOND);
+            assert!(!stage.is_alive(a) && !stage.is_alive(b));
+            stage.send_until_stable(c);
+        }
+    }
+}
+
+#[test]
+fn a_leaver_in_a_view_of_two_does_not_wait_for_a_server_that_has_left() {
+    let (mut stage, [a, b, c], _) = after_a_sale::<3>();
+    stage.stop(a);
+    stage.until_view_of(&[b, c]);
+    stage.stop(b);
+    stage.wait(500 * MS);
+    assert!(!stage.is_alive(b));
+}
+
+#[test]
 fn a_leave_waits_for_no_disk_that_the_next_view_can_do_without() {
     let (mut stage, [a, .., d], _) = after_a_sale::<4>();
     stage.set_sync_time(a, 60 * SECOND);
