@@ -325,15 +325,26 @@ impl Timing {
         self.tick
     }
 
-    /// How long a member may stay behind (400 ms), on top of the lag that put it there.
+    /// The lag that costs a member its place, and keeps a learner out (500 ms).
+    pub fn lag_limit(self) -> Duration {
+        self.long_wait()
+    }
+
+    /// How long it must have been behind as well (400 ms). Lag jumps when a pause ends, or a gate opens.
     pub fn behind_borne(self) -> Duration {
-        self.long_wait() - self.behind_lag()
+        self.lag_limit() - self.behind_lag()
     }
 
     /// How much longer it may stay behind if the others are busy too, but do catch up (2 s). One that has
     /// been behind does not count as keeping up for as long.
     pub fn streak_borne(self) -> Duration {
         20 * self.tick
+    }
+
+    /// How long an application may take to capture a snapshot that the group has asked for, before that counts
+    /// as lag (3 s). It may have hung instead, and nothing becomes stable meanwhile.
+    pub fn capture_borne(self) -> Duration {
+        30 * self.tick
     }
 
     /// How long a member may acknowledge none of a sender's chunks, while a majority does (10 s).
@@ -460,6 +471,11 @@ impl Timing {
         self.tick / 2
     }
 
+    /// How long a learner that has none must stay within the lag limit, to show that it could keep a place (1 s).
+    pub fn trial_lasts(self) -> Duration {
+        10 * self.tick
+    }
+
     /// How long an overloaded donor goes on excusing a learner that is overloaded too (500 ms).
     pub fn overload_lasts(self) -> Duration {
         5 * self.tick
@@ -471,7 +487,8 @@ impl Timing {
         (1 << failures) * self.tick
     }
 
-    /// A view of one or two cannot afford to be choosy, so its probation is at most this (800 ms).
+    /// A view of one or two cannot afford to be choosy, so its probation is at most this (800 ms), unless the
+    /// learner was evicted for lag, which takes longer to show.
     pub fn longest_probation_without_slack(self) -> Duration {
         8 * self.tick
     }

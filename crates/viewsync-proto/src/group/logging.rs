@@ -66,6 +66,17 @@ impl Logging {
         self.checkpoint.iter_mut().for_each(|it| it.end_snapshot(id, is_whole));
     }
 
+    /// A learner says nothing that waits for its disk, but it would as a member. Returns since when.
+    fn time_syncs(&mut self, cx: &mut Context) -> Option<Time> {
+        let (now, log) = (cx.now, &cx.file().log);
+        if self.unsynced.back().is_none_or(|(at, ..)| *at != log.end()) {
+            self.unsynced.push_back((log.end(), Vec::new(), now));
+        }
+        let synced = self.unsynced.partition_point(|(at, ..)| log.has_synced(*at));
+        self.unsynced.drain(..synced);
+        self.unsynced.front().map(|(.., since)| *since)
+    }
+
     fn is_in(&self, view: ViewId) -> bool {
         self.logged_view.as_ref().is_some_and(|it| it.view == view)
     }
@@ -233,7 +244,9 @@ impl Group {
     fn release_synced(&mut self, cx: &mut Context) -> bool {
         let has_no_state_yet = self.checkpoint_view().is_none();
         let Group { role: Role::Member(member), logging, app, donor, .. } = self else {
-            self.app.inbox.disk_busy_since = None;
+            let is_learning = matches!(self.role, Role::Learner(..)) && cx.is_log_whole();
+            self.app.inbox.disk_busy_since =
+                is_learning.then(|| self.logging.time_syncs(cx)).flatten();
             return false;
         };
         if !member.view().configuration.durable {

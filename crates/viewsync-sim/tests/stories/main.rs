@@ -19,6 +19,7 @@ mod flush;
 mod founders;
 mod joining;
 mod joining_under_load;
+mod lag;
 mod large_flushes;
 mod last_to_stay;
 mod lasting_faults;

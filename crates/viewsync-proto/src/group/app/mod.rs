@@ -1,6 +1,7 @@
 //! What the application hands in and waits for. All of it outlives any one view.
 
 mod barrier;
+mod captures;
 mod inbox;
 mod minority;
 pub(crate) mod order;

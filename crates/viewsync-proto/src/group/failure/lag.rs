@@ -19,18 +19,22 @@ pub(crate) struct Progress {
     pub lag_at_gate: Option<Duration>,
     /// How many events it has ever acknowledged.
     pub acknowledged: u64,
+    /// Whether flow control is holding a sender back, and so keeps the lag from growing.
+    pub is_window_full: bool,
 }
 
 impl Progress {
     pub fn of(inbox: &Inbox, now: Time) -> Progress {
         let (lag, lag_at_gate) = (inbox.lag(now), inbox.lag_at_gate(now));
-        Progress { lag, lag_at_gate, acknowledged: inbox.acknowledged() }
+        Progress { lag, lag_at_gate, acknowledged: inbox.acknowledged(), is_window_full: false }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct LagMeter {
     behind_since: Option<Time>,
+    /// Whether it has reached the limit, and has been behind ever since.
+    is_lagging: bool,
     /// How many events the application had acknowledged at the last review, and since when it has
     /// been behind with no more than that.
     acknowledged: u64,
@@ -45,8 +49,8 @@ impl LagMeter {
     /// A view is work for every application, and more for a donor's. So among equals that have little time
     /// to spare, quick views leave one a few events behind the rest for long. Only a real backlog counts on.
     pub fn handle_view(&mut self, now: Time, timing: Timing) {
-        if self.lag < timing.long_wait() {
-            self.behind_since = self.behind_since.map(|_| now);
+        if self.lag < timing.lag_limit() {
+            (self.behind_since, self.is_lagging) = (self.behind_since.map(|_| now), false);
         }
     }
 
@@ -71,14 +75,18 @@ impl LagMeter {
         self.lag = lag;
         self.behind_since = (lag > timing.behind_lag()).then(|| self.behind_since.unwrap_or(now));
         self.stuck_since = self.behind_since.map(|_| stuck_since);
+        let has_lasted =
+            self.behind_since.is_some_and(|since| now - since >= timing.behind_borne());
+        let is_at_limit = lag >= timing.lag_limit() || progress.is_window_full;
+        self.is_lagging = has_lasted && (self.is_lagging || is_at_limit);
         match self.behind_since {
             Some(_) if now - stuck_since >= timing.behind_borne() => Lag::Hung,
             // What waits for such a server waits in its sockets, where no lag is measured.
             _ if cx.hardly_runs() => Lag::Lagging,
             None if now < self.strained_until => Lag::Strained,
             None => Lag::KeepingUp,
-            Some(since) if now - since < timing.behind_borne() => Lag::Behind,
-            Some(_) => Lag::Lagging,
+            Some(_) if self.is_lagging => Lag::Lagging,
+            Some(_) => Lag::Behind,
         }
     }
 }

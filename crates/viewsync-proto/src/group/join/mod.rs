@@ -13,6 +13,7 @@ mod recipient;
 mod retained_log;
 mod stash;
 mod throttle;
+mod trial;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;

@@ -73,6 +73,11 @@ impl Shares {
         (self.base_bytes + self.granted[sender].1) as usize
     }
 
+    /// Whether some sender may be waiting for room. Half of its share can be on the way to this member.
+    pub fn may_be_full(&self, streams: &Streams) -> bool {
+        (0..streams.len()).any(|it| 2 * streams.unstable_bytes(it) >= self.allowed(it))
+    }
+
     /// Returns what the sender is granted.
     pub fn handle_request(
         &mut self,
