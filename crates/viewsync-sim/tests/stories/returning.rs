@@ -47,6 +47,19 @@ fn a_busy_sender_that_is_paused_returns_without_a_snapshot() {
 }
 
 #[test]
+fn an_application_that_stalls_through_another_view_change_returns_without_a_snapshot() {
+    let (mut stage, [a, b, c, d, e]) = group(64);
+    stage.set_pace(e, 0, NEVER);
+    stage.chatter(&[a], 200 * MS);
+    stage.leave(d, 0);
+    stage.chatter(&[a], SECOND);
+    assert_eq!(stage.views()[1..], [vec![a, b, c, e], vec![a, b, c]]);
+    stage.set_pace(e, 0, 0);
+    stage.until_view_of(&[a, b, c, e]);
+    assert_eq!(stage.count(RETURNS), 1);
+}
+
+#[test]
 fn of_its_sends_in_doubt_it_applies_just_those_that_the_others_did() {
     let (mut stage, [a, b, c]) = group(64);
     stage.mute(a, &[c]);

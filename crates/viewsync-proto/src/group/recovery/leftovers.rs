@@ -49,6 +49,13 @@ impl Salvage {
         self.views.push(leftovers);
     }
 
+    /// The history is about to forget this view, and the application may still be in it.
+    pub fn keep_for_return(&mut self, closed: Leftovers) {
+        if closed.is_reached && !closed.follows_unread {
+            self.keep(Leftovers { shared_bytes: 0, ..closed });
+        }
+    }
+
     /// `closed` may be the learner's view, if it was admitted.
     pub fn keep_learnt(&mut self, mut learnt: Learnt, closed: Option<&ClosedView>) {
         // A joiner is given the rest of the cut as it installs the next view, and none of it before.
