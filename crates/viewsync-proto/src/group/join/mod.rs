@@ -13,7 +13,6 @@ mod recipient;
 mod retained_log;
 mod stash;
 mod throttle;
-mod trial;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
