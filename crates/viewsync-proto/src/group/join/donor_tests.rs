@@ -100,7 +100,7 @@ impl Scene {
         let view = self.rig.view.clone();
         let (streams, desired_configs) =
             (self.rig.streams(&[]), DesiredConfigs::new(view.clone(), A));
-        self.donor.review(&mut self.rig.cx(), &view, &streams, &self.inbox, &desired_configs)
+        self.donor.review(&mut self.rig.cx(), &view, &streams, &self.inbox, &desired_configs, false)
     }
 
     /// Returns how long the donor waits for a learner that does nothing more.
