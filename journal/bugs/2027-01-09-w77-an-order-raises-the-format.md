@@ -12,8 +12,8 @@
 
 **Cost.** A new fleet that is started with `--absent` has format 6 until its file names 7.
 
-**A fleet that has lost every group** looks new, so at first a `restore` or `force` there still took format 7. Now a backup records each group's format, and that is the limit. A `force` has nothing to go by, and takes 6, since that can be raised and 7 cannot be lowered. `tests/bugs/operator/a-restore-raises-the-format-and-ends-rollback` showed it before.
+**A fleet that has lost every group** looks new, so at first a `restore` or `force` there still took format 7. Now a backup records each group's format, and that is the limit. `tests/bugs/operator/a-restore-raises-the-format-and-ends-rollback` showed it before.
 
-That costs a fleet which began in 7, and whose file names no format, a return to 6 at such a `force`. `status` then says how to raise it.
+**A `force` there has nothing to go by, and still takes 7.** Taking 6 was built, and undone: a fleet that began in 7 fell back, lost the cure for W78, and sold seats twice in that bug's script. `a-force-raises-the-format-and-ends-rollback` shows what is left.
 
 **A sidecar group whose clients were all away** was not counted, which a model tester found. The servers' notes now count too. `tests/bugs/operator/init-beside-an-idle-sidecar-group-ends-the-way-back` shows it.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hyper::Method;
-use viewsync::{Format, Name, Order, Plan, Quorum};
+use viewsync::{Format, Name, Plan, Quorum};
 
 use super::{Client, FORMING_TAKES, RequestError, to_body};
 use crate::survey::Survey;
@@ -18,12 +18,7 @@ impl Client {
     ) -> BTreeMap<Name, Result<(), RequestError>> {
         let mut plans = BTreeMap::from_iter(plans);
         let format_limit = survey.format_limit();
-        for plan in plans.values_mut() {
-            // A fleet that has lost every group looks new, but a group that is forced has run before.
-            let has_run = matches!(plan.order, Some(Order::Force { .. }));
-            plan.format_limit =
-                format_limit.or(plan.format_limit).or(has_run.then_some(Format::FIRST));
-        }
+        plans.values_mut().for_each(|it| it.format_limit = format_limit.or(it.format_limit));
         let fences = Vec::from_iter(plans.iter_mut().filter_map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
             survey.keeps_fences(&plan.founder).then(|| plan.fence(group, fastrand::u64(..), silent))
