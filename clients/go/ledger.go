@@ -21,6 +21,8 @@ const (
 	mostFailures = 1024
 	unreadable   = "it cannot read a command that another replica sent"
 	deliberate   = "apply itself raised"
+	// Digests of its types and of its value follow.
+	stateLeft = ", which left the state "
 )
 
 // With neither a command nor an epoch to resume, a message only takes a place in the order, for a read or a review.
@@ -200,7 +202,7 @@ func (l *ledger) noteOf(positions []uint64, halts bool) message {
 
 func (l *ledger) takeNote(note message) {
 	for position, failure := range note.Failed {
-		if l.Doubts[position] != "" && l.failure(position) == failure && !slices.Contains(l.Noted, position) {
+		if l.Doubts[position] != "" && isNotedBy(l.failure(position), failure) && !slices.Contains(l.Noted, position) {
 			l.Noted = append(l.Noted, position)
 		} else if l.failure(position) == "" && l.forgotten() < position && position <= l.Commands {
 			l.Doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
@@ -242,5 +244,17 @@ func digest(why string) string {
 	if strings.HasPrefix(why, unreadable) {
 		return "unread"
 	}
-	return fmt.Sprintf("%.8x", sha256.Sum256(address.ReplaceAll([]byte(why), nil)))
+	state := ""
+	if at := strings.LastIndex(why, stateLeft); at >= 0 {
+		why, state = why[:at], why[at+len(stateLeft):]
+	}
+	return strings.TrimSpace(shortHash(address.ReplaceAll([]byte(why), nil)) + " " + state)
 }
+
+// A later program may replay a note. If its state has other types, only the errors can be compared.
+func isNotedBy(failure, note string) bool {
+	own, noted := strings.Split(failure+" ", " "), strings.Split(note+" ", " ")
+	return failure == note || own[0] == noted[0] && own[1] != noted[1]
+}
+
+func shortHash(data []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(data)) }

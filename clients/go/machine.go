@@ -6,11 +6,11 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"runtime"
 	"strings"
 )
@@ -255,7 +255,7 @@ func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 		l.Doubts[l.Commands] = strings.ToValidUTF8(failure.Error(), "?")
 		// An index out of range follows from the data alone. Another panic can strike each member at another step.
 		if _, followsFromData := errors.AsType[runtime.Error](failure); !followsFromData {
-			l.Doubts[l.Commands] += ", which left the state " + fingerprint(&m.State)
+			l.Doubts[l.Commands] += stateLeft + fingerprint(&m.State)
 		}
 		return rejection(failure.Error())
 	}
@@ -268,7 +268,25 @@ func fingerprint(root any) string {
 	if err != nil {
 		return rand.Text()
 	}
-	return fmt.Sprintf("%.8x", sha256.Sum256(plain.State))
+	numbers, _ := encode(plain.Patch)
+	return shortHash([]byte(layout(reflect.TypeOf(root), map[reflect.Type]bool{}))) + " " + shortHash(append(plain.State, numbers...))
+}
+
+func layout(t reflect.Type, seen map[reflect.Type]bool) string {
+	if seen[t] {
+		return ""
+	}
+	seen[t] = true
+	text := t.Kind().String()
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Array, reflect.Slice, reflect.Map:
+		text += " " + layout(t.Elem(), seen)
+	case reflect.Struct:
+		for _, it := range fieldsOf(t) {
+			text += fmt.Sprintf(" %v(%s)", it, layout(t.Field(it.index).Type, seen))
+		}
+	}
+	return text
 }
 
 func rejection(why string) *answer { return &answer{Error: cmp.Or(why, "an error")} }

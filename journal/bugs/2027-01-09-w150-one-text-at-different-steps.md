@@ -8,4 +8,6 @@
 
 **Test.** `tests/bugs/clients/replicas-that-fail-with-one-text-at-different-steps-differ`, and `test_equal_states_have_one_fingerprint`.
 
-**Cost.** A pass over the state for each such failure: 0.1 s for 100,000 strings in Python. If a program with other fields replays a log that has such a failure, the group halts.
+**Cost.** A pass over the state for each such failure: 0.1 s for 100,000 strings in Python.
+
+**Two faults in the first fix**, which a model tester found. A program with one more field halted at its replay of such a note. So the digest now names the state's types, and a program with other types compares only the error. And the digest was of JSON alone, which lacks infinity. `a-new-field-turns-an-old-rejection-into-a-halt` and `replicas-that-differ-by-an-infinity-pass-for-alike` show them.

@@ -130,17 +130,18 @@ def machine(seed):
 
 if sys.argv[1] == "read":
     for line in sys.stdin:
-        seed, snapshot, wanted = json.loads(line)
+        seed, snapshot, wanted, fingerprint = json.loads(line)
         joiner, _ = machine(seed)
         joiner.restore(snapshot.encode())
         assert described(joiner.state) == wanted, (seed, described(joiner.state), wanted)
+        assert joiner._fingerprint() == fingerprint, seed
 else:
     lines = []
     for seed in range(int(sys.argv[1])):
         donor, make = machine(seed)
         donor.state += [make() for _ in range(3)]
         try:
-            lines.append(json.dumps([seed, donor.snapshot().decode(), described(donor.state)]))
+            lines.append(json.dumps([seed, donor.snapshot().decode(), described(donor.state), donor._fingerprint()]))
         except Exception as error:
             raise AssertionError(f"seed {seed} gives no snapshot") from error
     reader = [sys.executable, __file__, "read"]

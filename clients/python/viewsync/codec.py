@@ -5,9 +5,10 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from json import JSONEncoder
 from typing import Any, get_origin
 
-from msgspec import Raw, ValidationError, json
+from msgspec import Raw, ValidationError, json, to_builtins
 from msgspec import inspect as kinds
 
 from .schema import CLASSES, RECORDS, Schema
@@ -16,7 +17,7 @@ from .sets import Orders, sets_in
 NOT_KEYS = *RECORDS, kinds.CollectionType, kinds.TupleType, kinds.BoolType, kinds.NoneType, kinds.UnionType
 NANOSECONDS = re.compile(rb":\d\d\.\d{6}0{0,2}[1-9]")
 UNTYPED = json.Decoder(float_hook=Raw)
-SORTED = json.Encoder(order="sorted")
+SORTED = JSONEncoder(sort_keys=True)  # which tells infinity from null
 STAND_INS = None, 0, "", False, "1970-01-01T00:00:00Z", "1970-01-01", "00:00:00", "P0D", "0" * 32
 
 Fitted = Callable[[Any, kinds.Type], Any]
@@ -53,12 +54,12 @@ class Codec:
         written = UNTYPED.decode(adapted) if self._schema.holders_of_sets else None
         return value, Orders(sets_in(value, written, self._schema.whole, self._schema)), misfits
 
-    def canonical(self, value: Any) -> bytes:
-        """JSON that is the same in every process, whatever the order of the value's sets and dicts."""
-        written = UNTYPED.decode(json.encode(value))
-        for _, members, _ in sets_in(value, written, self._schema.whole, self._schema):
+    def canonical(self, value: Any) -> tuple[str, str]:
+        """Its types and its value, as text that is the same in every process, whatever the order of its sets and dicts."""
+        written = to_builtins(value, str_keys=True, enc_hook=lambda raw: bytes(raw).decode())
+        for _, members, _ in sets_in(value, written, self._schema.whole, self._schema, is_live=True):
             members.sort(key=SORTED.encode)
-        return SORTED.encode(written)
+        return self._schema.layout, SORTED.encode(written)
 
     def _fits(self, scalar: Any, kind: kinds.Type) -> bool:
         with suppress(ValidationError):

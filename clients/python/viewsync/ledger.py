@@ -13,6 +13,7 @@ MOST_SESSIONS = 1024
 MOST_FAILURES = 1024
 UNREADABLE = "it cannot read a command that another replica sent"
 DELIBERATE = "apply itself raised"
+STATE_LEFT = ", which left the state "  # and then digests of its types and of its value
 ADDRESS = re.compile("0x[0-9a-f]{6,}")
 NOTHING = Raw()
 
@@ -132,7 +133,7 @@ class Ledger(Struct):
     def take_note(self, message: Message) -> None:
         forgotten = min(self.failures) if len(self.failures) == MOST_FAILURES else 0
         for position, error in message.failed.items():
-            if position in self.doubts and self.failure(position) == error:
+            if position in self.doubts and _is_noted_by(_digest(self.doubts[position]), error):
                 self.noted.add(position)
             elif forgotten < position <= self.commands and not self.failure(position):
                 self.doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
@@ -151,4 +152,15 @@ class Ledger(Struct):
 
 
 def _digest(why: str) -> str:
-    return "unread" if why.startswith(UNREADABLE) else sha256(ADDRESS.sub("", why).encode()).hexdigest()[:16]
+    error, state = why.rsplit(STATE_LEFT, 1) if STATE_LEFT in why else (why, "")
+    return "unread" if why.startswith(UNREADABLE) else f"{short_hash(ADDRESS.sub('', error))} {state}".strip()
+
+
+def _is_noted_by(failure: str, note: str) -> bool:
+    """A later program may replay a note. If its state has other types, only the errors can be compared."""
+    (error, *state), (noted_error, *noted_state) = failure.split(" "), note.split(" ")
+    return error == noted_error and (state == noted_state or state[:1] != noted_state[:1])
+
+
+def short_hash(text: str) -> str:
+    return sha256(text.encode()).hexdigest()[:16]

@@ -6,14 +6,13 @@ import math
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
-from hashlib import sha256
 from typing import Generic, TypeVar, cast, get_type_hints
 
 from msgspec import DecodeError, Raw, Struct, json, structs
 
 from .codec import Codec
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
-from .ledger import DELIBERATE, UNREADABLE, Answer, Ledger, Message
+from .ledger import DELIBERATE, UNREADABLE, Answer, Ledger, Message, short_hash
 from .outline import Outline
 from .patch import Patch, SharedSliceError, patched
 
@@ -220,7 +219,7 @@ class Machine(Generic[State, Command, Result]):
     def _fingerprint(self) -> str:
         """If the state cannot be written, it is like no other."""
         with suppress(Exception):
-            return sha256(self._states.canonical(self.state)).hexdigest()[:16]
+            return " ".join(map(short_hash, self._states.canonical(self.state)))
         return secrets.token_hex(8)
 
 

@@ -21,6 +21,7 @@ class Schema:
         self.parts = list(_parts(self.whole, set()))
         sets = kinds.SetType, kinds.FrozenSetType
         self.holders_of_sets = {id(part) for part in self.parts if any(isinstance(it, sets) for it in _parts(part, set()))}
+        self.layout = repr([(type(it).__name__, [field.encode_name for field in getattr(it, "fields", ())]) for it in self.parts])
         self._readers: dict[int, json.Decoder[list[Any]]] = {}
 
     def read_each(self, written: list[Any], kind: kinds.Type) -> list[Any]:

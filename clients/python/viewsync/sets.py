@@ -27,16 +27,16 @@ class Orders:
         return value
 
 
-def sets_in(value: Any, written: Any, kind: kinds.Type, schema: Schema) -> Iterator[Found]:
-    """`written` is the value's JSON. A set comes after those within it."""
+def sets_in(value: Any, written: Any, kind: kinds.Type, schema: Schema, is_live: bool = False) -> Iterator[Found]:
+    """`written` is the JSON that the value was read from, or has just given. A set comes after those within it."""
     if not written or id(kind) not in schema.holders_of_sets:
         return
     parts: Iterable[tuple[Any, Any, kinds.Type]] = ()
     match kind:
         case kinds.SetType() | kinds.FrozenSetType() if isinstance(value, (set, frozenset)):
-            members = schema.read_each(written, kind.item_type)
+            members = list(value) if is_live else schema.read_each(written, kind.item_type)
             for member in zip(members, written, strict=True) if id(kind.item_type) in schema.holders_of_sets else ():
-                yield from sets_in(*member, kind.item_type, schema)
+                yield from sets_in(*member, kind.item_type, schema, is_live)
             yield value, written, members
         case kinds.Metadata():
             parts = [(value, written, kind.type)]
@@ -49,7 +49,7 @@ def sets_in(value: Any, written: Any, kind: kinds.Type, schema: Schema) -> Itera
         case kinds.NamedTupleType() if isinstance(value, tuple):
             parts = zip(value, written, (it.type for it in kind.fields), strict=False)
         case kinds.DictType() if isinstance(value, dict):
-            parts = ((*it, kind.value_type) for it in zip(value.values(), written.values(), strict=True))
+            parts = ((*it, kind.value_type) for it in zip(dict.values(value), written.values(), strict=True))
         case kinds.TypedDictType() if isinstance(value, dict):
             parts = ((value.get(it.name), written.get(it.name), it.type) for it in kind.fields)
         case kinds.DataclassType() | kinds.StructType() if type(value) is (get_origin(kind.cls) or kind.cls):
@@ -57,4 +57,4 @@ def sets_in(value: Any, written: Any, kind: kinds.Type, schema: Schema) -> Itera
                 written = dict(zip((it.encode_name for it in kind.fields), written[kind.tag is not None :], strict=False))
             parts = ((getattr(value, it.name, None), written.get(it.encode_name), it.type) for it in kind.fields)
     for part in parts:
-        yield from sets_in(*part, schema)
+        yield from sets_in(*part, schema, is_live)
