@@ -10,7 +10,6 @@ from contextlib import suppress
 from pathlib import Path
 
 ROOM, FILES = 1 << 30, 256
-STAMP_BYTES = 20
 
 
 def _noted_roster(note: Path) -> list[str] | None:
@@ -26,7 +25,6 @@ class Disks:
     def __init__(self, folder: Path, servers: list[str], fillable: bool):
         self._folder, self._servers = folder, servers
         self._damage: dict[str, str] = {}  # what has been done to each server's saves since it last started
-        self._still_sound: dict[str, list[str]] = {}  # the groups whose saves that has left whole
         for server in servers:
             self.data_dir(server).mkdir(parents=True)
             if fillable:
@@ -75,8 +73,7 @@ class Disks:
         if disk in ("old", "recent"):
             shutil.copytree(self._folder / disk / server, self.data_dir(server))
         self.data_dir(server).mkdir(exist_ok=True)
-        is_damaged, sound = self._damage.pop(server, None) not in (None, "old"), self._still_sound.pop(server, [])
-        return [group for group in self.places(server) if not is_damaged or group in sound]
+        return self.places(server) if self._damage.pop(server, None) in (None, "old") else []
 
     def places(self, server: str) -> list[str]:
         files = [*self.data_dir(server).glob("*.saved"), *self.data_dir(server).glob("*.checkpoint")]
@@ -95,9 +92,6 @@ class Disks:
                     file.unlink()
                 case "truncated":
                     file.write_bytes(contents[:at])
-                    # Without just its stamp, it is a sound file of 0.2.0.
-                    if contents.endswith(b"was born") and len(contents[at:]) == STAMP_BYTES:
-                        self._still_sound.setdefault(server, []).append(file.stem)
                 case "flipped":
                     contents[at] ^= 1 << rng.randrange(8)
                     file.write_bytes(contents)

@@ -8,20 +8,20 @@
 //! stamp = nanoseconds:u64 checksum:u32 "was born"
 //! ```
 //!
-//! It lies beyond the records, where 0.2.0 does not look. A checkpoint has a shorter one in its first record.
-//! A file without one is taken for the original.
+//! It lies where 0.2.0 does not look: at the end of a segment, and at the end of a saved file's head, under that
+//! record's checksum. A checkpoint has a shorter one in its first record. A file without one is taken for the original.
 
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use crate::dir::{Cursor, Dir, File, PAGE_BYTES};
+use crate::dir::{Cursor, Dir, File};
 use crate::files::Files;
-use crate::record::damage;
 
 /// An empty file, which says that the group's other files may lack what their server did later.
 pub(crate) const OUTDATED: &str = "outdated";
 const SUFFIX: &[u8] = b"was born";
+const STAMP_BYTES: usize = size_of::<u64>() + size_of::<u32>() + SUFFIX.len();
 
 /// Has the group's saved file and log count as copies do. Once this has succeeded, no power cut undoes it.
 pub fn mark_outdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<()> {
@@ -37,7 +37,7 @@ fn stamp_for(birth: [u8; 8]) -> Vec<u8> {
     [&birth[..], &crc32fast::hash(&birth).to_le_bytes(), SUFFIX].concat()
 }
 
-fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
+pub(crate) fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
     Ok(birth_of(file)?.map(stamp_for))
 }
 
@@ -46,20 +46,22 @@ pub(crate) fn short_stamp_of(file: &dyn File) -> io::Result<Vec<u8>> {
     Ok(birth_of(file)?.map_or(Vec::new(), |it| it[..7].to_vec()))
 }
 
-/// Stamps a file whose records end here. The caller syncs it.
+/// Stamps a segment whose records end here. The caller syncs it.
 pub(crate) fn stamp(file: &mut dyn File, end: u64) -> io::Result<()> {
     stamp_of(file)?.map_or(Ok(()), |stamp| file.write_at(&stamp, end))
 }
 
-/// Checks that what follows a file's records is a whole stamp, or nothing.
-pub(crate) fn check_stamp(rest: impl Read) -> io::Result<()> {
-    let mut found = Vec::new();
-    rest.take(PAGE_BYTES as u64).read_to_end(&mut found)?;
-    let is_whole =
-        found.is_empty() || found.first_chunk().is_some_and(|&it| stamp_for(it) == found);
-    if is_whole { Ok(()) } else { Err(damage("its end is cut short or garbled")) }
+/// Takes any stamp off the end of a saved file's head. Returns whether it shows the file to be a copy.
+pub(crate) fn unstamp(head: &mut Vec<u8>, file: &dyn File) -> io::Result<bool> {
+    let at = head.len().saturating_sub(STAMP_BYTES);
+    if head[at..].first_chunk().is_none_or(|&birth| stamp_for(birth) != head[at..]) {
+        return Ok(false);
+    }
+    let found = head.split_off(at);
+    Ok(stamp_of(file)?.is_some_and(|own| own != found))
 }
 
+/// For a segment.
 pub(crate) fn is_copy(files: &Files, kind: &str) -> io::Result<bool> {
     let file = files.dir.open(&files.name(kind))?;
     let Some(own) = stamp_of(&*file)? else { return Ok(false) };

@@ -39,6 +39,11 @@ pub trait Dir: Debug + Send + Sync {
 
     /// The room that is left on its disk.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Whether its file system never takes away a [sealed](File::seal) file's room by itself.
+    fn takes_seals(&self) -> bool {
+        false
+    }
 }
 
 /// An open file.
@@ -59,6 +64,11 @@ pub trait File: Debug + Send {
     /// Asks that writing over it take no new room, if its file system has the choice. Call it while it is empty.
     fn keep_in_place(&mut self) {}
 
+    /// Whether a new file could be kept in place, and this one is not.
+    fn has_missed_keep_in_place(&self) -> bool {
+        false
+    }
+
     /// Shortens it to this many bytes.
     fn truncate(&mut self, size: u64) -> io::Result<()>;
 
@@ -70,6 +80,16 @@ pub trait File: Debug + Send {
     /// When it was made, if its file system says.
     fn birth(&self) -> io::Result<Option<SystemTime>> {
         Ok(None)
+    }
+
+    /// Has an empty file take room that it loses if anything is copied over it, and syncs that.
+    fn seal(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Whether it has that room.
+    fn is_sealed(&self) -> io::Result<bool> {
+        Ok(false)
     }
 
     /// Fails if it is known that the name by which it was opened no longer leads to it.

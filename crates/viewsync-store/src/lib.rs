@@ -11,6 +11,7 @@
 mod copies;
 mod dir;
 mod files;
+mod local;
 pub mod log;
 mod memory;
 mod real;

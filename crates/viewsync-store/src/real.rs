@@ -2,14 +2,18 @@
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{FallocateFlags, IFlags, fallocate, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 
 use crate::dir::{Dir, File, PAGE_BYTES};
+use crate::local;
+
+/// More than a file's attributes take.
+const SEAL_BYTES: u64 = 16 << 10;
 
 /// A directory on a real disk. It is made along with its first file, and is empty until then.
 /// The files hold users' data, so only their owner can read them.
@@ -29,6 +33,19 @@ impl RealDir {
         let missing = path.ancestors().take_while(|it| !it.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         path.ancestors().skip(1).take(missing).try_for_each(|it| fs::File::open(it)?.sync_all())
+    }
+
+    /// Whether a program that takes no locks, such as release 0.2.0, is known to be writing a state here.
+    pub fn has_foreign_writer(&self) -> io::Result<bool> {
+        let takes_records = |name: &&String| {
+            let kind = name.rsplit_once('.').map_or("", |(_, kind)| kind);
+            kind == crate::saved::DRAFT || crate::log::is_ours(kind)
+        };
+        let names = self.list()?;
+        // Whatever keeps a file from being opened is reported when it is read.
+        let mut files =
+            names.iter().filter(takes_records).flat_map(|it| fs::File::open(self.0.join(it)));
+        Ok(files.any(local::has_foreign_writer))
     }
 }
 
@@ -52,7 +69,7 @@ impl Dir for RealDir {
         RealDir::make(&self.0)?;
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).truncate(true).mode(0o600);
-        Ok(Box::new(options.open(self.0.join(name))?))
+        Ok(Box::new(options.open(self.0.join(name)).inspect(local::announce_writer)?))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -67,7 +84,8 @@ impl Dir for RealDir {
     }
 
     fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(OpenOptions::new().read(true).write(true).open(self.0.join(name))?))
+        let file = OpenOptions::new().read(true).write(true).open(self.0.join(name));
+        Ok(Box::new(file.inspect(local::announce_writer)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -87,6 +105,10 @@ impl Dir for RealDir {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(rustix::fs::statvfs(&self.0).map(|it| it.f_bavail.saturating_mul(it.f_frsize))?)
+    }
+
+    fn takes_seals(&self) -> bool {
+        fs::File::open(&self.0).is_ok_and(|it| local::is_local(&it))
     }
 }
 
@@ -113,7 +135,7 @@ impl File for fs::File {
     }
 
     fn allocate(&mut self, size: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&*self, rustix::fs::FallocateFlags::empty(), 0, size) {
+        match fallocate(&*self, FallocateFlags::empty(), 0, size) {
             // As on ext3, and on NFS before 4.2.
             Err(Errno::OPNOTSUPP | Errno::NOSYS) => lengthen_with_zeros(self, size),
             allocated => Ok(allocated?),
@@ -123,6 +145,10 @@ impl File for fs::File {
     fn keep_in_place(&mut self) {
         // Only btrfs has this flag. Other file systems refuse it.
         _ = ioctl_getflags(&*self).and_then(|it| ioctl_setflags(&*self, it | IFlags::NOCOW));
+    }
+
+    fn has_missed_keep_in_place(&self) -> bool {
+        local::is_btrfs(self) && ioctl_getflags(self).is_ok_and(|it| !it.contains(IFlags::NOCOW))
     }
 
     fn truncate(&mut self, size: u64) -> io::Result<()> {
@@ -135,5 +161,14 @@ impl File for fs::File {
 
     fn birth(&self) -> io::Result<Option<SystemTime>> {
         Ok(self.metadata()?.created().ok())
+    }
+
+    fn seal(&mut self) -> io::Result<()> {
+        fallocate(&*self, FallocateFlags::KEEP_SIZE, 0, SEAL_BYTES)?;
+        self.sync_all()
+    }
+
+    fn is_sealed(&self) -> io::Result<bool> {
+        Ok(self.metadata()?.blocks() * 512 >= SEAL_BYTES)
     }
 }

@@ -24,26 +24,22 @@ pub(crate) struct Draft {
     writer: BufWriter<Cursor>,
     /// `None` once a write has failed, so that a file with a gap can never be finished.
     run: Option<Run>,
-    ends_with_stamp: bool,
+    /// What goes at the end of the next record.
+    stamp: Option<Vec<u8>>,
 }
 
 impl Draft {
     pub fn stamped(files: &Files, kind: &'static str) -> io::Result<Draft> {
         let mut draft = Draft::over(files.dir.create(&files.name(kind))?, files, kind)?;
-        draft.ends_with_stamp = true;
+        draft.stamp = copies::stamp_of(&*draft.writer.get_ref().file)?;
         Ok(draft)
     }
 
     /// Writes over the file of that kind, so as to use the room that it has.
     pub fn over(file: Box<dyn File>, files: &Files, kind: &'static str) -> io::Result<Draft> {
         let writer = BufWriter::with_capacity(BUFFER_BYTES, Cursor::new(file));
-        let mut draft = Draft {
-            files: files.clone(),
-            kind,
-            writer,
-            run: Some(Run::new(SALT)),
-            ends_with_stamp: false,
-        };
+        let mut draft =
+            Draft { files: files.clone(), kind, writer, run: Some(Run::new(SALT)), stamp: None };
         draft.append(format!("viewsync {VERSION} {}", files.group).as_bytes())?;
         Ok(draft)
     }
@@ -51,7 +47,10 @@ impl Draft {
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
         let mut run = self.take_run()?;
         let before = self.writer.get_ref().offset;
-        run.write(&mut self.writer, record)?;
+        match self.stamp.take() {
+            Some(stamp) => run.write(&mut self.writer, &[record, &stamp].concat())?,
+            None => run.write(&mut self.writer, record)?,
+        }
         let Cursor { file, offset } = self.writer.get_mut();
         if *offset / SYNC_EVERY_BYTES > before / SYNC_EVERY_BYTES {
             file.sync()?;
@@ -70,9 +69,6 @@ impl Draft {
         self.writer.flush()?;
         let Cursor { file, offset } = self.writer.get_mut();
         file.truncate(*offset)?;
-        if self.ends_with_stamp {
-            copies::stamp(&mut **file, *offset)?;
-        }
         file.sync()?;
         self.files.dir.rename(&self.files.name(self.kind), &self.files.name(kind))
     }
@@ -93,6 +89,8 @@ impl Drop for Draft {
 #[derive(Debug)]
 pub struct Records {
     reader: BufReader<Cursor>,
+    /// A record that has been read ahead.
+    head: Option<Vec<u8>>,
     run: Option<Run>,
 }
 
@@ -100,7 +98,7 @@ impl Records {
     pub(crate) fn open(files: &Files, kind: &str) -> io::Result<Records> {
         let file = files.dir.open(&files.name(kind))?;
         let reader = BufReader::with_capacity(BUFFER_BYTES, Cursor::new(file));
-        let mut records = Records { reader, run: Some(Run::new(SALT)) };
+        let mut records = Records { reader, head: None, run: Some(Run::new(SALT)) };
         let label = records.require()?;
         match String::from_utf8_lossy(&label).split(' ').collect::<Vec<_>>()[..] {
             ["viewsync", VERSION, group] if *group == *files.group => Ok(records),
@@ -110,6 +108,14 @@ impl Records {
             )),
             _ => Err(damage("it is not this group's file")),
         }
+    }
+
+    /// Opens a file that was [stamped](Draft::stamped), and says whether it is a copy.
+    pub(crate) fn open_stamped(files: &Files, kind: &str) -> io::Result<(Records, bool)> {
+        let mut records = Records::open(files, kind)?;
+        let mut head = records.require()?;
+        let is_copy = copies::unstamp(&mut head, &*records.reader.get_ref().file)?;
+        Ok((Records { head: Some(head), ..records }, is_copy))
     }
 
     /// The size of the whole file.
@@ -124,8 +130,7 @@ impl Records {
 
     /// Checks the rest of the file.
     pub(crate) fn verify(mut self) -> io::Result<()> {
-        self.try_for_each(|record| record.map(drop))?;
-        copies::check_stamp(self.reader)
+        self.try_for_each(|record| record.map(drop))
     }
 }
 
@@ -133,6 +138,9 @@ impl Iterator for Records {
     type Item = io::Result<Vec<u8>>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        if let Some(head) = self.head.take() {
+            return Some(Ok(head));
+        }
         let mut run = self.run.take()?;
         let record = run.read(&mut self.reader).transpose()?;
         self.run = record.is_ok().then_some(run);

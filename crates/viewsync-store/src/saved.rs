@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use crate::copies::{self, OUTDATED};
+use crate::copies::OUTDATED;
 use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::is_damage;
 use crate::record_file::{Draft, Records};
 
-const DRAFT: &str = "saving";
+pub(crate) const DRAFT: &str = "saving";
 const SAVED: &str = "saved";
 const SPENT: &str = "spent";
 /// The order in which they are taken away, so that an older file never comes out from behind a newer.
@@ -68,9 +68,9 @@ impl SavedFile {
             self.spend()?;
         }
         let Some(kind) = self.newest()? else { return Ok(Found::Nothing) };
-        let checked = Records::open(&self.0, kind).and_then(|mut records| {
+        let checked = Records::open_stamped(&self.0, kind).and_then(|(mut records, is_copy)| {
             let head = records.require()?;
-            let is_spent = kind == SPENT || copies::is_copy(&self.0, kind)?;
+            let is_spent = kind == SPENT || is_copy;
             records.verify().map(|()| Found::Whole { head, is_spent })
         });
         match checked {
@@ -84,7 +84,7 @@ impl SavedFile {
 
     /// The records, from the head on. They can be read while the file is spent.
     pub fn read(&self) -> io::Result<Records> {
-        Records::open(&self.0, self.newest()?.ok_or(ErrorKind::NotFound)?)
+        Ok(Records::open_stamped(&self.0, self.newest()?.ok_or(ErrorKind::NotFound)?)?.0)
     }
 
     /// Begins a new file. Any old one stays until the new one is finished.

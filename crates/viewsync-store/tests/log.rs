@@ -536,3 +536,60 @@ fn it_works_on_a_real_disk() {
     promised.round(&mut app).unwrap();
     assert_eq!(promised.start(&log).unwrap().unwrap().count, 32);
 }
+
+#[test]
+fn a_log_opens_while_writes_fail_and_is_of_no_use_until_its_last_batch_is_synced() {
+    for seed in 0..20 {
+        let dir = MemoryDir::default();
+        let (mut promised, mut app) = running(&log(&dir), 1);
+        app.upkeep.make_room(ROOM).unwrap();
+        dir.fail_steps(1..u64::MAX);
+        assert!(promised.commit(&mut app, 1).is_err());
+
+        dir.fail_steps(1..u64::MAX);
+        let Opened::Whole(mut halves) = log(&dir).open().unwrap() else { panic!("it is gone") };
+        assert!(halves.1.read().is_err() && halves.1.mark_end().is_err());
+        dir.fail_steps(0..0);
+        halves.1.read().unwrap();
+        dir.cut_power(seed);
+        assert_eq!(promised.start(&log(&dir)).unwrap().unwrap().count, app.count + 1);
+    }
+}
+
+#[test]
+fn a_copy_that_is_put_back_over_the_same_files_is_in_doubt_until_a_checkpoint() {
+    let temp = tempfile::tempdir_in("/dev/shm").unwrap();
+    let dir = RealDir::new(temp.path());
+    let log = Log::new(Arc::new(dir.clone()), "g");
+    let (mut promised, mut app) = running(&log, 1);
+    for _time in 0..2 {
+        app.upkeep.make_room(ROOM).unwrap();
+        app.upkeep.mark_end().unwrap();
+        let paths = dir.list().unwrap().into_iter().map(|it| temp.path().join(it));
+        let copy = Vec::from_iter(paths.map(|it| (std::fs::read(&it).unwrap(), it)));
+        promised.clone().commit(&mut app, 1).unwrap();
+        copy.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+
+        app = promised.start(&log).unwrap().unwrap();
+        assert_eq!(app.upkeep.doubt(), Some(Doubt::Outdated));
+        promised.round(&mut app).unwrap();
+        app = promised.start(&log).unwrap().unwrap();
+        assert_eq!(app.upkeep.doubt(), None);
+    }
+}
+
+#[test]
+fn only_a_writer_of_another_kind_counts_as_foreign() {
+    let temp = tempfile::tempdir_in("/dev/shm").unwrap();
+    let dir = RealDir::new(temp.path());
+    let log = Log::new(Arc::new(dir.clone()), "g");
+    let (mut promised, mut app) = running(&log, 0);
+    promised.commit(&mut app, 1).unwrap();
+    let _output = std::fs::File::create(temp.path().join("server.log")).unwrap();
+    let _reader = std::fs::File::open(temp.path().join("g.log-1")).unwrap();
+    assert!(!dir.has_foreign_writer().unwrap());
+
+    drop(app);
+    let _writer = std::fs::File::options().write(true).open(temp.path().join("g.log-0")).unwrap();
+    assert!(dir.has_foreign_writer().unwrap());
+}

@@ -226,3 +226,23 @@ fn on_a_real_disk_only_the_owner_can_read_it() {
     assert_eq!(play(&file, &STORY), [None; 2]);
     assert_eq!(RealDir::new(&path).list().unwrap(), ["g.saved-aside-1"]);
 }
+
+#[test]
+fn a_copy_is_no_vote_however_much_of_its_end_is_lost() {
+    let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [file, copied] =
+        [&original, &copy].map(|it| SavedFile::new(Arc::new(RealDir::new(it.path())), "g"));
+    play(&file, &[Act::Save(1)]);
+    assert_eq!(holds(&file), Ok(Some((1, false))));
+    // Birth times go by a coarse clock.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    let bytes = std::fs::read(original.path().join("g.saved")).unwrap();
+    for lost in 0..40 {
+        std::fs::write(copy.path().join("g.saved"), &bytes[..bytes.len() - lost]).unwrap();
+        match copied.find().unwrap() {
+            Found::Whole { is_spent: true, .. } if lost == 0 => {}
+            Found::Damaged { .. } if lost > 0 => {}
+            other => panic!("{other:?} without {lost} bytes"),
+        }
+    }
+}

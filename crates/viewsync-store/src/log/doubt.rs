@@ -7,7 +7,9 @@
 use std::io;
 
 use super::layout::{self, Layout, Position, segment_kind};
+use super::seal::{self, SEAL};
 use crate::copies::{self, OUTDATED};
+use crate::dir::is_full;
 use crate::files::Files;
 
 /// An empty file, which stands for a torn batch once that has been written over.
@@ -27,18 +29,34 @@ pub(super) fn is_mark(kind: &str) -> bool {
     [TORN, OUTDATED].contains(&kind) || kind.starts_with(END_MARK)
 }
 
-/// Adds what a replay has `found`, of which the next append would destroy the evidence, to what the files say.
-pub(super) fn establish(files: &Files, found: Option<Doubt>) -> io::Result<Option<Doubt>> {
-    match found {
-        Some(Doubt::Torn) => files.mark(TORN)?,
-        Some(Doubt::Outdated) => files.mark(OUTDATED)?,
-        None => {}
+/// Once this has succeeded, no power cut undoes it.
+pub(super) fn record(files: &Files, doubt: Doubt) -> io::Result<()> {
+    let mark = if doubt == Doubt::Torn { TORN } else { OUTDATED };
+    match files.mark(mark) {
+        // On a full XFS disk, not even an empty file can be made. Whatever these two showed is part of the doubt.
+        Err(error) if is_full(&error) => {
+            let kinds = files.kinds()?;
+            let spared = kinds.iter().find(|it| it.starts_with(END_MARK) || *it == SEAL);
+            files.rename_and_sync(spared.ok_or(error)?, mark)
+        }
+        marked => marked,
     }
-    let mut is_outdated = files.has(OUTDATED)? || layout::is_checkpoint_a_copy(files)?;
+}
+
+/// Adds what a replay has `found` to what the files say.
+pub(super) fn establish(files: &Files, found: Option<Doubt>) -> io::Result<Option<Doubt>> {
+    let mut is_outdated = found == Some(Doubt::Outdated)
+        || files.has(OUTDATED)?
+        || seal::is_broken(files)?
+        || layout::is_checkpoint_a_copy(files)?;
     for segment in layout::segments(files)? {
         is_outdated = is_outdated || copies::is_copy(files, &segment_kind(segment))?;
     }
-    Ok(if is_outdated { Some(Doubt::Outdated) } else { files.has(TORN)?.then_some(Doubt::Torn) })
+    Ok(if is_outdated {
+        Some(Doubt::Outdated)
+    } else {
+        files.has(TORN)?.then_some(Doubt::Torn).or(found)
+    })
 }
 
 /// Call it once a new checkpoint stands for all that was in doubt.
@@ -49,6 +67,9 @@ pub(super) fn dispel(files: &Files, layout: Layout) -> io::Result<()> {
             copies::stamp(&mut *file, layout.segment_bytes)?;
             file.sync()?;
         }
+    }
+    if seal::is_broken(files)? {
+        files.dir.remove(&files.name(SEAL))?;
     }
     let mut marks = files.kinds()?.into_iter().filter(|it| is_mark(it));
     marks.try_for_each(|it| files.dir.remove(&files.name(&it)))?;

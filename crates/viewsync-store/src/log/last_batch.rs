@@ -16,6 +16,8 @@ use crate::record::{MAX_RECORD_BYTES, Run, is_damage};
 pub(super) struct LastBatch {
     at: Position,
     bytes: Vec<u8>,
+    /// Once the batch itself may be torn, its spare is left alone.
+    has_spare: bool,
 }
 
 impl LastBatch {
@@ -23,14 +25,16 @@ impl LastBatch {
         let file = files.dir.open(&files.name(&segment_kind(layout.segment_of(at))))?;
         let mut bytes = Vec::new();
         Cursor { file, offset: layout.offset_of(at) }.take(end.0 - at.0).read_to_end(&mut bytes)?;
-        Ok(LastBatch { at, bytes })
+        Ok(LastBatch { at, bytes, has_spare: false })
     }
 
-    pub fn write_again(&self, files: &Files, layout: Layout) -> io::Result<()> {
-        match self.keep_spare(files, layout) {
-            // A server must start on a full disk. A tear is then reported, as damage would be.
-            Err(it) if is_full(&it) => {}
-            kept => kept?,
+    pub fn write_again(&mut self, files: &Files, layout: Layout) -> io::Result<()> {
+        if !self.has_spare {
+            match self.keep_spare(files, layout) {
+                // A server must serve on a full disk. A tear is then reported, as damage would be.
+                Err(it) if is_full(&it) => {}
+                kept => kept.map(|()| self.has_spare = true)?,
+            }
         }
         self.write(files, layout)
     }
@@ -73,7 +77,11 @@ impl LastBatch {
         let records = std::iter::from_fn(|| run.read(&mut file).transpose());
         let all = records.collect::<io::Result<Vec<_>>>()?.concat();
         let (at, bytes) = all.split_first_chunk().ok_or(ErrorKind::InvalidData)?;
-        Ok(LastBatch { at: Position(u64::from_le_bytes(*at)), bytes: bytes.to_vec() })
+        Ok(LastBatch {
+            at: Position(u64::from_le_bytes(*at)),
+            bytes: bytes.to_vec(),
+            has_spare: false,
+        })
     }
 }
 

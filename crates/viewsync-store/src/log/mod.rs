@@ -8,22 +8,25 @@
 //! | `GROUP.log-new` | a segment that is being filled with zeros |
 //! | `GROUP.end-LOG-N` | says that the log was synced up to byte N |
 //! | `GROUP.torn`, `GROUP.outdated` | say that the log is in [`Doubt`] |
+//! | `GROUP.seal` | shows whether a copy has been put back over the log |
 //! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
 //!
 //! An open log has two halves, for two threads: a [`Writer`], whose commits answers wait for, and an
 //! [`Upkeep`], which does all that is slow.
 
 mod doubt;
+mod inherited;
 mod last_batch;
 mod layout;
 mod replay;
+mod seal;
 mod upkeep;
 mod writer;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, PoisonError};
 
 pub use doubt::Doubt;
 pub use layout::Position;
@@ -35,8 +38,10 @@ use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::{damage, is_damage};
 use crate::record_file::Records;
+use inherited::Inherited;
 use last_batch::LastBatch;
 use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number};
+use seal::{NEW_SEAL, SEAL};
 
 /// A group's log, which need not exist. Call nothing here while it is open.
 #[derive(Debug, Clone)]
@@ -73,9 +78,16 @@ struct Shared {
     segments_end: AtomicU64,
     has_room_for_checkpoint: AtomicBool,
     has_failed: AtomicBool,
+    inherited: Mutex<Option<Inherited>>,
 }
 
 impl Shared {
+    /// Call it before records are handed out or written, and before the end is marked.
+    fn secure(&self) -> io::Result<()> {
+        let mut inherited = self.inherited.lock().unwrap_or_else(PoisonError::into_inner);
+        inherited.iter_mut().try_for_each(|it| it.secure(&self.files)).map(|()| *inherited = None)
+    }
+
     /// For a step after whose failure nobody knows what the disk holds. No such step is ever tried again.
     fn or_fail<T>(&self, step: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         self.check()?;
@@ -123,7 +135,8 @@ impl Log {
                 .begin_checkpoint(self.0.dir.create(&self.0.name(DRAFT))?, &self.0)?
                 .finish_as(CHECKPOINT)
         })?;
-        self.halves(start, start.from)
+        seal::make(&self.0);
+        self.halves(start, start.from, None)
     }
 
     /// Deletes the log, if there is one. Once this has succeeded, no power cut undoes it.
@@ -166,14 +179,11 @@ impl Log {
                 let (end, layout) = (replay.end(), start.layout);
                 let marked_end = doubt::marked_end(&self.0, layout)?;
                 let doubt = doubt::establish(&self.0, replay.doubt())?;
-                // This one lasts as long as the checkpoint, which cannot safely be added to.
-                let first = layout::segment_kind(layout.segment_of(start.from));
-                upkeep::prepare_segment(&self.0, &first, layout)?;
-                if end > start.committed && end != marked_end {
-                    let last = LastBatch::read(&self.0, layout, replay.last_copy(), end)?;
-                    last.write_again(&self.0, layout)?;
-                }
-                let (writer, mut upkeep) = self.halves(start, end)?;
+                let last_batch = (end > start.committed && end != marked_end)
+                    .then(|| LastBatch::read(&self.0, layout, replay.last_copy(), end))
+                    .transpose()?;
+                let inherited = Inherited { start, doubt: replay.doubt().and(doubt), last_batch };
+                let (writer, mut upkeep) = self.halves(start, end, Some(inherited))?;
                 (upkeep.marked_end, upkeep.doubt) = (marked_end, doubt);
                 Ok(Opened::Whole(Box::new((writer, upkeep))))
             }
@@ -210,7 +220,12 @@ impl Log {
         Ok((start, replay))
     }
 
-    fn halves(&self, start: Start, end: Position) -> io::Result<(Writer, Upkeep)> {
+    fn halves(
+        &self,
+        start: Start,
+        end: Position,
+        inherited: Option<Inherited>,
+    ) -> io::Result<(Writer, Upkeep)> {
         let segments = layout::segments(&self.0)?;
         let shared = Arc::new(Shared {
             files: self.0.clone(),
@@ -219,7 +234,10 @@ impl Log {
             segments_end: layout::first_gap(&segments, start).into(),
             has_room_for_checkpoint: false.into(),
             has_failed: false.into(),
+            inherited: inherited.into(),
         });
+        // The first use of the log reports a failure, if that lasts.
+        _ = shared.secure();
         Ok((Writer::new(shared.clone()), Upkeep::new(shared, start, segments)))
     }
 
@@ -245,8 +263,10 @@ impl Log {
     }
 }
 
-fn is_ours(kind: &str) -> bool {
-    holds_records(kind) || [DRAFT, NEW_SEGMENT].contains(&kind) || doubt::is_mark(kind)
+pub(crate) fn is_ours(kind: &str) -> bool {
+    holds_records(kind)
+        || [DRAFT, NEW_SEGMENT, SEAL, NEW_SEAL].contains(&kind)
+        || doubt::is_mark(kind)
 }
 
 fn holds_records(kind: &str) -> bool {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::doubt::{self, Doubt};
 use super::layout::{self, CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Start, segment_kind};
 use super::writer::SPARED_BY_SENDS;
-use super::{Replay, Shared};
+use super::{Replay, Shared, seal};
 use crate::copies;
 use crate::dir::File;
 use crate::files::Files;
@@ -53,6 +53,7 @@ impl Upkeep {
         self.shared.check()?;
         let end = self.shared.committed();
         if end != self.marked_end {
+            self.shared.secure()?;
             doubt::mark_end(&self.shared.files, self.shared.layout, end)?;
             self.marked_end = end;
         }
@@ -62,10 +63,16 @@ impl Upkeep {
     /// The checkpoint's records, and the batches that have been committed from its position on.
     /// Read them before finishing another checkpoint.
     pub fn read(&self) -> io::Result<(Records, Replay)> {
+        self.shared.secure()?;
         let (files, committed) = (&self.shared.files, self.shared.committed());
         // A batch that is still growing begins there.
         let limit = committed.after(1);
         Ok((Start::read(files)?.1, Replay::new(files, Start { committed, ..self.start }, limit)))
+    }
+
+    /// The size of the checkpoint's file.
+    pub fn checkpoint_bytes(&self) -> io::Result<u64> {
+        self.shared.files.dir.open(&self.shared.files.name(CHECKPOINT))?.size()
     }
 
     /// How much of the log a start would have to replay, which says when a checkpoint is due.
@@ -142,6 +149,7 @@ impl Upkeep {
         if !(self.start.from..=committed).contains(&from) {
             return Err(io::Error::new(ErrorKind::InvalidInput, "the log has no such position"));
         }
+        self.shared.secure()?;
         self.cancel_checkpoint();
         let start = Start { from, committed, ..self.start };
         self.checkpoint = Some((
@@ -181,6 +189,7 @@ impl Upkeep {
             self.shared.or_fail(|| doubt::dispel(&self.shared.files, self.shared.layout))?;
             (self.doubt, self.marked_end) = (None, Position(0));
         }
+        seal::make(&self.shared.files);
         Ok(())
     }
 
@@ -218,7 +227,10 @@ impl Upkeep {
         // A start does not check the spares.
         let kind = match spare {
             Some(it) if prepare_segment(files, &it, *layout)? => it,
-            _ => fill_segment(files, *layout).map(|()| NEW_SEGMENT.into())?,
+            unfit => {
+                unfit.map_or(Ok(()), |it| files.dir.remove(&files.name(&it)))?;
+                fill_segment(files, *layout).map(|()| NEW_SEGMENT.into())?
+            }
         };
         self.shared
             .or_fail(|| files.dir.rename(&files.name(&kind), &files.name(&segment_kind(number))))?;
@@ -235,7 +247,7 @@ pub(super) fn prepare_segment(files: &Files, kind: &str, layout: Layout) -> io::
         // On a full disk it must serve without one.
         _ = copies::stamp(&mut *file, size);
     }
-    Ok(size >= layout.segment_bytes)
+    Ok(size >= layout.segment_bytes && !file.has_missed_keep_in_place())
 }
 
 /// To free a gibibyte at once holds up every sync on that disk.

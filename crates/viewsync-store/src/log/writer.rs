@@ -158,6 +158,7 @@ impl Writer {
         bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
         let (number, offset) = (layout.segment_of(to), layout.offset_of(to));
         shared.or_fail(|| {
+            shared.secure()?;
             let (_, file) = match segment {
                 Some(open) if open.0 == number => open,
                 other => {

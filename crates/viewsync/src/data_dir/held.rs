@@ -172,6 +172,10 @@ impl Dir for HeldDir {
     fn free_bytes(&self) -> io::Result<u64> {
         self.real.free_bytes()
     }
+
+    fn takes_seals(&self) -> bool {
+        self.real.takes_seals()
+    }
 }
 
 #[derive(Debug)]
@@ -210,6 +214,10 @@ impl File for HeldFile {
         self.file.keep_in_place();
     }
 
+    fn has_missed_keep_in_place(&self) -> bool {
+        self.file.has_missed_keep_in_place()
+    }
+
     fn truncate(&mut self, size: u64) -> io::Result<()> {
         self.change(|it| it.truncate(size))
     }
@@ -220,6 +228,14 @@ impl File for HeldFile {
 
     fn birth(&self) -> io::Result<Option<SystemTime>> {
         self.file.birth()
+    }
+
+    fn seal(&mut self) -> io::Result<()> {
+        self.change(|it| it.seal())
+    }
+
+    fn is_sealed(&self) -> io::Result<bool> {
+        self.file.is_sealed()
     }
 
     fn check_name(&self) -> io::Result<()> {

@@ -21,6 +21,9 @@ impl Lock {
         RealDir::make(path)?;
         let dir = File::open(path)?;
         flock(&dir, FlockOperation::NonBlockingLockExclusive)?;
+        if RealDir::new(path).has_foreign_writer()? {
+            return Err(ErrorKind::WouldBlock.into());
+        }
         Ok(Lock { inode: Inode::of(&dir.metadata()?), dir })
     }
 

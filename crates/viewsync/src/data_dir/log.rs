@@ -117,7 +117,7 @@ impl GroupLog {
             }
         };
         let mut sizes = Sizes::default();
-        sizes.checkpoint_bytes = upkeep.read()?.0.file_bytes()?;
+        sizes.checkpoint_bytes = upkeep.checkpoint_bytes()?;
         (*writer, *lock(&self.upkeep)) = (Some(new), Some(upkeep));
         *lock(&self.accounting) = Accounting { sizes, ..Accounting::default() };
         Ok(true)

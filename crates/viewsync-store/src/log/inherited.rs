@@ -1,0 +1,32 @@
+//! What must be written before the log of an earlier process is used.
+//!
+//! A server starts although its disk takes no writes. So this is tried at the start, and again by each use of the log.
+
+use std::io;
+
+use super::doubt::{self, Doubt};
+use super::last_batch::LastBatch;
+use super::layout::{Start, segment_kind};
+use super::{seal, upkeep};
+use crate::files::Files;
+
+#[derive(Debug)]
+pub(super) struct Inherited {
+    pub start: Start,
+    /// What the replay found, of which the next append would destroy the evidence.
+    pub doubt: Option<Doubt>,
+    /// Unless it is known to be synced.
+    pub last_batch: Option<LastBatch>,
+}
+
+impl Inherited {
+    pub fn secure(&mut self, files: &Files) -> io::Result<()> {
+        let Start { layout, from, .. } = self.start;
+        self.doubt.map_or(Ok(()), |it| doubt::record(files, it))?;
+        // This one lasts as long as the checkpoint, which cannot safely be added to.
+        upkeep::prepare_segment(files, &segment_kind(layout.segment_of(from)), layout)?;
+        self.last_batch.iter_mut().try_for_each(|it| it.write_again(files, layout))?;
+        seal::make(files);
+        Ok(())
+    }
+}
