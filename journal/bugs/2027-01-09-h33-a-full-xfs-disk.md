@@ -10,4 +10,4 @@
 
 **Tests.** `tests/bugs/disks/a-full-xfs-disk-cannot-be-freed-or-restarted`, on real XFS and on its stand-in.
 
-**Cost, and what is left.** A server whose log was also torn must record that in an empty file, so it still does not start until there is room for one.
+**A torn log** must be recorded in an empty file, which at first still ended a start. If that cannot be made, the end mark or the seal is renamed to it. `tests/bugs/disks/a-torn-log-on-a-full-xfs-disk-ends-a-start` shows it.

@@ -10,4 +10,6 @@
 
 **Tests.** `tests/bugs/disks/a-full-btrfs-disk-stops-reads`, on real btrfs. Its FUSE stand-in now has that flag too, and still shows the bug with the earlier build.
 
-**Cost, and what is left.** btrfs keeps no checksums of such a file, and so cannot mend it from a mirror. The log has its own. Segments that 0.2.0 made keep their old kind, and ZFS, or a snapshot of btrfs, still needs room.
+**Cost, and what is left.** btrfs keeps no checksums of such a file, and so cannot mend it from a mirror. The log has its own. A segment that 0.2.0 made keeps its kind, so it is replaced when it would be reused.
+
+**Still open.** On ZFS, and after a snapshot of btrfs, writing over a file needs room: `tests/bugs/disks/a-full-disk-that-copies-on-write-stops-reads`. A file of ballast was rejected on paper, since a snapshot keeps its blocks too. So was waiting for room without leaving the view: the write in hand can then be neither committed nor dropped, and reads wait behind it.

@@ -17,3 +17,13 @@
 **Holes in the first cure.** A model tester copied old files over a log that was never idle, and so had no recent end mark, and copied a directory whose files were still those of 0.2.0 (`tests/bugs/recovery/a-copy-still-passes-for-the-original`). A busy log is now marked every second, for one more sync of the directory, and a start stamps the first segment. A copy that was taken in the last second before a crash, and is put back over the same files, still passes.
 
 The outside check then flipped a bit in a checkpoint's stamp, which nothing noticed. That stamp is now inside the first record, under its checksum, and the others have a checksum of their own. A saved file that has lost exactly its stamp is a sound file of 0.2.0, so it votes, even if it is a copy. The check at first avoided that cut, which a review found too lenient. It now makes it, and counts that file as whole.
+
+**The last two holes.** Each sold 100 of 100 seats twice, and now sells none.
+
+| test in `tests/bugs/recovery` | fix |
+| --- | --- |
+| `a-copy-from-the-last-second-votes` | A log has a seal: an empty file with 16 KiB allocated beyond its end. `cp` truncates what it writes over, which frees that room |
+| `a-copied-save-that-lost-its-end-votes` | A saved file's stamp is at the end of its head, under the checksum. 0.2.0 ignores bytes after a head. The outside check no longer excuses that cut |
+
+Three other ways were rejected on paper. Syncing the end mark with each commit would more than double a commit's time. Renaming it without a sync does not outlast a power cut. A file's `ctime` cannot tell `cp -a` from the `chown` that Kubernetes runs at every mount.
+The seal costs two syncs when a log is made. It is made only on ext4, XFS, btrfs, tmpfs and overlays, since SMB, for one, may free such room when a file is closed. A tool that writes over a file without truncating it is a rollback block for block, which is N2.
