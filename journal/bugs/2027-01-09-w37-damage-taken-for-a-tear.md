@@ -11,3 +11,7 @@
 **Tests.** `damage_to_the_last_write_is_reported_after_a_stop_or_a_crash` in `crates/viewsync/tests/sockets/disk_faults.rs`, `a_lost_last_batch_leaves_a_doubt_that_only_a_checkpoint_ends` in the store, and the tester's script.
 
 **Cost, and what is left.** One sync of the directory whenever a log goes idle. A write that a power cut really tore now needs `force` on a roster of one, or beside an empty disk. A write whose first 16 bytes are destroyed, after a crash that came before its end mark, leaves no trace.
+
+**A hole in the cure.** A model tester damaged the last sale on one disk and emptied the other, and the seat was sold twice under `nothing-lost` (`tests/bugs/recovery/a-checkpoint-forgets-that-the-log-was-torn`). The torn log resumed its place and at once wrote a checkpoint of the same doubtful state, which ended the doubt. A member that has resumed from such a log now writes none until it is in a view that was decided since its start.
+
+Its `CASE=both` damages the same last write on both disks that have it, and still sells the seat again. That cannot be told from a power cut that tears both, after which a group must resume by itself.

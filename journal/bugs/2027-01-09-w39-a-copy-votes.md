@@ -26,4 +26,5 @@ The outside check then flipped a bit in a checkpoint's stamp, which nothing noti
 | `a-copied-save-that-lost-its-end-votes` | A saved file's stamp is at the end of its head, under the checksum. 0.2.0 ignores bytes after a head. The outside check no longer excuses that cut |
 
 Three other ways were rejected on paper. Syncing the end mark with each commit would more than double a commit's time. Renaming it without a sync does not outlast a power cut. A file's `ctime` cannot tell `cp -a` from the `chown` that Kubernetes runs at every mount.
-The seal costs two syncs when a log is made. It is made only on ext4, XFS, btrfs, tmpfs and overlays, since SMB, for one, may free such room when a file is closed. A tool that writes over a file without truncating it is a rollback block for block, which is N2.
+The seal costs two syncs when a log is made. It is made only on ext4, XFS and tmpfs. It was first made on btrfs too, but an image of btrfs that was copied while mounted, as at a power cut, came back without the room. Images of ext4 and XFS kept it, through `fsck` as well.
+So on other file systems a copy from the last second still passes. A tool that writes over a file without truncating it is a rollback block for block, which is N2.

@@ -5,37 +5,44 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 
-use rustix::fs::{FlockOperation, FsWord, flock, fstatfs};
+use rustix::fs::{FlockOperation, flock, fstatfs};
 
 /// The `libc` crate lacks it.
 const F_SETSIG: c_int = 10;
+const EXT4: u32 = libc::EXT4_SUPER_MAGIC as u32;
+const XFS: u32 = libc::XFS_SUPER_MAGIC as u32;
+const TMPFS: u32 = libc::TMPFS_MAGIC as u32;
+const BTRFS: u32 = libc::BTRFS_SUPER_MAGIC as u32;
+const OVERLAY: u32 = libc::OVERLAYFS_SUPER_MAGIC as u32;
 
-/// Whether its file system is known to keep room beyond a file's end, and to refuse a lease only for a writer.
-pub(crate) fn is_local(file: &File) -> bool {
-    let known = [
-        libc::EXT4_SUPER_MAGIC,
-        libc::XFS_SUPER_MAGIC,
-        libc::BTRFS_SUPER_MAGIC,
-        libc::TMPFS_MAGIC,
-        libc::OVERLAYFS_SUPER_MAGIC,
-    ];
-    fstatfs(file).is_ok_and(|it| known.contains(&(it.f_type as _)))
+fn is_on(file: &File, kinds: &[u32]) -> bool {
+    fstatfs(file).is_ok_and(|it| kinds.contains(&(it.f_type as _)))
+}
+
+/// Whether room beyond a file's end outlasts a power cut. On btrfs it does not, and an overlay may lie on that.
+pub(crate) fn keeps_spare_room(file: &File) -> bool {
+    is_on(file, &[EXT4, XFS, TMPFS])
+}
+
+/// Network file systems refuse a lease for other reasons than a writer.
+fn has_leases(file: &File) -> bool {
+    is_on(file, &[EXT4, XFS, TMPFS, BTRFS, OVERLAY])
 }
 
 pub(crate) fn is_btrfs(file: &File) -> bool {
-    fstatfs(file).is_ok_and(|it| it.f_type == libc::BTRFS_SUPER_MAGIC as FsWord)
+    is_on(file, &[BTRFS])
 }
 
 /// Shows that the file's writer heeds the directory's lock. A server that has stopped may still have files open.
 pub(crate) fn announce_writer(file: &File) {
-    if is_local(file) {
+    if has_leases(file) {
         _ = flock(file, FlockOperation::NonBlockingLockShared);
     }
 }
 
 /// Whether somebody has it open for writing, and has not announced that.
 pub(crate) fn has_foreign_writer(file: File) -> bool {
-    is_local(&file)
+    has_leases(&file)
         && take_lease(&file).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
         && flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok()
 }

@@ -108,7 +108,7 @@ impl Dir for RealDir {
     }
 
     fn takes_seals(&self) -> bool {
-        fs::File::open(&self.0).is_ok_and(|it| local::is_local(&it))
+        fs::File::open(&self.0).is_ok_and(|it| local::keeps_spare_room(&it))
     }
 }
 
