@@ -28,3 +28,12 @@ The outside check then flipped a bit in a checkpoint's stamp, which nothing noti
 Three other ways were rejected on paper. Syncing the end mark with each commit would more than double a commit's time. Renaming it without a sync does not outlast a power cut. A file's `ctime` cannot tell `cp -a` from the `chown` that Kubernetes runs at every mount.
 The seal costs two syncs when a log is made. It is made only on ext4, XFS and tmpfs. It was first made on btrfs too, but an image of btrfs that was copied while mounted, as at a power cut, came back without the room. Images of ext4 and XFS kept it, through `fsck` as well.
 So on other file systems a copy from the last second still passes. A tool that writes over a file without truncating it is a rollback block for block, which is N2.
+
+**Two more, from model testers.** Each sold 100 of 100 seats twice too.
+
+| test in `tests/bugs` | cause | fix |
+| --- | --- | --- |
+| `recovery/a-copy-put-back-by-rsync-in-place-votes` | `--inplace` kept the birth times, and `--delete` took the later end mark away | The end mark's name has its own birth time, which the older mark loses when it is made again |
+| `operator/a-copy-from-before-the-upgrade-still-votes` | The files of 0.2.0 have no stamps | Open |
+
+A plain `cp -r` of the files of 0.2.0 leaves no such trace, and the originals must keep their votes.

@@ -9,7 +9,8 @@
 //! ```
 //!
 //! It lies where 0.2.0 does not look: at the end of a segment, and at the end of a saved file's head, under that
-//! record's checksum. A checkpoint has a shorter one in its first record. A file without one is taken for the original.
+//! record's checksum. A checkpoint has a shorter one in its first record.
+//! The files of 0.2.0 have none, and are taken for the originals.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -68,4 +69,9 @@ pub(crate) fn is_copy(files: &Files, kind: &str) -> io::Result<bool> {
     let (offset, mut found) = (file.size()?.saturating_sub(own.len() as u64), Vec::new());
     Cursor { file, offset }.read_to_end(&mut found)?;
     Ok(found.ends_with(SUFFIX) && found != own)
+}
+
+/// For an empty file's name. It may be empty.
+pub(crate) fn stamp_in_words(file: &dyn File) -> io::Result<String> {
+    Ok(birth_of(file)?.map_or(String::new(), |it| format!("{:x}", u64::from_le_bytes(it))))
 }

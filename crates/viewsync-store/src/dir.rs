@@ -82,6 +82,11 @@ pub trait File: Debug + Send {
         Ok(None)
     }
 
+    /// When it was last written, if its file system says.
+    fn modified(&self) -> io::Result<Option<SystemTime>> {
+        Ok(None)
+    }
+
     /// Has an empty file take room that it loses if anything is copied over it, and syncs that.
     fn seal(&mut self) -> io::Result<()> {
         Ok(())

@@ -160,7 +160,11 @@ impl File for fs::File {
     }
 
     fn birth(&self) -> io::Result<Option<SystemTime>> {
-        Ok(self.metadata()?.created().ok())
+        Ok(self.metadata()?.created().ok().filter(|&it| it != SystemTime::UNIX_EPOCH))
+    }
+
+    fn modified(&self) -> io::Result<Option<SystemTime>> {
+        Ok(self.metadata()?.modified().ok())
     }
 
     fn seal(&mut self) -> io::Result<()> {

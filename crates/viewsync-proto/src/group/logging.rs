@@ -293,17 +293,11 @@ impl Group {
         .filter(|view| view.epoch == state.view.epoch)
     }
 
-    /// A checkpoint ends the log's doubt, and only a view that was decided since the start makes up for a lost write.
-    fn has_resumed_in_doubt(&self, cx: &Context) -> bool {
-        self.restart.name.is_some() && cx.saved_head().is_some_and(|it| it.doubt.is_some())
-    }
-
     fn is_checkpoint_due(&mut self, cx: &mut Context) -> bool {
         self.logging.checkpoint.is_none()
             && (self.logging.logged_view.is_none() || cx.file().log.wants_checkpoint)
             && cx.keeps_files()
             && self.restart.clearance.is_none()
-            && !self.has_resumed_in_doubt(cx)
             && !self.departure.is_abandoned()
             && !cx.file().log.is_failing()
             && cx.has_come(self.logging.retry_at)

@@ -111,7 +111,10 @@ impl Group {
     pub(super) fn step_restart(&mut self, cx: &mut Context) -> bool {
         if cx.saved_head().is_none() {
             return false;
-        } else if !cx.has_logged_state()
+        }
+        // For a member that has resumed, only a view that was decided since makes up for a lost write.
+        cx.file().let_doubt_end(self.restart.name.is_none());
+        if !cx.has_logged_state()
             && self.membership().is_some_and(Membership::has_outgrown_saved_state)
         {
             cx.file().delete();

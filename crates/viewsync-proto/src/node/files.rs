@@ -123,7 +123,7 @@ impl Node {
 
     /// Says that the log has grown long. That stands until the next checkpoint is written.
     pub fn want_checkpoint(&mut self, group: &Name) {
-        self.file(group).log.wants_checkpoint = true;
+        self.file(group).want_checkpoint();
     }
 
     /// Says whether the log has its reserve of room. Say that it has not while there is still enough for

@@ -2,7 +2,7 @@
 //!
 //! Its batches alone cannot show that the last of them is missing. So the name of an empty file, the **end mark**,
 //! says how far it was synced when it was last idle. A name changes whole or not at all, takes no room, and is
-//! left as it is when older files are copied over the log.
+//! left as it is when older files are copied over the log. It ends with a stamp, in case an older mark takes its place.
 
 use std::io;
 
@@ -47,6 +47,7 @@ pub(super) fn record(files: &Files, doubt: Doubt) -> io::Result<()> {
 pub(super) fn establish(files: &Files, found: Option<Doubt>) -> io::Result<Option<Doubt>> {
     let mut is_outdated = found == Some(Doubt::Outdated)
         || files.has(OUTDATED)?
+        || is_end_mark_a_copy(files)?
         || seal::is_broken(files)?
         || layout::is_checkpoint_a_copy(files)?;
     for segment in layout::segments(files)? {
@@ -83,14 +84,30 @@ fn end_mark_prefix(layout: Layout) -> String {
 
 pub(super) fn marked_end(files: &Files, layout: Layout) -> io::Result<Position> {
     let (kinds, prefix) = (files.kinds()?, end_mark_prefix(layout));
-    let ends = kinds.iter().filter_map(|it| it.strip_prefix(&prefix)?.parse().ok());
+    let ends =
+        kinds.iter().filter_map(|it| it.strip_prefix(&prefix)?.split('-').next()?.parse().ok());
     Ok(Position(ends.max().unwrap_or(0)))
 }
 
-pub(super) fn mark_end(files: &Files, layout: Layout, end: Position) -> io::Result<()> {
-    let mark = format!("{}{}", end_mark_prefix(layout), end.0);
-    match files.kinds()?.iter().find(|it| it.starts_with(END_MARK)) {
-        Some(earlier) => files.rename_and_sync(earlier, &mark),
-        None => files.mark(&mark),
+fn is_end_mark_a_copy(files: &Files) -> io::Result<bool> {
+    for kind in files.kinds()?.iter().filter(|it| it.starts_with(END_MARK)) {
+        let (found, own) = (kind.split('-').nth(3).unwrap_or_default(), stamp_of(files, kind)?);
+        if !found.is_empty() && !own.is_empty() && found != own {
+            return Ok(true);
+        }
     }
+    Ok(false)
+}
+
+fn stamp_of(files: &Files, kind: &str) -> io::Result<String> {
+    copies::stamp_in_words(&*files.dir.open(&files.name(kind))?)
+}
+
+pub(super) fn mark_end(files: &Files, layout: Layout, end: Position) -> io::Result<()> {
+    let earlier = match files.kinds()?.into_iter().find(|it| it.starts_with(END_MARK)) {
+        Some(earlier) => earlier,
+        None => files.dir.create(&files.name(END_MARK)).map(|_| END_MARK.to_owned())?,
+    };
+    let mark = format!("{}{}-{}", end_mark_prefix(layout), end.0, stamp_of(files, &earlier)?);
+    files.rename_and_sync(&earlier, &mark)
 }

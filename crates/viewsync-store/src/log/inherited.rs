@@ -13,7 +13,7 @@ use crate::files::Files;
 #[derive(Debug)]
 pub(super) struct Inherited {
     pub start: Start,
-    /// What the replay found, of which the next append would destroy the evidence.
+    /// The next write may destroy the evidence for it.
     pub doubt: Option<Doubt>,
     /// Unless it is known to be synced.
     pub last_batch: Option<LastBatch>,

@@ -6,7 +6,7 @@
 //! | `GROUP.checkpointing` | the room for the next checkpoint, and then its draft |
 //! | `GROUP.log-N` | a segment. All have one size, and are written over, since that halves the time of a sync |
 //! | `GROUP.log-new` | a segment that is being filled with zeros |
-//! | `GROUP.end-LOG-N` | says that the log was synced up to byte N |
+//! | `GROUP.end-LOG-N-STAMP` | says that the log was synced up to byte N |
 //! | `GROUP.torn`, `GROUP.outdated` | say that the log is in [`Doubt`] |
 //! | `GROUP.seal` | shows whether a copy has been put back over the log |
 //! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
@@ -182,7 +182,7 @@ impl Log {
                 let last_batch = (end > start.committed && end != marked_end)
                     .then(|| LastBatch::read(&self.0, layout, replay.last_copy(), end))
                     .transpose()?;
-                let inherited = Inherited { start, doubt: replay.doubt().and(doubt), last_batch };
+                let inherited = Inherited { start, doubt, last_batch };
                 let (writer, mut upkeep) = self.halves(start, end, Some(inherited))?;
                 (upkeep.marked_end, upkeep.doubt) = (marked_end, doubt);
                 Ok(Opened::Whole(Box::new((writer, upkeep))))

@@ -230,6 +230,10 @@ impl File for HeldFile {
         self.file.birth()
     }
 
+    fn modified(&self) -> io::Result<Option<SystemTime>> {
+        self.file.modified()
+    }
+
     fn seal(&mut self) -> io::Result<()> {
         self.change(|it| it.seal())
     }

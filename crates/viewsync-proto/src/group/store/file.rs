@@ -95,9 +95,22 @@ impl SavedFile {
 
     pub fn know_log(&mut self, head: Head) {
         (self.backings, self.spending) = (head.backings.clone(), Some(Spending::Record));
-        let is_in_doubt = head.doubt.is_some();
         self.take_up_log(head);
-        self.log.wants_checkpoint = is_in_doubt;
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.head().is_some_and(|it| it.doubt.is_some())
+    }
+
+    pub fn want_checkpoint(&mut self) {
+        self.log.wants_checkpoint |= !self.is_in_doubt();
+    }
+
+    /// A checkpoint ends a doubt, so a log that is in doubt wants one just when it may.
+    pub fn let_doubt_end(&mut self, may_end: bool) {
+        if self.is_in_doubt() {
+            self.log.wants_checkpoint = may_end;
+        }
     }
 
     /// No file is saved beside a log, so any that is there is older.
