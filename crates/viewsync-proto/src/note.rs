@@ -25,12 +25,18 @@ pub struct Note {
     /// That view's configuration.
     #[cbor(n(2), with = "crate::tagged::arc")]
     pub configuration: Arc<Configuration>,
+    /// Set if its file was restored from a copy, until its server has seen the group running.
+    /// The server may have forgotten a move.
+    #[n(3)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_restored: Option<bool>,
 }
 
 impl Note {
     /// What a server in this view would remember.
     pub fn of(view: &View) -> Note {
-        Note { identity: view.identity, as_of: view.id, configuration: view.configuration.clone() }
+        let configuration = view.configuration.clone();
+        Note { identity: view.identity, as_of: view.id, configuration, is_restored: None }
     }
 
     /// Whether it tells of a later moment in the life of the same group.
@@ -73,6 +79,11 @@ impl SavedNote {
             SavedNote::Legible(note) | SavedNote::Moving { note, .. } => Some(note),
             SavedNote::Blank | SavedNote::Illegible => None,
         }
+    }
+
+    /// Whether it would tell of any move that its server has had a part in.
+    pub fn rules_out_a_move(&self) -> bool {
+        self.legible().is_some_and(|it| it.is_restored.is_none())
     }
 
     /// The servers that the group may have moved to, although the note does not say so.

@@ -29,7 +29,7 @@ pub fn mark_outdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<()> {
     Files { dir, group: group.into() }.mark(OUTDATED)
 }
 
-fn birth_of(file: &dyn File) -> io::Result<Option<[u8; 8]>> {
+pub(crate) fn birth_of(file: &dyn File) -> io::Result<Option<[u8; 8]>> {
     let age = file.birth()?.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     Ok(age.map(|it| (it.as_nanos() as u64).to_le_bytes()))
 }

@@ -2,7 +2,8 @@
 
 use std::io::{self, Read};
 
-use crate::dir::{Cursor, Dir};
+use crate::copies::birth_of;
+use crate::dir::{Cursor, Dir, File};
 
 /// The file's bytes, up to a limit.
 pub fn read(dir: &dyn Dir, name: &str, limit_bytes: u64) -> io::Result<Vec<u8>> {
@@ -13,9 +14,35 @@ pub fn read(dir: &dyn Dir, name: &str, limit_bytes: u64) -> io::Result<Vec<u8>> 
 
 /// Once this has succeeded, no power cut undoes it. Do one thing to a file at a time.
 pub fn replace(dir: &dyn Dir, name: &str, bytes: &[u8]) -> io::Result<()> {
+    replace_with(dir, name, |_| Ok(bytes.to_vec()))
+}
+
+/// Likewise, for contents that include the new file's [`birth`], so that a copy gives itself away.
+pub fn replace_stamped(
+    dir: &dyn Dir,
+    name: &str,
+    bytes: impl FnOnce(u64) -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
+    replace_with(dir, name, |file| bytes(birth_number(file)?))
+}
+
+/// A number that no copy of the file inherits. It is zero if the file system keeps no birth times.
+pub fn birth(dir: &dyn Dir, name: &str) -> io::Result<u64> {
+    birth_number(&*dir.open(name)?)
+}
+
+fn birth_number(file: &dyn File) -> io::Result<u64> {
+    Ok(birth_of(file)?.map_or(0, u64::from_le_bytes))
+}
+
+fn replace_with(
+    dir: &dyn Dir,
+    name: &str,
+    bytes: impl FnOnce(&dyn File) -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
     let draft = format!("{name}-new");
     let mut file = dir.create(&draft)?;
-    let written = file.write_at(bytes, 0).and_then(|()| file.sync());
+    let written = bytes(&*file).and_then(|it| file.write_at(&it, 0)).and_then(|()| file.sync());
     written.and_then(|()| dir.rename(&draft, name)).inspect_err(|_| drop(dir.remove(&draft)))?;
     dir.sync()
 }

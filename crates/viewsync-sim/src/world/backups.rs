@@ -82,6 +82,10 @@ impl World {
             Disk::TornSave => slot.drive.damage(&mut self.disk_dice),
             Disk::LostSave => slot.drive.restore(Files::default()),
         }
+        // The other half are rolled back block for block.
+        if disk == Disk::Old && self.disk_dice.one_in(2) {
+            self.copy_note(server, group);
+        }
         self.oracles[group].is_harmed = true;
         if is_replaced && self.others_remember_orders_of(server) {
             self.forget_orders(server);

@@ -56,6 +56,15 @@ impl World {
         self.servers[server].slots[group].records.disk.pop();
     }
 
+    /// A dead server's note of a group is a file that it will recognise as a copy.
+    pub fn copy_note(&mut self, server: usize, group: usize) {
+        if let Some(SavedNote::Legible(note)) =
+            self.servers[server].slots[group].records.disk.last_mut()
+        {
+            note.is_restored = Some(true);
+        }
+    }
+
     /// What a server's disk says of a group.
     pub fn note(&self, server: usize, group: usize) -> &SavedNote {
         self.servers[server].slots[group].records.note()
@@ -125,10 +134,12 @@ impl World {
         self.servers.iter().filter_map(move |server| server.slots[group].records.note().legible())
     }
 
-    /// Whether some server of this roster has no legible note.
+    /// Whether some server of this roster has no legible note, or a copy.
     pub(crate) fn lacks_a_note(&self, group: usize, roster: &[Name]) -> bool {
         let slots = roster.iter().map(|it| &self.servers[self.server_named(it)].slots[group]);
-        slots.map(|slot| slot.records.note()).any(|note| note.legible().is_none())
+        slots
+            .map(|slot| slot.records.note())
+            .any(|note| note.legible().is_none_or(|it| it.is_restored.is_some()))
     }
 
     /// The newest view that any server has installed.

@@ -64,7 +64,9 @@ impl World {
     /// A server's word for its note counts only because it is held against the view that was decided.
     fn check_answered_notes(&self, group: usize, notes: &[Note]) -> Checked {
         let decided = |note: &Note| self.oracles[group].decided.get(&note.as_of).map(Note::of);
-        let untrue = notes.iter().find(|note| decided(note).is_some_and(|it| it != **note));
+        let untrue = notes.iter().find(|note| {
+            decided(note).is_some_and(|it| Note { is_restored: note.is_restored, ..it } != **note)
+        });
         require!(untrue.is_none(), "noted", "a server answers with {untrue:?}, unlike that view");
         Ok(())
     }

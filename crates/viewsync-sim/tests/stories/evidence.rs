@@ -107,6 +107,31 @@ fn a_sleeper_founds_nothing_if_only_the_notes_of_a_later_life_name_the_new_roste
     assert_eq!(they_wait(&mut stage, old, new), None);
 }
 
+/// No file of the old servers lists the new ones, so only the notes can give themselves away.
+#[test]
+fn a_sleeper_beside_copied_notes_from_before_the_fleet_grew_founds_nothing() {
+    let (mut stage, old, new) = with_a_sleeper(|stage, server, old| {
+        stage.restore_from_when(server, old);
+        stage.crash(server);
+        stage.copy_note(server, 0);
+        stage.start(server, Disk::Kept);
+    });
+    old.into_iter().for_each(|server| stage.set_fleet(server, &old));
+    assert_eq!(they_wait(&mut stage, old, new), Some(Need::Force));
+}
+
+#[test]
+fn a_copied_note_is_as_good_as_any_once_its_server_has_been_a_member() {
+    let (mut stage, everyone @ [_, b, c], []) = Stage::with_spares();
+    stage.crash(b);
+    stage.copy_note(b, 0);
+    stage.start(b, Disk::Kept);
+    stage.until_view_of(&everyone);
+    stage.wait(SECOND);
+    [b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.until(|stage| stage.epochs() == 2);
+}
+
 /// Only the rest of the fleet can tell this from a plain restart of the last two.
 #[test]
 fn a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing() {

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use viewsync_store::{Dir, small_file};
 
 /// Many times what the longest roster takes.
@@ -19,6 +19,25 @@ pub(super) fn read<T: DeserializeOwned>(dir: &dyn Dir, name: &str) -> io::Result
 /// Blocks until the disk has it.
 pub(super) fn replace(dir: &dyn Dir, name: &str, contents: &impl Serialize) -> io::Result<()> {
     small_file::replace(dir, name, with_checksum(&serde_json::to_string(contents)?).as_bytes())
+}
+
+/// Likewise, with the file's birth among the fields.
+pub(super) fn replace_stamped(
+    dir: &dyn Dir,
+    name: &str,
+    contents: &impl Serialize,
+) -> io::Result<()> {
+    small_file::replace_stamped(dir, name, |born| {
+        Ok(with_checksum(&serde_json::to_string(&Stamped { contents, born: Some(born) })?).into())
+    })
+}
+
+/// A file's contents, and the birth of the file that they were written to. Release 0.2.0 recorded none.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stamped<T> {
+    #[serde(flatten)]
+    pub contents: T,
+    pub born: Option<u64>,
 }
 
 pub(super) fn with_checksum(json: &str) -> String {

@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex};
 use serde::de::DeserializeOwned;
 use tracing::{info, warn};
 use viewsync_proto::{Format, Name, Note, SavedNote};
-use viewsync_store::Dir;
+use viewsync_store::{Dir, small_file};
 
-use super::{checked_json, lock};
+use super::checked_json::{self, Stamped};
+use super::lock;
 
 const EXTENSION: &str = "note";
 /// What earlier builds kept in place of a note. It shows only that the group has run.
@@ -70,8 +71,25 @@ impl Notes {
         }
     }
 
+    fn read_note(&self, group: &Name) -> io::Result<Option<Note>> {
+        let Some(Stamped::<Note> { contents, born }) = self.read(group)? else { return Ok(None) };
+        let birth = small_file::birth(&*self.dir, &file_name(group))?;
+        let is_copy = born.is_some_and(|it| it != birth);
+        Ok(Some(Note { is_restored: contents.is_restored.or(is_copy.then_some(true)), ..contents }))
+    }
+
+    /// Writes a note of 0.2.0 again, so that later copies of it can be told. Blocks on the disk.
+    pub(super) fn stamp(&self, group: &Name) -> io::Result<()> {
+        match self.read::<Stamped<Note>>(group)? {
+            Some(Stamped { contents, born: None }) => {
+                checked_json::replace_stamped(&*self.dir, &file_name(group), &contents)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn recall(&self, group: &Name) -> io::Result<SavedNote> {
-        let note = self.read::<Note>(group)?.filter(|it| it.configuration.is_well_formed());
+        let note = self.read_note(group)?.filter(|it| it.configuration.is_well_formed());
         Ok(note.map(SavedNote::Legible).unwrap_or_else(|| {
             warn!(path = %self.path(group).display(), "cannot read a note, which is empty or corrupt; the group's files show only that it has run");
             SavedNote::Illegible
@@ -126,7 +144,7 @@ impl Notes {
 
     fn replace(&self, group: &Name, note: &Note) -> io::Result<()> {
         let name = file_name(group);
-        let written = checked_json::replace(&*self.dir, &name, note);
+        let written = checked_json::replace_stamped(&*self.dir, &name, note);
         // An empty file fits on a full disk, and says that the group has run.
         if written.is_err() && self.dir.list().is_ok_and(|names| !names.contains(&name)) {
             _ = self.dir.create(&name).and_then(|_| self.dir.sync());
@@ -159,7 +177,7 @@ impl Notes {
 
     /// Whether the disk has this very note, and has synced it. Blocks on the disk.
     pub fn is_on_disk(&self, group: &Name, note: &Note) -> bool {
-        self.read::<Note>(group).is_ok_and(|it| it.as_ref() == Some(note))
+        self.read_note(group).is_ok_and(|it| it.as_ref() == Some(note))
             && self.latest(group).is_none_or(|it| it.is_written)
     }
 
@@ -208,7 +226,7 @@ mod tests {
     fn note(server: &str) -> Note {
         let configuration = Configuration::new([server.parse().unwrap()]).into();
         let identity = serde_json::from_str("1").unwrap();
-        Note { identity, as_of: Default::default(), configuration }
+        Note { identity, as_of: Default::default(), configuration, is_restored: None }
     }
 
     #[test]
@@ -231,6 +249,28 @@ mod tests {
                 assert_eq!(notes.recall(&group).unwrap(), SavedNote::Illegible);
             }
         }
+    }
+
+    #[test]
+    fn an_earlier_note_that_is_put_back_counts_as_restored() {
+        let temp = tempfile::tempdir().unwrap();
+        let (notes, group) = (notes_in(temp.path()), "g".parse().unwrap());
+        let write = |note| {
+            notes.queue(&group, note);
+            assert!(notes.write(&group));
+            std::fs::read(notes.path(&group)).unwrap()
+        };
+        let earlier = write(note("a"));
+        // A file's birth is known only to the kernel's tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        write(note("b"));
+        std::fs::write(notes.path(&group), earlier).unwrap();
+        let has_births = notes.path(&group).metadata().unwrap().created().is_ok();
+        let restored = Note { is_restored: has_births.then_some(true), ..note("a") };
+        assert_eq!(notes.recall(&group).unwrap().legible(), Some(&restored));
+
+        write(restored.clone());
+        assert_eq!(notes.recall(&group).unwrap().legible(), Some(&restored));
     }
 
     #[test]

@@ -72,7 +72,12 @@ fn witness(server: &str, members: &str, roster: &str) -> Standing {
 
 impl Standing {
     fn noting(self, as_of: ViewId, roster: &str) -> Standing {
-        let note = Note { identity: Identity(1), as_of, configuration: configuration(roster) };
+        let note = Note {
+            identity: Identity(1),
+            as_of,
+            configuration: configuration(roster),
+            is_restored: None,
+        };
         Standing { note: SavedNote::Legible(note), ..self }
     }
 
@@ -305,7 +310,12 @@ fn force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused() {
 
     let others: Vec<_> = (1..MAX_MEMBERS).map(|it| name(&format!("s{it}"))).collect();
     let full = configuration("a").with_roster(others.iter().cloned().chain([name("a")]));
-    let note = Note { identity: Identity(1), as_of: id(1, 5), configuration: Arc::new(full) };
+    let note = Note {
+        identity: Identity(1),
+        as_of: id(1, 5),
+        configuration: Arc::new(full),
+        is_restored: None,
+    };
     let a = a.with(|it| it.note = SavedNote::Legible(note));
     let gone = others.into_iter().chain([name("b")]).collect();
     assert_eq!(obstacle(&[a, x], Some(Order::Force { gone })), refusal);
