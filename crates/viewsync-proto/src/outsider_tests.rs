@@ -230,7 +230,7 @@ fn a_survivor_founds_no_epoch_on_a_roster_that_only_a_caller_has_noted() {
             let note = if blank.server == name(server) { note.clone() } else { Note::of(&view) };
             let standing =
                 Standing { note: SavedNote::Legible(note), has_joined: true, ..blank.clone() };
-            let rivals = Rivals { is_noted: false, servers: [].into(), fence: None };
+            let rivals = Rivals::default();
             let sent = [
                 Recovery::Inquire,
                 Recovery::Standing(Box::new(standing)),

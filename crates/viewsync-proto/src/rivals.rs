@@ -15,7 +15,7 @@ pub(crate) fn rivals_of(
     others: impl Iterator<Item = Records>,
     are_rivals: &AreRivals,
 ) -> Rivals {
-    let mut rivals = Rivals { is_noted: false, servers: Default::default(), fence: None };
+    let mut rivals = Rivals::default();
     for Records { note, wanted } in others {
         rivals.is_noted |= note.legible().is_some_and(|it| are_rivals(group, &it.configuration));
         if let Some(wanted) = wanted.filter(|it| are_rivals(group, it)) {

@@ -184,8 +184,6 @@ impl Operator {
         for server in paused {
             if must_erase && !world.is_alive(server) {
                 world.erase_saved_files(server, self.group);
-            } else if is_taken && !world.is_alive(server) {
-                world.leave_behind(server, self.group);
             }
         }
         is_taken.then_some(gone)

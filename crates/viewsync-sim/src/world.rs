@@ -110,8 +110,8 @@ struct Server {
     pub sync_takes: Micros,
     /// The orders that it has recorded on its disk.
     pub fences: viewsync_proto::Fences,
-    /// The simulator's own account of those: for each group, the latest mark and all who were passed over.
-    pub passed_over: BTreeMap<usize, (u64, BTreeSet<usize>)>,
+    /// The simulator's own account of those: a group, a mark, and a server that was passed over.
+    pub passed_over: BTreeSet<(usize, u64, usize)>,
 }
 
 /// What outlives a server's processes, for one group.
@@ -210,7 +210,7 @@ impl World {
                 clock_error: 0,
                 sync_takes: 0,
                 fences: Default::default(),
-                passed_over: BTreeMap::new(),
+                passed_over: BTreeSet::new(),
                 majority: MajorityWatch::default(),
                 slots: files.enumerate().map(|(group, it)| MemberSlot::new(group, it)).collect(),
             }

@@ -87,7 +87,9 @@ impl World {
             self.copy_note(server, group);
         }
         self.oracles[group].is_harmed = true;
-        if is_replaced && self.others_remember_orders_of(server) {
+        if is_replaced && disk != Disk::Empty && self.may_roll_back_orders_of(server) {
+            self.roll_back_orders(server);
+        } else if is_replaced && self.others_remember_orders_of(server) {
             self.forget_orders(server);
         }
     }
@@ -122,13 +124,6 @@ impl World {
     pub(crate) fn restored_server(&self, group: usize) -> Option<usize> {
         let rollback = |server: &usize| self.servers[*server].slots[group].rollback;
         self.servers().find(|it| rollback(it) == Some(Rollback::SavedFile))
-    }
-
-    /// An order has passed over this server. The promises count its files as an old disk, so no other is restored.
-    pub(crate) fn leave_behind(&mut self, server: usize, group: usize) {
-        let slot = &mut self.servers[server].slots[group];
-        slot.backups.clear();
-        slot.rollback = slot.rollback.max(slot.drive.has_file().then_some(Rollback::Note));
     }
 
     /// Deletes a server's saved state of a group that it is not running, and every copy of that.

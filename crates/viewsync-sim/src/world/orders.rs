@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use viewsync_proto::{Answers, AreRivals, Obstacle, Order, Origin, Plan, Quorum, Standing};
+use viewsync_proto::{Answers, AreRivals, Fences, Obstacle, Order, Origin, Plan, Quorum, Standing};
 
 use super::{Process, World, group_name};
 
@@ -99,9 +99,11 @@ impl World {
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
             self.servers[server].fences.add(fence.clone(), &are_rivals);
-            let (mark, passed_over) = self.servers[server].passed_over.entry(group).or_default();
-            *mark = fence.mark;
-            passed_over.extend(&silent);
+            let passed_over = &mut self.servers[server].passed_over;
+            let earlier =
+                Vec::from_iter(passed_over.iter().filter(|it| it.0 == group).map(|it| it.2));
+            passed_over.retain(|it| it.0 != group);
+            passed_over.extend(earlier.iter().chain(&silent).map(|it| (group, fence.mark, *it)));
             self.tell_of_fences(server);
         }
         self.give(group, &plan)
@@ -118,8 +120,17 @@ impl World {
         }
     }
 
-    /// Deletes a server's record of orders.
+    /// Takes a server's record of orders, as a new disk or a copied file does.
     pub fn forget_orders(&mut self, server: usize) {
+        self.roll_back_orders(server);
+        self.servers[server].fences.open_gap();
+        if self.is_alive(server) {
+            self.tell_of_fences(server);
+        }
+    }
+
+    /// The same, but so that the server cannot tell.
+    pub(super) fn roll_back_orders(&mut self, server: usize) {
         self.servers[server].fences = Default::default();
         self.servers[server].passed_over.clear();
         if self.is_alive(server) {
@@ -127,11 +138,53 @@ impl World {
         }
     }
 
-    /// The promises assume that those who lack the record of an order are no quorum.
+    /// The promises assume that some record of each order is left.
     pub(super) fn others_remember_orders_of(&self, server: usize) -> bool {
-        let lacks_them =
-            |it: usize| it == server || self.servers[it].fences != self.servers[server].fences;
-        self.groups().all(|group| !self.is_quorum(group, lacks_them))
+        self.servers[server].passed_over.is_empty()
+            || self.servers().any(|it| self.shares_orders_of(server, it))
+    }
+
+    /// They also assume that those who lack the record of an order, and do not know it, are no quorum.
+    pub(super) fn may_roll_back_orders_of(&self, server: usize) -> bool {
+        self.groups().all(|group| !self.is_quorum(group, |it| !self.shares_orders_of(server, it)))
+    }
+
+    fn shares_orders_of(&self, server: usize, other: usize) -> bool {
+        let [own, theirs] = [server, other].map(|it| &self.servers[it].passed_over);
+        other != server && own.iter().all(|it| theirs.contains(it))
+    }
+
+    /// What the library's servers do to keep their records up to date, in one step and without its messages.
+    pub(super) fn tend_records(&mut self, group: usize) {
+        let (name, are_rivals): (_, AreRivals) = (group_name(group), Arc::new(|_, _| false));
+        let running = Vec::from_iter(self.servers().filter(|it| self.is_running(*it)));
+        for &server in &running {
+            let passes = |from, to| self.network.path(from, to).passes();
+            let is_heard = |it: &usize| *it == server || passes(server, *it) && passes(*it, server);
+            let heard = Vec::from_iter(running.iter().copied().filter(is_heard));
+            let records = heard.iter().map(|it| &self.servers[*it].fences);
+            if self.servers[server].fences.has_gap()
+                && self.file(server, group).is_some_and(|it| it.durable)
+                && let Some(pool) = Fences::pool(records, self.servers.len())
+            {
+                let all =
+                    heard.iter().flat_map(|it| self.servers[*it].passed_over.clone()).collect();
+                self.servers[server].passed_over = all;
+                self.servers[server].fences.close_gap(&pool);
+                self.tell_of_fences(server);
+            }
+            let own = &self.servers[server].fences;
+            let fenced = self.file(server, group).map(|it| own.fenced_on(&name, it, &are_rivals));
+            for other in fenced.into_iter().flatten() {
+                let other = self.server_named(&other);
+                let answer = heard.contains(&other).then(|| self.standing(other, group));
+                if answer
+                    .is_some_and(|it| self.servers[server].fences.welcome(&name, &it, &are_rivals))
+                {
+                    self.tell_of_fences(server);
+                }
+            }
+        }
     }
 
     /// Whether the disks and processes bear out that this plan's founder cannot get the fleet's consent.
@@ -140,12 +193,13 @@ impl World {
         let noted = |it| self.note(it, group).legible().map(|note| note.as_of);
         let is_missed = |mark| noted(founder).is_none_or(|it| it.epoch.nonce != mark);
         let has_a_fence = |it: usize| {
-            let fence = self.servers[it].passed_over.get(&group);
-            fence.is_some_and(|(mark, servers)| servers.contains(&founder) && is_missed(*mark))
+            let mut fences = self.servers[it].passed_over.iter();
+            fences.any(|&(of, mark, server)| (of, server) == (group, founder) && is_missed(mark))
         };
         let consents = |it| it == founder || self.is_running(it) && !has_a_fence(it);
+        let counts = |it| it == founder || consents(it) && !self.servers[it].fences.has_gap();
         self.servers().any(|it| self.is_running(it) && noted(it) > noted(founder))
-            || !self.is_quorum(group, consents)
+            || !self.is_quorum(group, counts) && !self.servers().all(consents)
             || self.may_lack_a_witness(group, plan) && !self.servers().all(consents)
     }
 

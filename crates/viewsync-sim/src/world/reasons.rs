@@ -14,6 +14,7 @@ const LONGEST_UNEXPLAINED: Micros = 2 * SECOND;
 impl World {
     /// `since` is when the group last had a primary, or a reason to have none.
     pub(super) fn check_reason(&mut self, group: usize, since: Micros) -> Checked {
+        self.tend_records(group);
         let since = if self.waits_for_no_reason(group) { since } else { self.now() };
         self.agenda.after(LOOK_EVERY, Task::AskWhy { group, since });
         require!(

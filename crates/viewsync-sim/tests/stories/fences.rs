@@ -98,33 +98,100 @@ fn force_reports_a_possible_loss_beside_one_old_log() {
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
 
-#[test]
-#[should_panic(expected = "one-epoch")]
-fn known_issue_the_gone_stay_out_although_most_records_of_the_order_are_lost() {
-    let (mut stage, old, _) = return_of_the_gone(10, |_| {});
-    cut_power(&mut stage, &old);
-    for outsider in 4..10 {
-        stage.crash(outsider);
-        stage.forget_orders(outsider);
-        stage.start(outsider, Disk::Empty);
-    }
-    stage.start_all(&old);
-    stage.wait(10 * SECOND);
+fn replace_disks(stage: &mut Stage, servers: std::ops::Range<usize>) {
+    servers.clone().for_each(|server| stage.crash(server));
+    servers.clone().for_each(|server| stage.forget_orders(server));
+    servers.for_each(|server| stage.start(server, Disk::Empty));
 }
 
-/// With the copy goes all that any server knew of the forced epoch.
 #[test]
-#[should_panic(expected = "one-epoch")]
-fn known_issue_the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_the_order() {
-    let (mut stage, both @ [a, b], _) = after_a_sale_in_a_fleet_of(2);
+fn the_gone_stay_out_although_most_records_of_the_order_are_lost() {
+    for can_catch_up in [false, true] {
+        let (mut stage, old, new) = return_of_the_gone(10, |_| {});
+        cut_power(&mut stage, &old);
+        new.into_iter().filter(|_| !can_catch_up).for_each(|server| stage.isolate(server));
+        replace_disks(&mut stage, 4..10);
+        stage.start_all(&old);
+        stage.wait(10 * SECOND);
+        assert_eq!(stage.count("resumed its place"), 0);
+    }
+}
+
+#[test]
+fn new_disks_make_up_a_quorum_once_they_have_caught_up() {
+    let (mut stage, roster @ [_, _], _) = after_a_sale_in_a_fleet_of(10);
+    replace_disks(&mut stage, 2..10);
+    stage.wait(SECOND);
+    cut_power(&mut stage, &[0, 1, 8, 9]);
+    stage.start_all(&roster);
+    stage.until_view_of(&roster);
+    assert_eq!(stage.epochs(), 1);
+}
+
+/// A sole survivor is forced on, and then loses its record of that, and its log. The gone come back.
+fn return_beside_a_forgetful_survivor(outsider_answers: bool) {
+    let (mut stage, [a, b], _) = after_a_sale_in_a_fleet_of(5);
     let copy = stage.copy_disk(a, 0);
-    cut_power(&mut stage, &[b]);
+    cut_power(&mut stage, &[b, 2, 3, 4][..if outsider_answers { 3 } else { 4 }]);
     stage.force_as_printed(&[b]);
     stage.until_view_of(&[a]);
     stage.send_until_stable(a);
-    stage.restart(a, copy);
-    stage.start_all(&both);
+    stage.crash(a);
+    stage.start(a, copy);
+    stage.forget_orders(a);
+    stage.start_all(&[b, 2, 3, 4]);
     stage.wait(10 * SECOND);
+    assert_eq!(stage.views().last().unwrap(), &[a]);
+}
+
+#[test]
+fn the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_the_order() {
+    return_beside_a_forgetful_survivor(true);
+}
+
+/// Every disk is then as it would be if there had been no order.
+#[test]
+#[should_panic(expected = "one-epoch")]
+fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
+    return_beside_a_forgetful_survivor(false);
+}
+
+/// To them it is a power cut that two outsiders have not come back from.
+#[test]
+#[should_panic(expected = "one-epoch")]
+fn known_issue_the_gone_stay_out_although_they_are_four_fifths_of_their_fleet() {
+    let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of::<2>(10), [8, 9]);
+    let gone = Vec::from_iter(0..8);
+    cut_power(&mut stage, &gone);
+    force_onto(&mut stage, new, &old);
+    stage.set_paths(&gone, &new, Path::Cut);
+    stage.start_all(&gone);
+    stage.wait(10 * SECOND);
+}
+
+fn force_onto(stage: &mut Stage, new: [usize; 2], gone: &[usize]) {
+    new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+    stage.wait(SECOND);
+    assert!(stage.force(0, gone));
+    stage.until_view_of(&new);
+    stage.send_until_stable(new[0]);
+}
+
+#[test]
+fn the_record_of_an_order_that_a_later_one_undid_holds_up_no_restart() {
+    let ((mut stage, first, _), second) = (after_a_sale_in_a_fleet_of::<2>(4), [2, 3]);
+    for (old, new) in [(first, second), (second, first)] {
+        cut_power(&mut stage, &old);
+        stage.edit(&new);
+        force_onto(&mut stage, new, &old);
+        old.into_iter().for_each(|server| stage.scrap_disk(server, 0));
+        stage.start_all(&old);
+        stage.wait(SECOND);
+    }
+    cut_power(&mut stage, &first);
+    stage.start_all(&first);
+    stage.until_view_of(&first);
+    assert_eq!(stage.epochs(), 3);
 }
 
 /// The others cannot tell it from an order whose founder ran, and then lost its disk.

@@ -360,7 +360,7 @@ fn a_member_that_resumes_keeps_the_promise_that_it_made_before_its_stop() {
 /// The known issue of this name in `fences.rs`, in a group that is not durable.
 #[test]
 #[should_panic(expected = "one-epoch")]
-fn known_issue_the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_the_order() {
+fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
     let (mut stage, both @ [a, b]) = Stage::of();
     stage.shut_down_in_place(&both);
     let copy = stage.copy_disk(a, 0);
@@ -370,6 +370,7 @@ fn known_issue_the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_
     stage.until_view_of(&[a]);
     stage.send_until_stable(a);
     stage.restart(a, copy);
+    stage.forget_orders(a);
     stage.start_all(&both);
     stage.wait(10 * SECOND);
 }

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use viewsync_proto::{
-    Answers, Cause, Fence, Name, Order, OrderError, Plan, Quorum, Standing, Wait, Why,
-};
+use viewsync_proto::{Answers, Cause, Fence, Name, Order, OrderError, Plan, Quorum, Wait, Why};
 
 use super::Server;
 use super::fences::FenceFile;
 use super::roll_call::draw;
+use super::standings::Standings;
 use crate::channel::{Channel, Inbox};
 use crate::error::Error;
 use crate::state::Hold;
@@ -22,7 +21,6 @@ use crate::state::Hold;
 /// the group out of sight calls at least once a second, so by then it has been seen at the door.
 pub const SECOND_LOOK_AFTER: Duration = Duration::from_millis(1200);
 
-const CHANNEL: &str = "viewsync: standings";
 const FENCES: &str = "viewsync: fences";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -134,8 +132,8 @@ impl Server {
         order: &Order,
         servers: &BTreeSet<&Name>,
     ) -> Result<Option<Plan>, Error> {
-        let channel = Channel::new(self.0.hold.clone(), self.name().clone(), CHANNEL);
-        let questions = Vec::from_iter(servers.iter().map(|it| ask_standing(&channel, it, group)));
+        let channel = Standings::new(self.0.hold.clone(), self.name().clone());
+        let questions = Vec::from_iter(servers.iter().map(|it| channel.ask(it, group)));
         let replies: Vec<_> =
             stream::iter(questions).buffer_unordered(MOST_AT_ONCE).collect().await;
         let standings = Vec::from_iter(replies.into_iter().flatten());
@@ -173,24 +171,6 @@ pub(super) fn record_fences(hold: Hold, me: Name, file: FenceFile) -> impl Futur
                 it.names(&request.from) || it.names_nobody() && file.has_room_for(&request.payload)
             }) && file.add(&hold, vec![fence]).await.is_ok();
             request.reply(if is_recorded { "" } else { "not recorded" });
-        }
-    }
-}
-
-async fn ask_standing(channel: &Channel, server: &Name, group: &Name) -> Option<Standing> {
-    let reply = channel.ask(server, group.to_string()).await.ok()?;
-    serde_json::from_slice(&reply).ok().filter(|it: &Standing| it.is_sound_for(server))
-}
-
-pub(super) fn answer_for_standings(hold: Hold, me: Name) -> impl Future<Output = ()> {
-    let mut questions: Inbox = Channel::new(hold.clone(), me, CHANNEL).listen();
-    async move {
-        while let Some(question) = questions.next().await {
-            let group = str::from_utf8(&question.payload).ok().and_then(|it| it.parse().ok());
-            if let Some(it) = group.and_then(|it| Some(hold.lock()?.node.standing(hold.now(), &it)))
-            {
-                question.reply(serde_json::to_vec(&it).expect("a standing is plain data"));
-            }
         }
     }
 }

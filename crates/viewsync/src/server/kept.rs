@@ -19,6 +19,8 @@ pub(super) struct Kept<T> {
     dir: Option<Arc<dyn Dir>>,
     file_name: &'static str,
     list: Mutex<T>,
+    /// Tells the list of the birth of the file that it is about to be written to.
+    stamp: fn(&mut T, u64),
     /// The file could not be read, and is still there. It is not replaced, since it may know more.
     is_unread: AtomicBool,
     /// Held while the disk is written, so that an older list never lands on top of a newer one.
@@ -30,6 +32,14 @@ pub(super) struct Kept<T> {
 impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
     /// It fails if the disk does. The file may then be sound, so the server must not start without it.
     pub fn open(dir: Option<&DataDir>, file_name: &'static str) -> Result<Arc<Self>, Error> {
+        Self::open_stamped(dir, file_name, |_, _| {})
+    }
+
+    pub fn open_stamped(
+        dir: Option<&DataDir>,
+        file_name: &'static str,
+        stamp: fn(&mut T, u64),
+    ) -> Result<Arc<Self>, Error> {
         let read = |dir: &DataDir| match small_file::read(&*dir.files, file_name, u64::MAX) {
             Ok(bytes) => Ok(serde_json::from_slice(&bytes).map_err(io::Error::from)),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Ok(T::default())),
@@ -47,6 +57,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
             dir: dir.map(|it| it.files.clone()),
             file_name,
             list: Mutex::new(list),
+            stamp,
             is_unread: AtomicBool::new(error.is_some()),
             writing: Mutex::default(),
             problem: Mutex::default(),
@@ -126,8 +137,11 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
     }
 
     fn save(&self, dir: &dyn Dir) -> io::Result<()> {
-        let json = serde_json::to_vec(&*self.list())?;
-        small_file::replace(dir, self.file_name, &json)
+        small_file::replace_stamped(dir, self.file_name, |born| {
+            let mut list = self.list();
+            (self.stamp)(&mut list, born);
+            Ok(serde_json::to_vec(&*list)?)
+        })
     }
 }
 

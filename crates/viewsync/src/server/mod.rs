@@ -9,6 +9,7 @@ mod past_files;
 mod past_rosters;
 mod reload;
 mod roll_call;
+mod standings;
 mod start;
 
 use std::collections::{BTreeMap, BTreeSet};

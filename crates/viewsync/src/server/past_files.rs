@@ -15,6 +15,8 @@ use crate::config::Fleet;
 use crate::data_dir::DataDir;
 use crate::error::Error;
 
+pub(super) const ROSTERS_FILE: &str = "known-rosters.json";
+
 /// Each `app` table that a group has had, with every server that was ever on its roster under that table.
 /// Files are put back one edit at a time, so the last description need not be the one that it runs with.
 type Groups = BTreeMap<Name, Vec<Configuration>>;
@@ -40,7 +42,7 @@ pub(super) struct Summary {
 impl PastFiles {
     pub fn open(dir: Option<&DataDir>, are_rivals: AreRivals) -> Result<PastFiles, Error> {
         let known = Kept::open(dir, "known-groups.json")?;
-        let rosters = Kept::open(dir, "known-rosters.json")?;
+        let rosters = Kept::open(dir, ROSTERS_FILE)?;
         Ok(PastFiles { are_rivals, known, rosters, summary: Mutex::default() })
     }
 

@@ -28,6 +28,7 @@ use viewsync_proto::{AreRivals, Configuration, Name, Node, SavedNote, Time};
 use self::roll::{Answer, File, MOST_AT_ONCE, Message, ROLL_LASTS, Roll, Trace, encode};
 use self::stamp::{Candidate, Question};
 pub(super) use self::stamp::{Stamp, draw};
+use super::fences::FenceFile;
 use crate::channel::{Channel, Inbox};
 use crate::config::Fleet;
 use crate::state::Hold;
@@ -58,6 +59,7 @@ pub(super) struct RollCall {
     /// A group has been joined, or the fleet has changed.
     pub news: Arc<Notify>,
     pub are_rivals: AreRivals,
+    pub fences: FenceFile,
     pub stamp: Stamp,
     pub process: u64,
 }
@@ -105,14 +107,21 @@ impl RollCall {
     }
 
     fn own_answer(&self, fleet: &Arc<Fleet>, is_for_first: bool) -> Answer {
-        let ready = self.groups_that_are_ready();
+        let (ready, record) = (self.groups_that_are_ready(), self.fences.record());
         Answer {
             stamp: self.stamp.of(fleet, &ready, &BTreeMap::new()),
             traces: self.traces(fleet),
             wants_the_roll: is_for_first
                 && (self.wants_a_group_without_a_note(fleet) || !ready.is_empty()),
             process: self.process,
-            file: File { auto_init: fleet.auto_init(), layout_digest: fleet.layout_digest() },
+            file: File {
+                auto_init: fleet.auto_init() && record.is_some(),
+                layout_digest: fleet.layout_digest(),
+            },
+            fences: record
+                .filter(|_| fleet.auto_init())
+                .map(|it| it.outstanding())
+                .filter(|it| !it.is_empty()),
         }
     }
 

@@ -161,6 +161,7 @@ impl ServerBuilder {
             fleet: fleet.subscribe(),
             news: Arc::clone(&news),
             are_rivals,
+            fences: fences.clone(),
             stamp: Default::default(),
             process: roll_call::draw(),
         };
@@ -174,9 +175,14 @@ impl ServerBuilder {
             };
             tokio::spawn(writer.run());
         }
-        tokio::spawn(super::init::answer_for_standings(Hold::weak(shared.clone()), name.clone()));
+        tokio::spawn(super::standings::answer(Hold::weak(shared.clone()), name.clone()));
         let weak = Hold::weak(shared.clone());
         tokio::spawn(super::init::record_fences(weak, name.clone(), fences.clone()));
+        tokio::spawn(fences.clone().tend(
+            Hold::weak(shared.clone()),
+            name.clone(),
+            fleet.subscribe(),
+        ));
         let hold = Hold::new(shared);
         let server = Server(Arc::new(Inner {
             name,

@@ -3,7 +3,8 @@
 //! While all of a group's servers were down, an operator may have forced it onto others, or started a rival
 //! in its place. Their files cannot tell. So it takes the word of a server that was never down, or else that
 //! of the whole fleet. A durable group must restart beside dead servers, so it needs only a [`Quorum`], and
-//! most of each roster that the answers name. It waits for those however long they are silent.
+//! most of each roster that the answers name. A server that may have forgotten an order counts towards no quorum.
+//! It waits for those however long they are silent.
 //!
 //! If every member of a large fleet asked all of it, they would need a connection between every two servers.
 //! So there the driver first finds, by one roll call for all groups, which servers have nothing to tell.
@@ -37,8 +38,12 @@ pub(crate) struct Clearance {
     objectors: BTreeSet<Name>,
     /// For each server that has said, whether it gives reason to fear that a rival has run.
     fears_rival: BTreeMap<Name, bool>,
-    /// Those with a fence against this server, and its mark. The order may have failed, so they only do not consent.
-    fenced_by: BTreeMap<Name, u64>,
+    /// Those with fences against this server, and their marks. An order may have failed, so they only do not consent.
+    fenced_by: BTreeMap<Name, Vec<u64>>,
+    /// Those that may have forgotten an order, with the marks of those that they have recorded since.
+    gaps: BTreeMap<Name, Vec<u64>>,
+    /// Those whose own log is from the view's epoch. They have forgotten nothing since.
+    fellows: BTreeSet<Name>,
     /// The rosters that answers' files give the group, or its rivals. It needs a majority of each.
     leads: BTreeSet<Vec<Name>>,
     /// A roll call does not tell of fences, so these are asked whatever it finds.
@@ -63,7 +68,7 @@ impl Clearance {
 
     /// The mark of an order that is said to have passed this server over.
     pub fn missed_order(&self) -> Option<u64> {
-        self.fenced_by.values().next().copied()
+        self.fenced_by.values().flatten().next().copied()
     }
 
     pub fn pass_over(&mut self, strangers: impl Iterator<Item = Name>) {
@@ -82,7 +87,11 @@ impl Clearance {
             _ if self.objectors.contains(it) || self.fenced_by.contains_key(it) => Why::Remembers,
             _ => Why::Silent,
         };
-        self.asked.iter().map(|it| Wait { server: it.clone(), why: why(it) }).collect()
+        self.asked
+            .iter()
+            .filter(|it| !self.consents(it))
+            .map(|it| Wait { server: it.clone(), why: why(it) })
+            .collect()
     }
 
     pub fn handle_connected(&self, cx: &mut Context, server: &Name) {
@@ -105,8 +114,11 @@ impl Clearance {
         let are_all_asked = rivals.servers.iter().all(|it| cx.is_in_fleet(it));
         self.fears_rival.insert(from.clone(), rivals.is_noted || !are_all_asked);
         self.leads.insert(rivals.servers.iter().cloned().collect());
-        let missed = rivals.fence.filter(|mark| !self.marks.contains(mark));
-        self.fenced_by.extend(missed.map(|mark| (from.clone(), mark)));
+        let missed = rivals.fences.iter().flatten().filter(|mark| !self.marks.contains(mark));
+        let missed = Some(Vec::from_iter(missed.copied())).filter(|it| !it.is_empty());
+        self.fenced_by.extend(missed.map(|marks| (from.clone(), marks)));
+        self.gaps.remove(from);
+        self.gaps.extend(rivals.since_gap.clone().map(|marks| (from.clone(), marks)));
     }
 
     fn record(&mut self, own: &Standing, answer: &Standing) {
@@ -117,12 +129,25 @@ impl Clearance {
             && answer.notes().all(|note| is_earlier(note.as_of.epoch));
         let clears = !knows_of_the_end(answer, *as_of) && (is_sure || configuration.durable);
         self.leads.extend(answer.wanted.iter().map(|it| it.roster.clone()));
+        if answer.reach.as_ref().is_some_and(|it| it.view.id.epoch == as_of.epoch) {
+            self.fellows.insert(answer.server.clone());
+        }
         let those = if clears { &mut self.cleared_by } else { &mut self.objectors };
         those.insert(answer.server.clone());
     }
 
     fn has_no_objection(&self, server: &Name) -> bool {
         self.cleared_by.contains(server) && self.fears_rival.get(server) == Some(&false)
+    }
+
+    fn consents(&self, server: &Name) -> bool {
+        self.has_no_objection(server) && !self.fenced_by.contains_key(server)
+    }
+
+    /// Whether it would remember any order that it has answered since the view.
+    fn remembers(&self, server: &Name) -> bool {
+        let is_before_the_view = |since: &Vec<u64>| since.iter().any(|it| self.marks.contains(it));
+        self.gaps.get(server).is_none_or(is_before_the_view) || self.fellows.contains(server)
     }
 
     /// Returns whether this server may vote in `view`.
@@ -170,7 +195,7 @@ impl Clearance {
         let inherited = answers.iter().flat_map(|it| &it.place.view).flat_map(|it| it.marks());
         let noted = answers.iter().flat_map(Standing::notes).map(|it| it.as_of.epoch.nonce);
         self.marks = inherited.chain(noted).collect();
-        self.fenced_by.retain(|_, mark| !self.marks.contains(mark));
+        self.fenced_by.retain(|_, marks| marks.iter().any(|it| !self.marks.contains(it)));
         self.cleared_by.extend(answers.iter().map(|it| it.server.clone()));
         let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
         let unheard = self.unheard(cx, !needs_all, is_due);
@@ -184,9 +209,7 @@ impl Clearance {
             let length = self.quorum.as_ref().map_or(Quorum::SHORTEST_PREFIX, |it| it.1 + 1);
             self.quorum = quorum_will_do.then(|| (Quorum::new(cx.group(), cx.fleet()), length));
         }
-        let consents = |it: &Name| {
-            it == cx.server() || self.has_no_objection(it) && !self.fenced_by.contains_key(it)
-        };
+        let consents = |it: &Name| it == cx.server() || self.consents(it);
         let Some((quorum, length)) = &self.quorum else {
             return cx.fleet().filter(|it| !consents(it)).cloned().collect();
         };
@@ -198,8 +221,12 @@ impl Clearance {
             self.leads.iter().filter(|it| 2 * it.iter().filter(is_in_doubt).count() >= it.len());
         let needed = leads.flatten().filter(is_in_doubt).chain(&self.objectors).chain(fearful);
         let needed = needed.filter(|it| cx.is_in_fleet(it) && !self.has_no_objection(it));
-        let wanted = quorum.prefix(if quorum.is_met_by(consents) { 0 } else { *length });
-        let unheard = BTreeSet::from_iter(needed.chain(wanted).filter(|it| !consents(it)));
+        let counts = |it: &Name| consents(it) && self.remembers(it);
+        // If all consent, no record of an order is left anywhere.
+        let has_enough = quorum.is_met_by(counts) || cx.fleet().all(consents);
+        let forgetful = self.gaps.keys().filter(|it| !self.remembers(it)).count();
+        let wanted = quorum.prefix(if has_enough { 0 } else { length + forgetful });
+        let unheard = BTreeSet::from_iter(needed.chain(wanted).filter(|it| !counts(it)));
         unheard.into_iter().cloned().collect()
     }
 

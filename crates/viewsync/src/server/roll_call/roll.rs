@@ -9,7 +9,9 @@ use minicbor::{Decode, Encode};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
-use viewsync_proto::{AreRivals, Configuration, MAX_MESSAGE_BYTES, Name, Note, StartQuestion};
+use viewsync_proto::{
+    AreRivals, Configuration, Fence, MAX_MESSAGE_BYTES, Name, Note, StartQuestion,
+};
 
 use crate::channel::Channel;
 use crate::config::Fleet;
@@ -54,6 +56,8 @@ pub(super) struct Answer {
     pub process: u64,
     #[n(4)]
     pub file: File,
+    #[n(5)]
+    pub fences: Option<Vec<Fence>>,
 }
 
 /// What a roll says of a server's fleet file.
@@ -80,6 +84,8 @@ pub(super) struct Roll {
     /// With the servers that have each.
     #[n(3)]
     pub traces: Vec<(Trace, Vec<Name>)>,
+    #[n(4)]
+    pub fences: Option<Vec<Fence>>,
     /// Of those who have answered this server itself.
     #[cbor(skip)]
     pub processes: BTreeMap<Name, u64>,
@@ -103,6 +109,13 @@ impl Roll {
             match self.traces.iter_mut().find(|(known, _)| *known == trace) {
                 Some((_, holders)) => holders.push(server.clone()),
                 None => self.traces.push((trace, vec![server.clone()])),
+            }
+        }
+        for fence in answer.fences.into_iter().flatten() {
+            let known = self.fences.get_or_insert_default();
+            match known.iter_mut().find(|it| it.mark == fence.mark) {
+                Some(known) => known.silent.extend(fence.silent),
+                None => known.push(fence),
             }
         }
         self.waiting.extend(answer.wants_the_roll.then(|| server.clone()));
@@ -172,6 +185,17 @@ impl Roll {
             return Some(
                 "the last roll is older than this server's file, or than the group's stop".into(),
             );
+        }
+        // The servers that an order chose would tell of the group themselves, but only if they are asked.
+        let missed = self.fences.iter().flatten().filter(|it| {
+            it.silent.contains(me.0)
+                && (it.group == *group || are_rivals(wanted, &it.configuration))
+        });
+        let mut chosen = missed.flat_map(|it| &it.configuration.roster);
+        if let Some(server) = chosen.find(|it| !self.present.contains_key(*it)) {
+            return Some(format!(
+                "an order gave it to {server} while this server was away, and {server} has not answered"
+            ));
         }
         self.traces.iter().find_map(|((other, configuration), holders)| {
             if other == group {

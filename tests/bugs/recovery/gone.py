@@ -1,0 +1,22 @@
+"""Servers that were called gone come back on the released build."""
+
+from rig import CONTROL, Fleet, need, sleep, until
+
+
+def return_on_the_released_build(out_of_reach: str) -> tuple[bool, str]:
+    f = Fleet("abcdef", {"seats": ("ab", "")})
+    f.released = "ab"
+    f.up("abcdef", count=2)
+    need(f.serves("a", 10), "the group does not serve")
+    f.kill("ab")
+    f.write("abcdef", {"seats": ("cd", "")}, to="cd")
+    f.tell("cd", 1)
+    until(lambda: f.tool("force", "seats", "--gone", "a,b", "--yes")[0] == 0, 20, "the order was refused", 2)
+    f.refill_and_resume("c", "seats")
+    need(f.sell("c", "ann") == 100, "the new servers do not sell")
+    f.cut("ab", out_of_reach)
+    f.released = "" if CONTROL else "ab"
+    f.start("ab")
+    sleep(6)
+    again = f.sell("a", "bob", timeout=4)
+    return again > 0, f"{again} of 100 sold seats were sold again"
