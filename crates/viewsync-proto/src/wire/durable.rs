@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::configuration::MAX_MEMBERS;
 use crate::name::Name;
-use crate::view::{Epoch, View};
+use crate::view::{Epoch, View, ViewId};
 
 /// A standing keeps no more than so many [`Backed`] epochs apart.
 const MOST_BACKINGS: usize = 4;
@@ -62,6 +62,53 @@ pub(crate) struct Backed {
     /// Its roster, if it began with no loss, and two disks of that have whatever it committed.
     #[n(1)]
     pub keepers: Option<Vec<Name>>,
+    /// Only under safe delivery.
+    #[n(2)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replays: Option<Replays>,
+}
+
+/// The chunks that a founder may have replayed. Some may be on only one disk.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Replays {
+    #[n(0)]
+    view: ViewId,
+    /// For each sender, the last.
+    #[n(1)]
+    lasts: Vec<u64>,
+}
+
+impl Replays {
+    /// All that these servers hold of a view.
+    pub fn of<'a>(view: ViewId, reaches: impl Iterator<Item = &'a Reach>) -> Replays {
+        let held =
+            |it: &Reach| Replays { view, lasts: it.spans.iter().map(|it| it.held).collect() };
+        let none = Replays { view, lasts: Vec::new() };
+        reaches.filter(|it| it.view.id == view).map(held).fold(none, Replays::union)
+    }
+
+    fn union(self, other: Replays) -> Replays {
+        let view = self.view.max(other.view);
+        let senders = 0..self.lasts.len().max(other.lasts.len());
+        Replays {
+            view,
+            lasts: senders.map(|it| self.last(view, it).max(other.last(view, it))).collect(),
+        }
+    }
+
+    fn last(&self, view: ViewId, sender: usize) -> u64 {
+        self.lasts.get(sender).filter(|_| self.view == view).copied().unwrap_or(0)
+    }
+
+    pub fn include(&self, other: &Replays) -> bool {
+        let mut lasts = other.lasts.iter().enumerate();
+        self.view > other.view || lasts.all(|(sender, last)| self.last(other.view, sender) >= *last)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.lasts.len() <= MAX_MEMBERS
+    }
 }
 
 /// The latest for each set of keepers, the oldest first.
@@ -71,17 +118,24 @@ pub(crate) struct Backings(#[n(0)] Vec<Backed>);
 
 impl Backings {
     pub fn add(&mut self, mut backed: Backed) {
-        let same = self.0.extract_if(.., |it| it.keepers == backed.keepers);
-        backed.epoch = same.map(|it| it.epoch).fold(backed.epoch, Epoch::max);
+        for same in self.0.extract_if(.., |it| it.keepers == backed.keepers) {
+            backed.epoch = backed.epoch.max(same.epoch);
+            backed.replays = backed.replays.into_iter().chain(same.replays).reduce(Replays::union);
+        }
         self.0.push(backed);
         if self.0.len() > MOST_BACKINGS {
             let oldest = self.0.remove(0);
-            self.0[0] = Backed { epoch: oldest.epoch.max(self.0[0].epoch), keepers: None };
+            self.0[0] =
+                Backed { epoch: oldest.epoch.max(self.0[0].epoch), keepers: None, replays: None };
         }
     }
 
     pub fn without_keepers(&self) -> Backings {
-        Backings(Vec::from_iter(self.highest().map(|epoch| Backed { epoch, keepers: None })))
+        Backings(Vec::from_iter(self.highest().map(|epoch| Backed {
+            epoch,
+            keepers: None,
+            replays: None,
+        })))
     }
 
     /// Whether this server was to found that epoch as its only keeper.
@@ -105,6 +159,8 @@ impl Backings {
 
     pub fn is_well_formed(&self) -> bool {
         let mut rosters = self.0.iter().flat_map(|it| &it.keepers);
-        self.0.len() <= MOST_BACKINGS && rosters.all(|it| it.len() <= MAX_MEMBERS)
+        self.0.len() <= MOST_BACKINGS
+            && rosters.all(|it| it.len() <= MAX_MEMBERS)
+            && self.0.iter().flat_map(|it| &it.replays).all(Replays::is_well_formed)
     }
 }

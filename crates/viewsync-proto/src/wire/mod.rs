@@ -13,7 +13,7 @@ mod standing;
 pub(crate) use data::{
     Ack, Agreed, Answer, Branch, Data, Gap, Header, News, Progress, ShareRequest, Wave,
 };
-pub(crate) use durable::{Backed, Backings, Reach, Span};
+pub(crate) use durable::{Backed, Backings, Reach, Replays, Span};
 pub use frame::Envelope;
 pub(crate) use frame::{
     Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces, digest, parse,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use viewsync_proto::{MessageOrder, Origin, View, ViewId};
 
-use super::is_lone_and_durable;
 use crate::state::{MessageId, State};
 use crate::violation::{Checked, require};
 
@@ -47,10 +46,6 @@ impl Sequences {
 
     /// The application is handed `view`. An epoch that may have lost sends may also have lost their order.
     pub fn entered(&mut self, view: &View, replayed: &mut Replayed) -> Checked {
-        // Such a founder's state is not final, since neither its sends nor its barriers pass.
-        if is_lone_and_durable(view) {
-            return Ok(());
-        }
         let Replayed { state_at_first: mut state, messages } = std::mem::take(replayed);
         let (start, judged) = (state.clone(), self.before.len());
         for (of, message) in messages {

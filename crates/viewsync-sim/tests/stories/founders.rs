@@ -97,8 +97,7 @@ fn a_last_server_that_has_committed_alone_and_lost_its_disk_leaves_no_proof() {
 
 /// The send was in doubt, and on the founder's disk alone.
 #[test]
-#[should_panic(expected = "a replay has vanished")]
-fn known_issue_a_lone_founders_replay_outlives_its_disk() {
+fn the_loss_of_a_lone_founders_replay_with_its_disk_is_reported() {
     let (mut stage, everyone) = safe_and_durable();
     stage.isolate(0);
     let in_doubt = stage.send(0);
@@ -114,7 +113,7 @@ fn known_issue_a_lone_founders_replay_outlives_its_disk() {
     cut_power(&mut stage, &[0]);
     stage.heal();
     stage.start(0, Disk::Empty);
-    stage.until(|stage| stage.epochs() == 3);
+    stage.force_as_asked();
     stage.until_view_of(&everyone);
     let is_reported = stage.view().origin == Origin::MayHaveLost;
     assert!(is_reported || stage.has(1, in_doubt), "a replay has vanished");

@@ -9,7 +9,7 @@ use super::answers::Answers;
 use crate::name::Name;
 use crate::note::Note;
 use crate::view::{Epoch, View};
-use crate::wire::{Reach, Standing};
+use crate::wire::{Reach, Replays, Standing};
 
 impl<'a> Answers<'a> {
     /// The servers that could found an epoch on that proof. There are none if it does not hold.
@@ -19,8 +19,9 @@ impl<'a> Answers<'a> {
             return Vec::new();
         };
         let in_last = reaches.filter(|(_, it)| it.view.id == last.id);
-        let is_proved =
-            self.is_all_on_these_disks(last, note) && !self.may_lack_a_write(last, note);
+        let is_proved = self.is_all_on_these_disks(last, note)
+            && !self.may_lack_a_write(last, note)
+            && self.hold_every_replay(last, note);
         let able = in_last.filter(|(_, it)| is_proved && it.is_reached && self.can_fetch_all(it));
         able.map(|(standing, _)| standing).collect()
     }
@@ -60,6 +61,13 @@ impl<'a> Answers<'a> {
         let reaches = keepers.iter().map(|it| reach_of(self.of(it)?, note));
         reaches.clone().any(|it| it.is_none())
             && reaches.flatten().any(|it| it.is_torn == Some(true))
+    }
+
+    /// An earlier founder's application may have read sends in doubt that only one disk had.
+    fn hold_every_replay(&self, last: &View, note: &Note) -> bool {
+        let held = Replays::of(last.id, self.iter().filter_map(|it| reach_of(it, note)));
+        let attempts = self.iter().flat_map(|it| it.backings.after(last.id.epoch));
+        attempts.flat_map(|it| &it.replays).all(|it| held.include(it))
     }
 
     /// Otherwise the note's epoch began without these states, or they are old copies.
