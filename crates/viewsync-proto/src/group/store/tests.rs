@@ -49,7 +49,7 @@ fn one_of_each() -> Vec<Record> {
     let (promised, accepted) = (Some(ballot), Some((ballot, proposal.clone())));
     let (cut, given) = (Some(vec![3, 1]), vec![2, 1]);
     let mut backings = Backings::default();
-    backings.add(Backed { epoch: EPOCH, keepers: Some(vec![name(A), name(B)]) });
+    backings.add(Backed { epoch: EPOCH, keepers: Some(vec![name(A), name(B)]), replays: None });
     vec![
         Record::Head(Box::new(head())),
         Record::SnapshotPart(Bytes::from("seats")),
