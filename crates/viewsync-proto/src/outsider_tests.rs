@@ -42,7 +42,16 @@ fn canvass(a: &mut Victim, on: ConnectionId, ballot: Epoch) -> Option<Member> {
         _ => None,
     })?;
     let founder = candidate.clone();
-    a.hear(on, Recovery::Confirm { keepers: None, replays: None, ballot, candidate: candidate.clone(), founder });
+    a.hear(
+        on,
+        Recovery::Confirm {
+            keepers: None,
+            replays: None,
+            ballot,
+            candidate: candidate.clone(),
+            founder,
+        },
+    );
     Some(candidate)
 }
 

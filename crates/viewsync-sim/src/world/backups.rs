@@ -50,8 +50,8 @@ impl World {
         let worst = self.servers().filter(|it| *it != server);
         let worst = worst.filter_map(|it| self.servers[it].slots[group].rollback).max();
         let is_only_disk = self.layout.durable && self.agreed_roster(group) == [server];
-        let mut is_replaced =
-            disk == Disk::Old || disk == Disk::Empty && self.is_named_as_gone(server, group);
+        let mut is_replaced = matches!(disk, Disk::Old | Disk::Copied)
+            || disk == Disk::Empty && self.is_named_as_gone(server, group);
         let slot = &mut self.servers[server].slots[group];
         if self.layout.durable
             && matches!(disk, Disk::Empty | Disk::Garbled | Disk::TornSave | Disk::LostSave)
@@ -66,9 +66,9 @@ impl World {
         match disk {
             Disk::Kept => return,
             Disk::OldSave(_) if worst.is_some() || is_only_disk => return,
-            Disk::Old if worst == Some(Rollback::SavedFile) => return,
+            Disk::Old | Disk::Copied if worst == Some(Rollback::SavedFile) => return,
             Disk::OldSave(saves) => is_replaced = slot.roll_back(saves),
-            Disk::Old => {
+            Disk::Old | Disk::Copied => {
                 slot.rollback = slot.rollback.max(slot.records.disk.pop().map(|_| Rollback::Note));
                 slot.drive.restore(Files::default());
             }
@@ -82,12 +82,14 @@ impl World {
             Disk::TornSave => slot.drive.damage(&mut self.disk_dice),
             Disk::LostSave => slot.drive.restore(Files::default()),
         }
-        // The other half are rolled back block for block.
-        if disk == Disk::Old && self.disk_dice.one_in(2) {
+        if disk == Disk::Copied {
             self.copy_note(server, group);
         }
         self.oracles[group].is_harmed = true;
-        if is_replaced && disk != Disk::Empty && self.may_roll_back_orders_of(server) {
+        if is_replaced
+            && matches!(disk, Disk::Old | Disk::OldSave(_))
+            && self.may_roll_back_orders_of(server)
+        {
             self.roll_back_orders(server);
         } else if is_replaced && self.others_remember_orders_of(server) {
             self.forget_orders(server);

@@ -131,13 +131,11 @@ fn new_disks_make_up_a_quorum_once_they_have_caught_up() {
 /// A sole survivor is forced on, and then loses its record of that, and its log. The gone come back.
 fn return_beside_a_forgetful_survivor(outsider_answers: bool) {
     let (mut stage, [a, b], _) = after_a_sale_in_a_fleet_of(5);
-    let copy = stage.copy_disk(a, 0);
     cut_power(&mut stage, &[b, 2, 3, 4][..if outsider_answers { 3 } else { 4 }]);
     stage.force_as_printed(&[b]);
     stage.until_view_of(&[a]);
     stage.send_until_stable(a);
-    stage.crash(a);
-    stage.start(a, copy);
+    stage.restart(a, Disk::Copied);
     stage.forget_orders(a);
     stage.start_all(&[b, 2, 3, 4]);
     stage.wait(10 * SECOND);
