@@ -111,6 +111,7 @@ class Bouts:
     def _may_need_force(self, group: Group, advice: str) -> bool:
         before, wanted = set(self._before[group.name].roster), set(group.roster)
         noteless = set(self.fleet.disks.noteless(before | wanted, group.name))
+        noteless |= self._rolled_back & (before | wanted)  # a copied note may have missed a move
         return self._losses.may_need_force(before, wanted, noteless, self.fleet.newest_view(group), advice)
 
     def _movers(self, group: Group) -> set[str]:

@@ -25,7 +25,10 @@ fn lose_power_after_a_move(files: &[&str]) -> Cluster {
     wait_for_record(&cluster, "bc", true);
     let paths =
         files.iter().flat_map(|it| ['b', 'c'].map(|at| cluster.path(&format!("data-{at}/{it}"))));
-    let synced: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    // A copy would give itself away, which a file that a loss of power brings back does not.
+    let synced =
+        Vec::from_iter(paths.enumerate().map(|(n, it)| (cluster.path(&format!("synced-{n}")), it)));
+    synced.iter().for_each(|(link, path)| fs::hard_link(path, link).unwrap());
 
     cluster.start_all("def");
     cluster.wait_for("g", |g| members(g) == "def" && g.roster.concat() == "def");
@@ -33,8 +36,8 @@ fn lose_power_after_a_move(files: &[&str]) -> Cluster {
     "def".chars().for_each(|server| cluster.signal(server, Signal::STOP));
     cluster.kill_together("bc");
     "bc".chars().for_each(|server| cluster.wipe(server));
-    for (bytes, path) in synced {
-        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+    for (link, path) in synced {
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::rename(link, path)).unwrap();
     }
     cluster.write_fleet("abc", &[TOLD_TO_START, &old]);
     cluster.start_all("bc");
@@ -60,7 +63,7 @@ fn a_sleeper_beside_servers_that_lost_power_before_they_noted_a_move_founds_noth
     wait_for_record(&cluster, "abc", false);
 }
 
-/// The control. It is also why disks that were restored from before a move are an assumption.
+/// The control. It is also why disks that were rolled back to before a move are an assumption.
 #[test]
 fn without_the_record_of_the_move_they_recover_the_group() {
     let cluster = lose_power_after_a_move(&["g.note"]);

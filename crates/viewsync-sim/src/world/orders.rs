@@ -6,6 +6,7 @@ use std::sync::Arc;
 use viewsync_proto::{Answers, AreRivals, Fences, Obstacle, Order, Origin, Plan, Quorum, Standing};
 
 use super::{Process, World, group_name};
+use crate::disk::Disk;
 
 impl World {
     /// What every running server says of a group.
@@ -76,6 +77,14 @@ impl World {
         let mut orders =
             self.servers.iter().filter_map(|it| it.process.as_ref()?.orders.get(&group));
         orders.any(|gone| gone.contains(&self.servers[server].name))
+    }
+
+    /// Starts a server with its disk, even if an order that is under way calls it gone.
+    pub fn switch_on(&mut self, server: usize) {
+        let name = self.servers[server].name.clone();
+        let processes = self.servers.iter_mut().flat_map(|it| &mut it.process);
+        processes.flat_map(|it| it.orders.values_mut()).for_each(|gone| _ = gone.remove(&name));
+        self.start(server, Disk::Kept);
     }
 
     pub(super) fn forget_ended_orders(&mut self, server: usize) {

@@ -98,6 +98,34 @@ fn force_reports_a_possible_loss_beside_one_old_log() {
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
 
+/// Its log has a sale that the new epoch lacks, so it must not serve it, and the loss must be reported.
+#[test]
+fn a_gone_server_that_starts_during_the_order_stays_out_and_the_loss_is_reported() {
+    for is_cut_off in [false, true] {
+        let ((mut stage, [gone], sale), everyone) = (after_a_sale_in_a_fleet_of(3), [0, 1, 2]);
+        cut_power(&mut stage, &[gone]);
+        [1, 2].into_iter().for_each(|server| stage.set_roster(server, 0, &everyone));
+        stage.set_paths(&[1], &[2], Path::Slow(SECOND / 20));
+        stage.force_as_printed(&[gone]);
+        stage.until_anyone("began the second round of forming anew");
+        if is_cut_off {
+            stage.isolate(gone);
+        }
+        stage.switch_on(gone);
+        stage.until_it(gone, "loaded its saved state");
+        assert_eq!(stage.epochs(), 1);
+        stage.wait(2 * SECOND);
+        stage.heal();
+        stage.edit(&everyone);
+        stage.until_view_of(&everyone);
+        assert_eq!(
+            (stage.count("resumed its place"), stage.view().origin),
+            (0, Origin::MayHaveLost)
+        );
+        assert!(!stage.has(gone, sale));
+    }
+}
+
 fn replace_disks(stage: &mut Stage, servers: std::ops::Range<usize>) {
     servers.clone().for_each(|server| stage.crash(server));
     servers.clone().for_each(|server| stage.forget_orders(server));
@@ -149,7 +177,7 @@ fn the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_the_order() 
 
 /// Every disk is then as it would be if there had been no order.
 #[test]
-#[should_panic(expected = "one-epoch")]
+#[should_panic(expected = "claims no loss")]
 fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
     return_beside_a_forgetful_survivor(false);
 }
