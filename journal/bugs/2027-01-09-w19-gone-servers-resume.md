@@ -43,4 +43,7 @@ A group that is not durable has the first of those faults too: seed 369 failed w
 
 The fixed seeds and all 649 stories then passed. So did 2,000 fresh durable seeds, from 93400000. No mistake was planted to show that the operator's new check catches one.
 
-**What still stands.** The seeds leave out the faults of 92001090, in groups of either kind, and of 92001385. Both are open bugs, which only their stories play. Outsiders are still healed when a founder asks for `force`, and the test for a missing witness is looser than the protocol's. Nothing was done about seed 92300270, which has no story.
+**Seed 92300270** was the check's error. The gone server was switched on 14 ms before the epoch began, after the fences were synced, and no message had passed between it and the founder. So no founder could have kept its state, and it never voted.
+The check now leaves out a server that the epoch's order calls gone, for as long as it has no consent. `a_gone_server_that_starts_during_the_order_stays_out_and_the_loss_is_reported` plays it, cut off and in reach.
+
+**What still stands.** [The faults of 92001090 and 92001385 are back in the seeds](2027-01-09-w19-forgotten-and-outdated-fences.md). Outsiders are still healed when a founder asks for `force`, and the test for a missing witness is looser than the protocol's.

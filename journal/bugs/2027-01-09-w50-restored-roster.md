@@ -15,4 +15,15 @@
 Six fixed seeds then missed their five seconds, since the simulator healed only the roster. It now heals the outsiders too while such a founder waits for them, and does not restart its clock.
 The change dealt seed 61584792 anew, which was the only test of `views_that_overflow_most_budgets_lead_to_no_report_of_a_loss`. A story now shows that known issue.
 
-**What is left.** A model tester showed the same second primary when the move's servers were new to the fleet, so that the old files do not list them: `a-sleeper-founds-beside-a-roster-restored-from-before-the-fleet-grew`. The cure is to make every recovery with no witness wait for `force`. It was not tried.
+## When the move's servers were new to the fleet
+
+A model tester showed the same second primary when the old files do not list the new servers: `a-sleeper-founds-beside-a-roster-restored-from-before-the-fleet-grew`.
+
+**Fix.** A note records its file's birth, as [a log does](2027-01-09-w39-a-copy-votes.md). A copy still names servers and rules out a first start, but cannot show that the group has not moved. It stays marked until its server has seen the group running. A start stamps the notes of 0.2.0.
+
+Making every recovery with no witness wait for `force` was rejected on paper. It takes back the released rule that one survivor restarts a group, and gains only where most of a roster is rolled back block for block, which is N2.
+
+**Tests.** That script, which sold 100 seats twice before, `a_sleeper_beside_copied_notes_from_before_the_fleet_grew_founds_nothing`, and planted mistake 50. Half of the simulator's old disks are now such copies.
+`lose_power_after_a_move` played a power cut by copying a note back. It now links the file, and demands the same. The outside check allows a `force` beside a note that it has copied back.
+
+**Cost.** A recovery with no witness waits for `force` beside a copied note, as it did beside a lost one.

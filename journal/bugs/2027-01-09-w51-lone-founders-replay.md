@@ -13,4 +13,12 @@ Naming no keepers unless two logs hold every replay was rejected by reasoning: p
 
 **Cost.** Such a group now waits for `force`, and reports a possible loss.
 
-**What is left.** A replay that only one disk had still vanishes if that disk is lost too: `a_lone_founders_replay_outlives_its_disk`. So the simulator's checks still pass over a lone durable founder. The cure is one more round, which syncs the replays on two disks. It was not tried.
+## A replay that only one disk had
+
+It vanished under `nothing-lost` if that disk was lost too.
+
+**Fix.** Under safe delivery, each server's confirmation of a founder also records the last chunk of each sender that the founder may replay. A later proof from two disks must find all of those. Otherwise the group waits for `force`, and reports a possible loss. One more round, to sync the replays on two disks, would spare that halt, and was not built.
+
+**Tests.** `the_loss_of_a_lone_founders_replay_with_its_disk_is_reported`, which was an expected failure and now gives that `force`, and planted mistake 279. The simulator's check of total order no longer passes over a lone founder.
+
+**Cost.** The halt is needless if the founder failed before it replayed. A founder that runs 0.2.0 records nothing. With delivery on receipt, a message that was read and never committed may still vanish, as it may at any member.

@@ -144,7 +144,10 @@ impl Fences {
         if fence.silent.is_empty() {
             return self.has_gap();
         }
-        self.entries.retain(|it| it.fence.group != fence.group);
+        // Under other settings, the group may have had other rivals.
+        let is_alike =
+            |it: &Fence| it.group == fence.group && it.configuration.app == fence.configuration.app;
+        self.entries.retain(|it| !is_alike(&it.fence));
         self.entries.push(Entry { fence, follows, returns: BTreeSet::new() });
         true
     }
@@ -203,9 +206,26 @@ impl Fences {
             let own = since.iter().find(|(name, _)| wire::digest([&***name]) == group);
             own.map_or(Vec::new(), |(_, marks)| marks.clone())
         });
-        let fences =
-            (!against.is_empty()).then(|| against.iter().map(|it| it.fence.mark).collect());
-        Rivals { fences, since_gap, ..answer }
+        let of_fellows =
+            its.roster.iter().flat_map(|it| self.against(it, (group, its), are_rivals));
+        let of_fellows = of_fellows.filter(|it| !it.fence.silent.contains(server));
+        Rivals {
+            fences: marks_of(against),
+            fences_of_fellows: marks_of(of_fellows),
+            since_gap,
+            ..answer
+        }
+    }
+
+    /// Reads another server's answer in the light of this record.
+    pub(crate) fn interpret(&self, answer: &mut Rivals) {
+        // This server answered those orders. If it has forgotten one, its disk is older than that, and it
+        // must not resume and then vouch for the gone.
+        let is_known = |mark: &u64| {
+            self.entries.iter().any(|it| it.fence.mark == *mark || it.follows.contains(mark))
+        };
+        let forgotten = answer.fences_of_fellows.iter().flatten().filter(|it| !is_known(it));
+        answer.fences.get_or_insert_default().extend(forgotten);
     }
 
     /// The latest orders that passed over this server, and started this group or a rival.
@@ -238,6 +258,11 @@ impl Standing {
     pub fn is_running(&self) -> bool {
         self.place.primary && self.has_state_in_memory()
     }
+}
+
+fn marks_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<Vec<u64>> {
+    let marks = BTreeSet::from_iter(entries.into_iter().map(|it| it.fence.mark));
+    (!marks.is_empty()).then(|| marks.into_iter().collect())
 }
 
 fn keep_mark(marks: &mut Vec<u64>, mark: u64) {
@@ -330,6 +355,22 @@ mod tests {
             Vec::from_iter(fences.against(&name(it), old, &are_rivals).map(|it| it.fence.mark))
         };
         assert_eq!([marks("a"), marks("b")], [vec![3], vec![]]);
+    }
+
+    #[test]
+    fn a_fence_still_guards_its_keys_once_the_groups_name_has_gone_to_others() {
+        let are_rivals: AreRivals = Arc::new(|one, other| one.app == other.app);
+        let with = |keys: &'static str| Configuration {
+            app: keys.into(),
+            ..Configuration::clone(&configuration("de"))
+        };
+        let mut fences = Fences::default();
+        for (mark, keys) in [(1, "seat"), (2, "hold")] {
+            let (configuration, silent) = (with(keys).into(), [name("a")].into());
+            fences.add(Fence { group: name("g"), configuration, mark, silent }, &are_rivals);
+        }
+        let rival = (wire::digest(["h"]), &with("seat"));
+        assert_eq!(fences.against(&name("a"), rival, &are_rivals).count(), 1);
     }
 
     #[test]

@@ -85,6 +85,12 @@ pub enum Error {
          for good, empty it"
     )]
     ForeignDataDir(std::path::PathBuf, Name),
+    /// The directory belongs to this other cluster, whose groups would pass for second histories of this one's.
+    #[error(
+        "the data directory {0} is from the cluster {1}: empty it or, if you have only renamed that \
+         cluster, delete the file `cluster` in it"
+    )]
+    DataDirOfAnotherCluster(std::path::PathBuf, Name),
     /// This build cannot read the group's files, and has left them as they are.
     #[error(
         "the files of group {group} in {dir} are from a later build ({why}), and are unchanged: start \

@@ -106,10 +106,9 @@ fn a_side_halts_when_a_server_of_a_forced_side_that_crashed_returns() {
     assert_halted(&fleet);
 }
 
-/// A note does not say which cluster it is from, so this one looks like that of a forced side.
+/// Its note would look like that of a forced side.
 #[test]
-#[should_panic(expected = "a healthy group has halted")]
-fn known_issue_a_note_from_another_cluster_halts_nothing() {
+fn a_directory_from_another_cluster_halts_nothing() {
     let round_of = |fleet: &Fleet| {
         let epoch = fleet.status().groups.remove(0).view.unwrap().epoch;
         epoch.split('-').next().unwrap().to_owned()
@@ -127,7 +126,7 @@ fn known_issue_a_note_from_another_cluster_halts_nothing() {
     };
     let mut fleets = [start("'one'"), start("'other'")];
     fleets.sort_by_key(round_of);
-    let [mut fleet, later] = fleets;
+    let [mut fleet, mut later] = fleets;
     assert_eq!(fleet.sell(0, "ann"), ["nil"]);
     fleet.destroy_states(2..3);
     fleet.until(0..2, "members=2");
@@ -135,8 +134,13 @@ fn known_issue_a_note_from_another_cluster_halts_nothing() {
     let (note, round) = (|it: &Fleet| it.dir.path().join("data/s2/g.note"), round_of(&later));
     let is_written = || std::fs::read_to_string(note(&later)).is_ok_and(|it| it.contains(&round));
     eventually("the note", is_written);
-    std::fs::create_dir_all(note(&fleet).parent().unwrap()).unwrap();
-    std::fs::copy(note(&later), note(&fleet)).unwrap();
+    later.kill(2);
+    let [reused, own] = [&later, &fleet].map(|it| it.dir.path().join("data/s2"));
+    std::fs::remove_dir_all(&own).and_then(|()| std::fs::rename(reused, &own)).unwrap();
+    fleet.restart(2);
+    eventually("s2 to refuse it", || fleet.log(2).contains("is from the cluster"));
+    assert!(!fleet.exit_status(2).success());
+    std::fs::remove_dir_all(own).unwrap();
     fleet.restart(2);
     fleet.until(0..3, "members=3");
     assert_eq!(fleet.sell(0, "bob"), ["ann"], "a healthy group has halted");

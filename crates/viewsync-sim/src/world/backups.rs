@@ -50,6 +50,8 @@ impl World {
         let worst = self.servers().filter(|it| *it != server);
         let worst = worst.filter_map(|it| self.servers[it].slots[group].rollback).max();
         let is_only_disk = self.layout.durable && self.agreed_roster(group) == [server];
+        let is_last_fence =
+            !self.may_roll_back_orders_of(server) && self.fences_a_state(server, group);
         let mut is_replaced = matches!(disk, Disk::Old | Disk::Copied)
             || disk == Disk::Empty && self.is_named_as_gone(server, group);
         let slot = &mut self.servers[server].slots[group];
@@ -65,7 +67,7 @@ impl World {
         // The promises assume that no other disk is old beside one with an old saved file.
         match disk {
             Disk::Kept => return,
-            Disk::OldSave(_) if worst.is_some() || is_only_disk => return,
+            Disk::OldSave(_) if worst.is_some() || is_only_disk || is_last_fence => return,
             Disk::Old | Disk::Copied if worst == Some(Rollback::SavedFile) => return,
             Disk::OldSave(saves) => is_replaced = slot.roll_back(saves),
             Disk::Old | Disk::Copied => {

@@ -158,6 +158,13 @@ impl World {
         self.groups().all(|group| !self.is_quorum(group, |it| !self.shares_orders_of(server, it)))
     }
 
+    /// Whether this server has recorded an order against one that has a file, and has not been seen back.
+    pub(super) fn fences_a_state(&self, server: usize, group: usize) -> bool {
+        let fences = self.servers[server].fences.outstanding().into_iter();
+        let mut silent = fences.filter(|it| it.group == group_name(group)).flat_map(|it| it.silent);
+        silent.any(|it| self.has_saved_file(self.server_named(&it), group))
+    }
+
     fn shares_orders_of(&self, server: usize, other: usize) -> bool {
         let [own, theirs] = [server, other].map(|it| &self.servers[it].passed_over);
         other != server && own.iter().all(|it| theirs.contains(it))

@@ -175,6 +175,21 @@ fn the_gone_stay_out_beside_a_survivor_that_is_restored_from_before_the_order() 
     return_beside_a_forgetful_survivor(true);
 }
 
+/// It cannot tell by itself, and no fence names it. If it resumed, the gone would take its word.
+#[test]
+fn the_gone_stay_out_beside_a_survivor_that_is_rolled_back_block_for_block() {
+    let (mut stage, [a, b], _) = after_a_sale_in_a_fleet_of(3);
+    let image = stage.copy_disk(a, 0);
+    cut_power(&mut stage, &[b]);
+    stage.force_as_printed(&[b]);
+    stage.until_view_of(&[a]);
+    stage.send_until_stable(a);
+    stage.restart(a, image);
+    stage.start(b, Disk::Kept);
+    stage.wait(10 * SECOND);
+    assert_eq!(["loaded its saved state", "resumed its place"].map(|it| stage.count(it)), [2, 0]);
+}
+
 /// Every disk is then as it would be if there had been no order.
 #[test]
 #[should_panic(expected = "claims no loss")]

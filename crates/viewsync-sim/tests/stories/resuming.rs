@@ -369,8 +369,8 @@ fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
     stage.force_as_printed(&[b]);
     stage.until_view_of(&[a]);
     stage.send_until_stable(a);
-    stage.restart(a, copy);
     stage.forget_orders(a);
+    stage.restart(a, copy);
     stage.start_all(&both);
     stage.wait(10 * SECOND);
 }

@@ -101,8 +101,11 @@ impl ServerBuilder {
             let (fleet, name, data_dir, are_rivals) = read;
             let own = fleet.tls_dir().map(|dir| Credentials::load(dir, fleet.cluster(), &name));
             let credentials = own.transpose()?;
-            let mut notes =
-                data_dir.as_ref().map(|dir| dir.open(&name)).transpose()?.unwrap_or_default();
+            let mut notes = data_dir
+                .as_ref()
+                .map(|dir| dir.open(fleet.cluster(), &name))
+                .transpose()?
+                .unwrap_or_default();
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
             let moves = Arc::new(moves.transpose()?.unwrap_or_default());
             let fences = FenceFile::open(data_dir.as_ref(), are_rivals.clone())?;
