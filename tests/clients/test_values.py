@@ -136,10 +136,10 @@ class Values(unittest.TestCase):
         self.assertEqual(mended.state, donor.state)
 
     def test_equal_states_have_one_fingerprint(self):
-        def after_a_failure(state):
+        def after_a_failure(state, *error):
             def apply(rows: dict[int, set[frozenset[int]]], command: int) -> None:
                 rows.update(state)
-                raise OSError
+                raise OSError(*error or (28, "No space left on device"))
 
             deliver(failing := Machine({}, apply), b"1")
             return failing.ledger.failure(1)
@@ -147,6 +147,8 @@ class Values(unittest.TestCase):
         first = after_a_failure({1: {frozenset([0, 8])}, 2: set()})
         self.assertEqual(first, after_a_failure({2: set(), 1: {frozenset([8, 0])}}))
         self.assertNotEqual(first, after_a_failure({1: {frozenset([0, 9])}, 2: set()}))
+        # The system would have given a number. Buyers can cause such errors in bursts, so they cost no pass over the state.
+        self.assertEqual(after_a_failure({}, "too late"), after_a_failure({2: set()}, "too late"))
 
     def test_nan_and_infinity_come_back(self):
         seats = {"A1": Seat(price=math.inf), "A2": Seat(price=math.nan), "A3": Seat(price=1.5)}

@@ -1,16 +1,19 @@
 """The application's types as JSON: which ones it can carry, and how to read what a Go replica wrote."""
 
 import dis
+import math
 import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from json import JSONEncoder
+from operator import attrgetter
 from typing import Any, get_origin
 
 from msgspec import Raw, ValidationError, json, to_builtins
 from msgspec import inspect as kinds
 
+from .patch import Patch
 from .schema import CLASSES, RECORDS, Schema
 from .sets import Orders, sets_in
 
@@ -18,9 +21,17 @@ NOT_KEYS = *RECORDS, kinds.CollectionType, kinds.TupleType, kinds.BoolType, kind
 NANOSECONDS = re.compile(rb":\d\d\.\d{6}0{0,2}[1-9]")
 UNTYPED = json.Decoder(float_hook=Raw)
 SORTED = JSONEncoder(sort_keys=True)  # which tells infinity from null
+NEARLY_INFINITE = {math.inf: 10**308, -math.inf: -(10**308)}  # to pass the checks that infinity has passed
 STAND_INS = None, 0, "", False, "1970-01-01T00:00:00Z", "1970-01-01", "00:00:00", "P0D", "0" * 32
 
 Fitted = Callable[[Any, kinds.Type], Any]
+
+
+class Replaceable:
+    """A scalar of JSON that a patch will replace."""
+
+    def __init__(self, value: Any) -> None:
+        self.value = value
 
 
 class Codec:
@@ -33,26 +44,24 @@ class Codec:
 
     def decode(self, data: bytes | Raw) -> Any:
         """Reads what a replica in either language wrote."""
-        return self._decode(data, lambda scalar, _: scalar)[0]
+        return self._decode(data, None, lambda scalar, _: scalar)[0]
 
-    def decode_for_patch(self, data: Raw, *, lacks_numbers: bool, most_misfits: float) -> tuple[Any, Orders, int]:
-        """Puts in stand-ins for what a patch is to restore: numbers that JSON lacks, and scalars that are not of their
-        annotated types, which it counts."""
-        misfits = 0
+    def decode_for_patch(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
+        """A scalar that is not of its annotated type gets a stand-in, if the patch will replace it, or may yet."""
 
         def fitted(scalar: Any, kind: kinds.Type) -> Any:
-            nonlocal misfits
+            if type(scalar) is Replaceable:
+                scalar = scalar.value
+            elif is_final:
+                return scalar
             if self._fits(scalar, kind):
                 return scalar
-            if scalar is None and lacks_numbers and self._fits(0.0, kind):
-                return 0.0
-            misfits += 1
             choices = kind.values if isinstance(kind, kinds.LiteralType) else list(kind.cls) if isinstance(kind, kinds.EnumType) else STAND_INS
-            return next((it for it in choices if misfits <= most_misfits and self._fits(it, kind)), scalar)
+            return next((it for it in choices if self._fits(it, kind)), scalar)
 
-        value, adapted = self._decode(data, fitted)
+        value, adapted = self._decode(data, patch, fitted)
         written = UNTYPED.decode(adapted) if self._schema.holders_of_sets else None
-        return value, Orders(sets_in(value, written, self._schema.whole, self._schema)), misfits
+        return value, Orders(sets_in(value, written, self._schema.whole, self._schema))
 
     def canonical(self, value: Any) -> tuple[str, str]:
         """Its types and its value, as text that is the same in every process, whatever the order of its sets and dicts."""
@@ -66,11 +75,11 @@ class Codec:
             return type(scalar) is CLASSES.get(type(kind)) or bool(self._schema.read_each([scalar], kind))
         return False
 
-    def _decode(self, data: bytes | Raw, fitted: Fitted) -> tuple[Any, bytes | Raw]:
+    def _decode(self, data: bytes | Raw, patch: Patch | None, fitted: Fitted) -> tuple[Any, bytes | Raw]:
         with suppress(ValidationError):
             if not (self._has_times and NANOSECONDS.search(memoryview(data))):
                 return self.decode_own(data), data
-        adapted = json.encode(_adapted(UNTYPED.decode(data), self._schema.whole, fitted))
+        adapted = json.encode(_adapted(_marked(UNTYPED.decode(data), patch), self._schema.whole, fitted), enc_hook=attrgetter("value"))
         return self.decode_own(adapted), adapted
 
 
@@ -89,6 +98,18 @@ def _check_part_of_state(kind: kinds.Type) -> None:
                         f"{base.__name__}.{name} would change the state whenever a snapshot is read: "
                         "move its assignments to a function that makes the object"
                     )
+
+
+def _marked(written: Any, patch: Patch | None) -> Any:
+    if not patch:
+        return written
+    if isinstance(written, dict):  # A patch names a float key 0 as 0.0.
+        return {key: _marked(it, patch.parts.get(key if key in patch.parts or f"{key}.0" in written else f"{key}.0")) for key, it in written.items()}
+    if isinstance(written, list):
+        return [_marked(it, patch.parts.get(str(index))) for index, it in enumerate(written)]
+    if patch.number:
+        return Replaceable(NEARLY_INFINITE.get(float(patch.number), 0))
+    return Replaceable(written) if patch.python else written
 
 
 def _adapted(value: Any, kind: kinds.Type, fitted: Fitted) -> Any:

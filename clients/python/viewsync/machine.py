@@ -2,7 +2,6 @@
 
 import inspect
 import logging
-import math
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,7 +11,7 @@ from msgspec import DecodeError, Raw, Struct, json, structs
 
 from .codec import Codec
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
-from .ledger import DELIBERATE, UNREADABLE, Answer, Ledger, Message, short_hash
+from .ledger import DELIBERATE, STATE_LEFT, UNREADABLE, Answer, Ledger, Message, short_hash
 from .outline import Outline
 from .patch import Patch, SharedSliceError, patched
 
@@ -123,10 +122,9 @@ class Machine(Generic[State, Command, Result]):
         ledger = Raw(json.encode(structs.replace(self.ledger, format=written)))
 
         def checked() -> bytes:
-            copy, orders, misfits = self._states.decode_for_patch(state, lacks_numbers=bool(live.numbers), most_misfits=math.inf)
-            if patch := live.patch_for(copy, orders):
+            if patch := live.patch_for(*self._states.decode_for_patch(state, live.patch_of_numbers(), is_final=False)):
+                copy, orders = self._states.decode_for_patch(state, patch)  # afresh, as its reader will
                 live.check_copy(patched(copy, patch, orders, {}), orders)
-                patch.misfits = misfits
             return json.encode(Snapshot(ledger, state, patch))
 
         return checked
@@ -159,7 +157,7 @@ class Machine(Generic[State, Command, Result]):
     def _read_state(self, data: Raw, patch: Patch | None) -> State:
         if not patch:
             return cast(State, self._states.decode(data))
-        copy, orders, _ = self._states.decode_for_patch(data, lacks_numbers=True, most_misfits=patch.misfits)
+        copy, orders = self._states.decode_for_patch(data, patch)
         return cast(State, patched(copy, patch, orders, {}))
 
     def enter(self, epoch: str, origin: str, *, has_lost_a_member: bool = False) -> None:
@@ -212,8 +210,10 @@ class Machine(Generic[State, Command, Result]):
         except BaseException as error:
             if isinstance(error, PermissionError) and error.errno is None:  # which the system would have set
                 ledger.doubts[ledger.commands] = f"{DELIBERATE} {describe(error)}"
+            elif isinstance(error, OSError) and error.errno is None:
+                ledger.doubts[ledger.commands] = describe(error)
             elif isinstance(error, MAY_BE_LOCAL):  # which can strike each member at another step
-                ledger.doubts[ledger.commands] = f"{describe(error)}, which left the state {self._fingerprint()}"
+                ledger.doubts[ledger.commands] = f"{describe(error)}{STATE_LEFT}{self._fingerprint()}"
             return Answer(error=stage + describe(error))
 
     def _fingerprint(self) -> str:

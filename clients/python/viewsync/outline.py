@@ -35,6 +35,7 @@ class Outline:
         self._scalars: dict[str, list[Any]] = {}
         self._objects: dict[str, list[Any]] = {}
         self._cached: list[Cell] = []  # the `cached_property`s that have been filled
+        self._passed_over: dict[int, str] = {}  # such properties within others, by the `id` of their records
         self._locate: dict[str, Locate] = {}
         self._sets: dict[str, list[Any]] = {}
         self._reordered: dict[Cell, list[int]] = {}
@@ -86,6 +87,8 @@ class Outline:
                 elif "()" not in path:  # One may lead back to its own record.
                     self._cached += ((f"{path}.{name}()", row) for row, it in enumerate(values) if name in vars(it))
                     self._pending.append((f"{path}.{name}()", [vars(it).get(name) for it in values], _field(locate, name)))
+                else:
+                    self._passed_over |= {id(it): f"{path}.{name}" for it in values if name in vars(it)}
         elif issubclass(sort, Hashable):
             self._shapes[path] += self._objects.pop(path)
         else:
@@ -125,6 +128,9 @@ class Outline:
 
     def patch_for(self, decoded: Any, orders: Orders) -> Patch | None:
         """What a copy that has been through JSON lacks. It names keys as the copy has them, where 0 may be 0.0."""
+        elsewhere = (id(it) for path, column in self._objects.items() if "()" not in path for it in column)
+        if self._passed_over and (lost := self._passed_over.keys() - elsewhere):
+            raise ValueError(f"JSON would lose {self._passed_over[lost.pop()]}, a cached_property within another")
         whole = Patch()
         for path, row in self._cached:
             self._locate[path](whole, row)

@@ -36,7 +36,6 @@ class Patch(Struct, omit_defaults=True):
     container: str = ""  # the same for a container
     order: list[int] = []  # an `OrderedDict`'s keys by their positions in JSON, which overlooks `move_to_end`
     text: bytes = b""  # a Go string that is not UTF-8
-    misfits: int = 0  # at the root: how many scalars are not of their annotated types
 
 
 class SharedSliceError(Exception):
