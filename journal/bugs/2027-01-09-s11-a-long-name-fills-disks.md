@@ -10,4 +10,6 @@
 
 **Test.** `a_long_key_is_written_once_but_only_when_that_is_allowed` measures both forms. The script in `tests/bugs/stress` failed before the fix.
 
-**Cost.** A group that is still in format 6 writes the old form, so that it can roll back, and has the bug until the upgrade's last step.
+**In format 6** a group writes the old form, so that it can roll back. There the owner now refuses a write after which the repeated keys would exceed `max_memory_mib`. Only the owner checks that, so members of 0.2.0 have nothing to disagree with. `tests/bugs/stress/set-with-a-long-name-fills-every-disk-in-format-6` took 400 MiB of disk before, and takes 48.
+
+**Cost.** Until the upgrade's last step, a cache that is mostly collections with keys of over 100 bytes gets `OOM` sooner. An owner that runs 0.2.0 still has the bug.

@@ -54,6 +54,11 @@ impl Keyspace {
         self.contents.stored_bytes(self.omits_keys) + self.script_bytes
     }
 
+    /// How much of a snapshot is long keys that are repeated.
+    pub fn repeated_bytes(&self) -> usize {
+        self.contents.stored_bytes(self.omits_keys) - self.contents.stored_bytes(true)
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }
