@@ -14,4 +14,4 @@
 
 **A regression, found by a model tester.** With every sync taking 120 ms, the owner changed 15 times in 25 s, since a successor that had just synced always seemed better off. The 100 ms now count from twice the disk's usual wait, which is a running mean. The owner changed once, and a hung disk still costs 0.13 s. The price is that an owner whose disk has long been steadily slow is not replaced, as in 0.2.0. Test: `tests/bugs/disks/equally-slow-disks-make-owners-take-turns`.
 
-**Still open.** In a later full run, `equally-slow-disks-make-owners-take-turns` saw the owner change 4 times in 25 s. So the mend only makes it rarer. The script is unchanged, and is an expected failure, P41.
+That only made it rarer: see [P41](2027-01-09-p41-owners-take-turns.md).

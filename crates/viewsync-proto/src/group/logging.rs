@@ -23,6 +23,8 @@ use crate::wire::{Ballot, Extent, HeldState, StateMark};
 
 /// How exactly a log knows the age of its state.
 const CLOCK_STEP_MS: u64 = 1000;
+/// The most that one wait adds to what is usual for a disk, so that a hang does not excuse the next.
+const USUAL_WAIT_STEP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Logging {
@@ -35,7 +37,7 @@ pub(super) struct Logging {
     retry_at: Time,
     /// What the member held as each position was reached, and when that was.
     unsynced: VecDeque<(Position, Vec<u64>, Time)>,
-    /// A running mean of how long each of those waited.
+    /// About the longest that one of those has lately waited. A mean would be passed too often by chance.
     usual_wait: Duration,
     clock_ms: u64,
 }
@@ -80,6 +82,10 @@ impl Logging {
     fn is_in(&self, view: ViewId) -> bool {
         self.logged_view.as_ref().is_some_and(|it| it.view == view)
     }
+}
+
+fn usual_wait_after(usual: Duration, wait: Duration) -> Duration {
+    wait.clamp(usual * 15 / 16, usual + USUAL_WAIT_STEP)
 }
 
 /// The moves between roles.
@@ -264,7 +270,7 @@ impl Group {
         let synced = logging.unsynced.iter().take_while(|(at, ..)| is_whole && log.has_synced(*at));
         let (count, may_vote) = (synced.count(), is_whole && log.has_synced_votes());
         if let Some((.., since)) = logging.unsynced.front().filter(|_| count > 0) {
-            logging.usual_wait = (3 * logging.usual_wait + (now - *since)) / 4;
+            logging.usual_wait = usual_wait_after(logging.usual_wait, now - *since);
         }
         if let Some((_, held, _)) = logging.unsynced.drain(..count).next_back() {
             member.handle_synced(&held);
