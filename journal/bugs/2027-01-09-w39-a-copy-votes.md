@@ -34,6 +34,6 @@ So on other file systems a copy from the last second still passes. A tool that w
 | test in `tests/bugs` | cause | fix |
 | --- | --- | --- |
 | `recovery/a-copy-put-back-by-rsync-in-place-votes` | `--inplace` kept the birth times, and `--delete` took the later end mark away | The end mark's name has its own birth time, which the older mark loses when it is made again |
-| `operator/a-copy-from-before-the-upgrade-still-votes` | The files of 0.2.0 have no stamps | Open |
+| `operator/a-copy-from-before-the-upgrade-still-votes` | The files of 0.2.0 have no stamps | Once the fleet file says `format = 7`, they are a copy if each was last written before it was born, as after `cp -a`, `tar` or `rsync -a` |
 
-A plain `cp -r` of the files of 0.2.0 leaves no such trace, and the originals must keep their votes.
+A plain `cp -r` of the files of 0.2.0 leaves no such trace, and the originals must keep their votes. The rule at first held in any format, but a directory of 0.2.0 that is unpacked from an archive must still resume, as `tests/stored-formats.sh` demands.

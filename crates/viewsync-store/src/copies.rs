@@ -10,7 +10,7 @@
 //!
 //! It lies where 0.2.0 does not look: at the end of a segment, and at the end of a saved file's head, under that
 //! record's checksum. A checkpoint has a shorter one in its first record.
-//! The files of 0.2.0 have none, and are taken for the originals.
+//! The files of 0.2.0 have none.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -27,6 +27,21 @@ const STAMP_BYTES: usize = size_of::<u64>() + size_of::<u32>() + SUFFIX.len();
 /// Has the group's saved file and log count as copies do. Once this has succeeded, no power cut undoes it.
 pub fn mark_outdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<()> {
     Files { dir, group: group.into() }.mark(OUTDATED)
+}
+
+/// Whether the group has a state, and each of its files was last written before it was made. That gives away a copy
+/// which has no stamps, if it has kept its original's times.
+pub fn is_backdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<bool> {
+    let files = Files { dir, group: group.into() };
+    let mut kinds = files.kinds()?;
+    kinds.retain(|it| it == crate::saved::SAVED || crate::log::holds_records(it));
+    for kind in &kinds {
+        let file = files.dir.open(&files.name(kind))?;
+        if file.modified()?.zip(file.birth()?).is_none_or(|(written, made)| written >= made) {
+            return Ok(false);
+        }
+    }
+    Ok(!kinds.is_empty())
 }
 
 pub(crate) fn birth_of(file: &dyn File) -> io::Result<Option<[u8; 8]>> {

@@ -20,7 +20,7 @@ mod record_file;
 mod saved;
 pub mod small_file;
 
-pub use copies::mark_outdated;
+pub use copies::{is_backdated, mark_outdated};
 pub use dir::{Dir, File, is_full};
 pub use files::states_set_aside;
 pub use memory::{Image, MemoryDir};

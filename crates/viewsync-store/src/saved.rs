@@ -11,7 +11,7 @@ use crate::record::is_damage;
 use crate::record_file::{Draft, Records};
 
 pub(crate) const DRAFT: &str = "saving";
-const SAVED: &str = "saved";
+pub(crate) const SAVED: &str = "saved";
 const SPENT: &str = "spent";
 /// The order in which they are taken away, so that an older file never comes out from behind a newer.
 const OLDEST_FIRST: [&str; 2] = [SPENT, SAVED];

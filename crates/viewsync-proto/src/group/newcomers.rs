@@ -2,32 +2,63 @@
 //!
 //! Notes are written behind the views, so a loss of power can take every note of a move. But a move needs
 //! the approval of a member of the old roster, and that one then still names the servers that it went to.
+//!
+//! Likewise it asks to be durable only while its disk has room for a log. Without one it would have no vote in
+//! the next view, not even to undo the change.
 
 use std::collections::BTreeSet;
 
+use super::saved::Measure;
 use super::{Context, Group, Role};
 use crate::configuration::Configuration;
 use crate::name::Name;
 use crate::time::Time;
 use crate::view::View;
 
-/// The servers that the disk has, or `None` if the driver keeps no such record.
+/// What the disk is ready for.
 #[derive(Default)]
-pub(crate) struct Recorded(Option<BTreeSet<Name>>);
+pub(crate) struct Recorded {
+    /// The servers that it has, or `None` if the driver keeps no such record.
+    servers: Option<BTreeSet<Name>>,
+    refuses_first_log: bool,
+    pub measure: Measure,
+}
 
 impl Recorded {
     /// Whether a member of this view may ask for that.
     pub fn allows(&self, wanted: &Configuration, view: &View) -> bool {
         let is_known = |server: &Name| {
-            view.configuration.lists(server) || self.0.as_ref().is_none_or(|it| it.contains(server))
+            view.configuration.lists(server)
+                || self.servers.as_ref().is_none_or(|it| it.contains(server))
         };
-        wanted.roster.iter().all(is_known)
+        let needs_first_log = wanted.durable && !view.configuration.durable;
+        wanted.roster.iter().all(is_known) && !(needs_first_log && self.refuses_first_log)
     }
 }
 
 impl Group {
     pub fn allow_newcomers(&mut self, cx: &mut Context, servers: BTreeSet<Name>) {
-        self.newcomers = Recorded(Some(servers));
+        self.newcomers.servers = Some(servers);
+        self.ask_again(cx);
+    }
+
+    pub fn allow_first_log(&mut self, cx: &mut Context, is_allowed: bool) {
+        if std::mem::replace(&mut self.newcomers.refuses_first_log, !is_allowed) == is_allowed {
+            self.ask_again(cx);
+        }
+    }
+
+    pub fn measure_state(&mut self) {
+        if let Some(view) = self.membership().map(|it| it.view().id) {
+            self.newcomers.measure.begin(&mut self.app.inbox, view);
+        }
+    }
+
+    pub fn take_state_bytes(&mut self) -> Option<u64> {
+        self.newcomers.measure.result.take()
+    }
+
+    fn ask_again(&mut self, cx: &mut Context) {
         if let Role::Member(member) = &mut self.role {
             member.set_wanted(cx, self.wanted.as_ref(), &self.newcomers);
         }

@@ -38,6 +38,10 @@ impl Group {
         match &mut self.save {
             Save::Writing(saver) => saver.write_snapshot(id, part),
             _ if self.logging.is_asking_for(id) => self.logging.write_snapshot(id, part),
+            _ if self.newcomers.measure.is_asking_for(id) => {
+                self.newcomers.measure.count(&part);
+                Ok(())
+            }
             _ => self.donor.write_snapshot(id, part),
         }
     }
@@ -46,6 +50,7 @@ impl Group {
         match &mut self.save {
             Save::Writing(saver) => saver.end_snapshot(id, is_whole),
             _ if self.logging.is_asking_for(id) => self.logging.end_snapshot(id, is_whole),
+            _ if self.newcomers.measure.is_asking_for(id) => self.newcomers.measure.end(is_whole),
             _ if is_whole => self.donor.finish_snapshot(id),
             _ => self.donor.abort_snapshot(id),
         }

@@ -110,6 +110,25 @@ impl Node {
         self.file(&group).know_log(head);
     }
 
+    /// Says whether this server may ask for a group that is not durable to become so. It may until this is called.
+    pub fn allow_first_log(&mut self, now: Time, group: GroupId, is_allowed: bool) {
+        if let Some((group, mut cx)) = self.enter(now, group) {
+            group.allow_first_log(&mut cx, is_allowed);
+        }
+    }
+
+    /// Asks a member's application for a snapshot, only to learn [its size](Node::take_state_bytes).
+    pub fn measure_state(&mut self, now: Time, group: GroupId) {
+        if let Some((group, _)) = self.enter(now, group) {
+            group.measure_state();
+        }
+    }
+
+    /// Gives the size of each such snapshot once.
+    pub fn take_state_bytes(&mut self, group: GroupId) -> Option<u64> {
+        self.groups.get_mut(&group)?.group.take_state_bytes()
+    }
+
     /// Answers the group's [`Action::Append`](crate::Action::Append).
     pub fn handle_append(&mut self, now: Time, group: &Name, result: Result<(), String>) {
         self.file(group).handle_append(now, result);

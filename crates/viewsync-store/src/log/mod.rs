@@ -269,6 +269,6 @@ pub(crate) fn is_ours(kind: &str) -> bool {
         || doubt::is_mark(kind)
 }
 
-fn holds_records(kind: &str) -> bool {
+pub(crate) fn holds_records(kind: &str) -> bool {
     kind == CHECKPOINT || segment_number(kind).is_some()
 }

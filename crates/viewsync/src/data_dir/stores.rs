@@ -22,6 +22,7 @@ use crate::error::Error;
 use crate::state::{DiskJob, Shared};
 
 const NO_NOTE: &str = "the group's note has been deleted";
+const NO_ROOM: &str = "has no room for a log, so the group does not become durable yet";
 const NOT_STARTED: &str = "nothing stops a server before it has started";
 
 #[derive(Debug)]
@@ -32,12 +33,14 @@ pub(crate) struct Stores {
     logs: Mutex<BTreeMap<Name, Arc<GroupLog>>>,
     /// For each group, so that a large state holds up no other.
     queues: Mutex<BTreeMap<Name, Queues>>,
+    /// The groups that would become durable if there were room.
+    without_room: Mutex<Vec<Name>>,
 }
 
 impl Stores {
     pub(super) fn new(path: Arc<Path>, dir: Arc<dyn Dir>, notes: Arc<Notes>) -> Stores {
-        let (logs, queues) = Default::default();
-        Stores { path, dir, notes, logs, queues }
+        let (logs, queues, without_room) = Default::default();
+        Stores { path, dir, notes, logs, queues, without_room }
     }
 
     /// Checks every file whole, and tells the node of it. Those of groups that are not `noted` are set aside.
@@ -154,10 +157,24 @@ impl Stores {
         all.filter(|(_, it)| *it != DiskStatus::default()).collect()
     }
 
+    /// Since this process began the group's log, or found it.
+    pub fn has_written_checkpoint(&self, group: &Name) -> bool {
+        lock(&self.logs).get(group).is_some_and(|it| lock(&it.meter).totals.checkpoints > 0)
+    }
+
+    pub fn set_without_room(&self, groups: Vec<Name>) {
+        let before = std::mem::replace(&mut *lock(&self.without_room), groups.clone());
+        for group in groups.iter().filter(|it| !before.contains(it)) {
+            warn!(%group, "this server {NO_ROOM}");
+        }
+    }
+
     pub fn problems(&self) -> BTreeMap<Name, String> {
+        let without_room = lock(&self.without_room).clone();
         let logs = lock(&self.logs);
         logs.iter()
             .filter_map(|(it, log)| Some((it.clone(), lock(&log.meter).problem()?)))
+            .chain(without_room.into_iter().map(|it| (it, NO_ROOM.to_owned())))
             .collect()
     }
 }

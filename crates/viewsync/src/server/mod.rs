@@ -1,6 +1,7 @@
 //! One process's part in a fleet.
 
 mod fences;
+mod first_logs;
 mod init;
 mod kept;
 mod moves;
@@ -205,6 +206,7 @@ impl Server {
         let (id, signals) = state.join(self.0.hold.now(), config)?;
         if self.0.data_dir.is_some() {
             state.node.allow_newcomers(self.0.hold.now(), id, self.0.moves.allowed(&name));
+            state.node.allow_first_log(self.0.hold.now(), id, false);
         }
         self.0.news.notify_one();
         let group = Group::new(self.0.hold.clone(), self.0.name.clone(), id, name, signals);

@@ -73,6 +73,7 @@ impl Server {
         if !net::is_allowed(new, self.local_addr()) {
             return Err(Error::Unprotected(self.local_addr()));
         }
+        let mut in_memory = Vec::new();
         for status in self.status().groups {
             let format = status.configuration.as_ref().map(|it| it.format).unwrap_or_default();
             if new.named_format().is_some_and(|it| it < format) {
@@ -84,24 +85,28 @@ impl Server {
                 return Err(Error::MoveTooLarge(status.group));
             }
             if status.configuration.is_some_and(|it| !it.durable) {
-                self.check_room_for_log(new, status.group)?;
+                in_memory.push(status.group);
             }
         }
-        Ok(())
+        self.check_room_for_logs(new, in_memory)
     }
 
-    /// A member of a durable view does not vote until it has a log, so it could not even undo the change.
-    fn check_room_for_log(&self, new: &Fleet, group: Name) -> Result<(), Error> {
-        let asks_for_log = |fleet: &Fleet| {
-            fleet.groups_of(self.name()).any(|it| it.name == group && it.durable == Some(true))
+    /// The groups would only wait for room. This tells the operator at once, as far as their sizes are known.
+    fn check_room_for_logs(&self, new: &Fleet, mut groups: Vec<Name>) -> Result<(), Error> {
+        let asks_for_log = |fleet: &Fleet, group: &Name| {
+            fleet.groups_of(self.name()).any(|it| it.name == *group && it.durable == Some(true))
         };
-        if !asks_for_log(new) || asks_for_log(&self.fleet()) {
+        groups.retain(|it| asks_for_log(new, it) && !asks_for_log(&self.fleet(), it));
+        let Some((dir, first)) = self.0.data_dir.as_ref().zip(groups.first()) else {
             return Ok(());
-        }
-        let state_bytes = self.0.hold.lock().ok_or(Error::Stopped)?.snapshot_bytes(&group);
-        match &self.0.data_dir {
-            Some(dir) if dir.lacks_room_for_log(state_bytes) => Err(Error::NoRoomForLog(group)),
-            _ => Ok(()),
+        };
+        let state = self.0.hold.lock().ok_or(Error::Stopped)?;
+        let sizes = Vec::from_iter(groups.iter().map(|it| state.snapshot_bytes(it)));
+        drop(state);
+        if dir.lacks_room_for_logs(&sizes) {
+            Err(Error::NoRoomForLog(first.clone()))
+        } else {
+            Ok(())
         }
     }
 }

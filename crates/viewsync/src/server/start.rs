@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
-use viewsync_proto::{AreRivals, Config, Configuration};
+use viewsync_proto::{AreRivals, Config, Configuration, Format};
 
 use super::fences::FenceFile;
+use super::first_logs::FirstLogs;
 use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
 use super::roll_call::{self, RollCall};
@@ -106,6 +107,10 @@ impl ServerBuilder {
                 .map(|dir| dir.open(fleet.cluster(), &name))
                 .transpose()?
                 .unwrap_or_default();
+            // Until the upgrade's last step, a directory that was moved under 0.2.0 keeps the vote that it had there.
+            if fleet.named_format() >= Some(Format::SECOND) {
+                data_dir.iter().try_for_each(DataDir::distrust_unstamped_copies)?;
+            }
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
             let moves = Arc::new(moves.transpose()?.unwrap_or_default());
             let fences = FenceFile::open(data_dir.as_ref(), are_rivals.clone())?;
@@ -169,6 +174,8 @@ impl ServerBuilder {
             process: roll_call::draw(),
         };
         if let Some(dir) = data_dir.clone() {
+            let hold = Hold::weak(shared.clone());
+            tokio::spawn(FirstLogs { hold, dir: dir.clone(), fleet: fleet.subscribe() }.run());
             let writer = MoveWriter {
                 me: name.clone(),
                 hold: Hold::weak(shared.clone()),

@@ -3,7 +3,9 @@
 //! [`stop`](super::stop), [`logging`](super::logging) and [`restart`](super::restart) say when, and what follows from it.
 
 mod loader;
+mod measure;
 mod saver;
 
 pub(super) use self::loader::{Loaded, Loader, Place};
 pub(super) use self::saver::Saver;
+pub(crate) use measure::Measure;
