@@ -10,7 +10,6 @@
 **Tests that are weaker than they should be.** [The review](2027-01-09-review-of-changed-tests.md) lists them. Its items on the simulator were mended afterwards, with no second review, except that the seeds leave out the two faults behind W19's remainders, and a founder's own status sets off the healing of outsiders. These stand too:
 
 - `tests/bugs/run` passes a script that cannot be played in four folders, whatever the reason. `known-a11-a-displaced-record-applies-a-command-twice` could not be played on a crowded machine.
-- `any_number_of_slow_senders_*` allows 15 s, where its first version allowed 7.
 - Nobody has checked the new form of H45's script, or of `a_large_reply_is_written_over_many_turns`.
 - Several Rust tests were not run without their fix. For most, the bug's script was. Each bug's file has the details.
 

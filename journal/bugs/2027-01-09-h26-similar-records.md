@@ -10,4 +10,4 @@
 
 **Test.** `the_stopwatch_is_read_throughout_work_on_many_items` in the engine's tests, which failed before the fix, and the script in `tests/bugs`.
 
-**Cost.** Redis has patched its Lua to hash whole strings, and runs this script in 0.15 s. We would have to keep a fork of Lua for that, so such a script is refused, which the engine's page says. Compiling is still not interruptible, so source with thousands of such constants can overrun the limit.
+**Cost.** Redis has patched its Lua to hash whole strings, and runs this script in 0.15 s. We would have to keep a fork of Lua for that, so such a script is refused, which the engine's page says. [H130](2027-01-09-h130-compiling-had-no-limit.md) is the same in a script's source.

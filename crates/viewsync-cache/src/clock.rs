@@ -1,7 +1,7 @@
 //! This server's two clocks. Nothing else in the cache reads the time of day, and only the
 //! group's time is believed.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -33,6 +33,11 @@ fn wall_us() -> i64 {
 pub fn steady_us() -> i64 {
     let time = clock_gettime(STEADY);
     time.tv_sec * 1_000_000 + time.tv_nsec / 1000
+}
+
+/// What this thread has had.
+pub fn processor_time() -> Option<Duration> {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().ok()
 }
 
 /// The time for the router.

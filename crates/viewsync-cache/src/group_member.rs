@@ -62,6 +62,10 @@ impl Surroundings for Process {
         Duration::from_micros(clock::steady_us() as u64)
     }
 
+    fn processor_time(&self) -> Option<Duration> {
+        clock::processor_time()
+    }
+
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
         (self.subscribers)(channel, is_sharded)
     }

@@ -52,6 +52,11 @@ pub trait Host: Send + Sync {
     /// refuse them. A simulator can give a constant, and a count of steps still ends every request.
     fn stopwatch(&self) -> Duration;
 
+    /// The processor's time that this thread has had, if that is known. It is read only in requests that are slow.
+    fn processor_time(&self) -> Option<Duration> {
+        None
+    }
+
     /// Whether this key belongs to this group. A script that touches another is refused with `CROSSSLOT`.
     /// The keys of other commands are for the router to check.
     fn serves(&self, key: &[u8]) -> bool;

@@ -54,6 +54,7 @@ pub struct Budget {
     step_limit: usize,
     time_used: Duration,
     last_reading: Option<Duration>,
+    processor_time: Option<Duration>,
     steps: usize,
     next_check: usize,
     timed_items: usize,
@@ -71,6 +72,7 @@ impl Budget {
             step_limit: MAX_STEPS,
             time_used,
             last_reading,
+            processor_time: None,
             steps,
             next_check,
             timed_items: 0,
@@ -82,7 +84,7 @@ impl Budget {
     pub fn begin(&mut self, context: &Context) {
         (self.time_used, self.last_reading, self.steps, self.refusal) = Default::default();
         (self.time_limit, self.step_limit) = (context.time_limit, context.step_limit);
-        (self.next_check, self.timed_items) = (STEPS_PER_CHECK, 0);
+        (self.next_check, self.timed_items, self.processor_time) = (STEPS_PER_CHECK, 0, None);
     }
 
     pub fn spend(&mut self, steps: usize) -> Result {
@@ -94,15 +96,25 @@ impl Budget {
     pub fn check_now(&mut self) -> Result {
         let now = self.host.stopwatch();
         let lap = now.saturating_sub(self.last_reading.replace(now).unwrap_or(now));
-        // One long lap may be the server's own pause, for which a short request should not be refused.
-        self.time_used +=
-            if self.steps < SHORT_STEPS { lap.min(self.time_limit / 4 * 3) } else { lap };
+        let lap = if self.steps < SHORT_STEPS { self.without_pauses(lap) } else { lap };
+        self.time_used += lap;
         if self.steps > self.step_limit || self.time_used > self.time_limit {
             self.has_timed_out |= self.refusal.is_none();
             return Err(self.refuse(TOO_MUCH_WORK));
         }
         self.next_check = self.steps + STEPS_PER_CHECK;
         Ok(())
+    }
+
+    /// A short request is not refused for the server's own pauses. The processor's time takes a system call, so it is
+    /// first read after a millisecond. Until then, a long lap may have been a pause.
+    fn without_pauses(&mut self, lap: Duration) -> Duration {
+        let is_slow = self.time_used + lap >= Duration::from_millis(1);
+        let now = if is_slow { self.host.processor_time() } else { None };
+        match std::mem::replace(&mut self.processor_time, now).zip(now) {
+            Some((before, now)) => now.saturating_sub(before),
+            None => lap.min(self.time_limit / 4 * 3),
+        }
     }
 
     pub fn is_barely_spent(&self) -> bool {

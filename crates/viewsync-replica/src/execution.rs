@@ -1,5 +1,6 @@
 //! Runs one batch at the owner: what a group lets each caller do, and the replies.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use viewsync_engine::{Command, Context, Host, PREFETCH_BATCH, Protocol};
@@ -8,6 +9,7 @@ use viewsync_proto::{Epoch, Name};
 use crate::batch::{Caller, Replies, Run};
 use crate::era::{Operator, halt_reply};
 use crate::format::Order;
+use crate::long_requests::SharedLongRequests;
 use crate::refusal;
 use crate::request::{Request, Watch, Words};
 use crate::state::State;
@@ -23,6 +25,9 @@ const QUICK_REQUESTS_UNTIMED: usize = 16;
 /// With this for its time limit, a request that needs more is not refused, but put off.
 pub const BRIEF: Duration = Duration::from_micros(300);
 pub const BRIEF_STEPS: usize = 200_000;
+/// Likewise.
+const TRIAL: Duration = Duration::from_millis(8);
+const TRIAL_STEPS: usize = 2_000_000;
 
 /// What has come of a batch, beside the edits in the engine.
 pub struct Executed {
@@ -39,11 +44,14 @@ pub struct Execution<'a> {
     state: &'a mut State,
     group: &'a Name,
     context: Context,
+    long_requests: &'a SharedLongRequests,
     /// The owner has then taken back all its edits, and makes none.
     is_disk_full: bool,
     lengths: Vec<u32>,
     bytes: Vec<u8>,
     order: Option<Order>,
+    /// These do not end the batch, so that brief requests still pass.
+    failed_trials: u32,
 }
 
 /// Why a request is not run.
@@ -59,10 +67,21 @@ impl<'a> Execution<'a> {
         state: &'a mut State,
         group: &'a Name,
         context: Context,
+        long_requests: &'a SharedLongRequests,
         is_disk_full: bool,
     ) -> Execution<'a> {
         let (lengths, bytes) = (Vec::with_capacity(32), Vec::with_capacity(512));
-        Execution { state, group, context, is_disk_full, lengths, bytes, order: None }
+        Execution {
+            state,
+            group,
+            context,
+            long_requests,
+            is_disk_full,
+            lengths,
+            bytes,
+            order: None,
+            failed_trials: 0,
+        }
     }
 
     pub fn run(mut self, runs: &[Run]) -> Executed {
@@ -112,6 +131,7 @@ impl<'a> Execution<'a> {
 
     fn time_allowed(&self) -> Duration {
         (LONGEST_BATCH + TIME_PER_REQUEST * self.lengths.len() as u32).min(3 * LONGEST_BATCH)
+            + TRIAL * self.failed_trials
     }
 
     /// Returns whether it got a reply. If not, it did nothing, and its router sends it again.
@@ -130,9 +150,9 @@ impl<'a> Execution<'a> {
             Err(Bar::Refused(why)) => self.write_error(&why),
             Err(Bar::OtherEra) => return false,
         }
-        if self.state.engine.take_timeout() && self.context.time_limit == BRIEF {
+        if self.state.engine.take_timeout() && self.context.time_limit <= TRIAL {
             self.bytes.truncate(start);
-            return false;
+            return self.context.time_limit == BRIEF && self.answer_on_trial(caller, request);
         }
         // To find that a key's time is up is to write.
         if self.is_disk_full && self.state.engine.version() != version {
@@ -146,6 +166,21 @@ impl<'a> Execution<'a> {
         }
         self.lengths.push((self.bytes.len() - start) as u32);
         true
+    }
+
+    fn answer_on_trial(&mut self, caller: &Caller, request: &Request) -> bool {
+        let (kind, brief) = (kind_of(request), self.context);
+        if !self.long_requests.lock().may_try(kind) {
+            return false;
+        }
+        self.context = Context { time_limit: TRIAL, step_limit: TRIAL_STEPS, ..brief };
+        let is_answered = self.answer(caller, request);
+        self.context = brief;
+        if !is_answered {
+            self.failed_trials += 1;
+            self.long_requests.lock().note_failed_trial(kind);
+        }
+        is_answered
     }
 
     /// Gives the request's last command, so that it need not be resolved again.
@@ -271,4 +306,14 @@ impl<'a> Execution<'a> {
     fn write_error(&mut self, why: &str) {
         ["-", why, "\r\n"].iter().for_each(|it| self.bytes.extend_from_slice(it.as_bytes()));
     }
+}
+
+/// Stands for its last command's name, with the script or the key.
+fn kind_of(request: &Request) -> u64 {
+    let words = match request {
+        Request::Command(words) | Request::Watch(words) => Some(words),
+        Request::Transaction { commands, .. } => commands.last(),
+        Request::Order(..) => None,
+    };
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(words.map(|it| &it[..it.len().min(2)]))
 }

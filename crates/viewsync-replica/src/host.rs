@@ -46,6 +46,10 @@ impl viewsync_engine::Host for Host {
         self.surroundings.stopwatch()
     }
 
+    fn processor_time(&self) -> Option<Duration> {
+        self.surroundings.processor_time()
+    }
+
     fn serves(&self, key: &[u8]) -> bool {
         self.touched().iter_mut().for_each(|touched| touched.add(key));
         self.holds(key)

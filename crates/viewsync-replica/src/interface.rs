@@ -30,6 +30,11 @@ pub trait Surroundings: Send + Sync {
     /// As [`viewsync_engine::Host::stopwatch`]. It also ends a turn of work.
     fn stopwatch(&self) -> Duration;
 
+    /// As [`viewsync_engine::Host::processor_time`].
+    fn processor_time(&self) -> Option<Duration> {
+        None
+    }
+
     /// As [`viewsync_engine::Host::subscribers`].
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize;
 

@@ -390,7 +390,8 @@ impl Owner {
         }
         let is_disk_full = now < self.disk_full_until;
         let executed =
-            Execution::new(turn.state, turn.group, context, is_disk_full).run(&batch.runs);
+            Execution::new(turn.state, turn.group, context, turn.long_requests, is_disk_full)
+                .run(&batch.runs);
         turn.long_requests.lock().note_batch(
             now,
             batch.session,

@@ -18,8 +18,12 @@ use crate::line::{Line, Socket};
 const READ_BYTES: usize = 64 << 10;
 /// Likewise for writing. One message can give every client a megabyte at once.
 const WRITE_BYTES: usize = 32 << 10;
+/// A first turn is shorter still while many wait for their next.
+const CROWDED_WRITE_BYTES: usize = 1 << 10;
 /// Those that had more to write share this in their next turns, so that a few are not held back.
 const ROUND_BYTES: usize = 64 << 20;
+/// Only about so many of them have a turn before the runtime's other tasks have another.
+const WRITERS_AT_ONCE: usize = 128;
 
 /// The caller's side of one connection. It is dropped when the connection ends.
 ///
@@ -60,6 +64,8 @@ struct Pump<S, C> {
     /// Its weak references count the connections whose last turn was too short for their output.
     writers: Arc<()>,
     place_among_writers: Option<Weak<()>>,
+    /// How often it has yet to give way. One with more to read does so too, or a publisher would outrun its subscribers.
+    turns_to_skip: usize,
 }
 
 enum Event {
@@ -105,12 +111,22 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
             is_behind: false,
             writers,
             place_among_writers: None,
+            turns_to_skip: 0,
         }
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
-        let share = self.place_among_writers.take().map_or(0, |it| ROUND_BYTES / it.weak_count());
-        let (mut has_read, mut room) = (false, share.max(WRITE_BYTES));
+        if self.turns_to_skip > 0 {
+            self.turns_to_skip -= 1;
+            wake_after_others(cx);
+            return Poll::Pending;
+        }
+        let (mut has_read, writers) = (false, Arc::weak_count(&self.writers));
+        let mut room = match self.place_among_writers.take() {
+            Some(_) => WRITE_BYTES.max(ROUND_BYTES / writers),
+            None if writers < WRITERS_AT_ONCE => WRITE_BYTES,
+            None => CROWDED_WRITE_BYTES,
+        };
         loop {
             let written = std::mem::take(&mut self.written);
             let flow = self.conversation.poll_flow(cx, written, &mut self.output);
@@ -134,13 +150,18 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
         }
     }
 
+    fn give_way(&mut self, cx: &mut Context<'_>) {
+        self.turns_to_skip = Arc::weak_count(&self.writers) / WRITERS_AT_ONCE;
+        wake_after_others(cx);
+    }
+
     fn poll_write(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
         let mut socket = Pin::new(&mut self.socket);
         if self.output.is_empty() {
             return socket.poll_flush(cx);
         } else if room == 0 {
             self.place_among_writers = Some(Arc::downgrade(&self.writers));
-            wake_after_others(cx);
+            self.give_way(cx);
             return Poll::Pending;
         }
         let part = &self.output[..self.output.len().min(room)];
@@ -171,7 +192,7 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
         self.is_behind = buffer.remaining() == 0;
         self.conversation.receive(buffer.filled(), self.is_behind);
         if self.is_behind {
-            wake_after_others(cx);
+            self.give_way(cx);
         } else if !self.has_input {
             self.conversation.end_input();
         }
@@ -204,7 +225,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_large_reply_is_written_over_many_turns_only_among_many_others() {
-        assert_eq!(left_after_each_turn(2047).await, [3, 2, 1, 0]);
+        let each = |left| vec![left; 1 + 2048 / WRITERS_AT_ONCE];
+        assert_eq!(
+            left_after_each_turn(2047).await,
+            [each(3), each(2), each(1), vec![0; 18]].concat()
+        );
         assert_eq!(left_after_each_turn(20).await, [3, 0]);
     }
 

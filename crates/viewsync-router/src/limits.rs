@@ -2,6 +2,8 @@
 
 /// The largest command or transaction. The engine takes 12 MiB of writes.
 pub(crate) const REQUEST_BYTES: usize = 16 << 20;
+/// A transaction is encoded and decoded in one step each, during which its server is silent.
+pub(crate) const TRANSACTION_COMMANDS: usize = 150_000;
 /// The largest question or reply between routers: a largest request or reply, behind a batch of small ones.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 24 << 20;
 

@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit};
+
 use crate::failures::StopOnDrop;
 use crate::fleet::{Client, Fleet, eventually};
 
@@ -68,10 +70,13 @@ fn requests_around_each_limit() -> Vec<(String, &'static str)> {
 /// On a busy machine, any large request may pass this limit first.
 const TOO_LONG: &str = "ERR request takes too long";
 
-#[test]
-fn requests_under_and_over_each_limit_leave_a_buyer_alone() {
+/// No server can allocate more than 1 GiB. The buyer is at s3, which is outside its group.
+fn beside_a_buyer(more_toml: &str, most_mib: u64, test: impl FnOnce(&Fleet)) {
     let toml = "groups.g = { roster = ['s0', 's1', 's2'], app.max_memory_mib = 64 }";
-    let fleet = Fleet::start(4, &format!("{toml}\nsettings.evict_after_ms = 2000"));
+    let mut fleet =
+        Fleet::stopped(4, 0, &format!("{toml}\n{more_toml}\nsettings.evict_after_ms = 2000"));
+    fleet.ulimit = Some("-d 1048576");
+    (0..4).for_each(|server| fleet.restart(server));
     fleet.until(0..3, "members=3");
     let view = || {
         fleet.client(0).say("INFO").split(',').find(|it| it.starts_with("view=")).map(String::from)
@@ -85,6 +90,16 @@ fn requests_under_and_over_each_limit_leave_a_buyer_alone() {
                 std::thread::sleep(Duration::from_millis(2));
             }
         });
+        test(&fleet);
+    });
+    assert_eq!(view().unwrap(), first_view);
+    let peaks = [0, 1, 2, 3].map(|it| fleet.peak_memory_mib(it));
+    assert!(peaks.iter().all(|it| *it < most_mib), "{peaks:?}");
+}
+
+#[test]
+fn requests_under_and_over_each_limit_leave_a_buyer_alone() {
+    beside_a_buyer("", 400, |fleet| {
         for (request, expected) in requests_around_each_limit() {
             eventually("a request to fit in its time", || {
                 let reply = fleet.client(3).say(&request);
@@ -96,9 +111,86 @@ fn requests_under_and_over_each_limit_leave_a_buyer_alone() {
             });
         }
     });
-    assert_eq!(view().unwrap(), first_view);
-    let peaks = [0, 1, 2, 3].map(|it| fleet.peak_memory_mib(it));
-    assert!(peaks.iter().all(|it| *it < 400), "{peaks:?}");
+}
+
+#[test]
+fn transactions_and_patterns_under_and_over_each_limit_leave_a_buyer_alone() {
+    beside_a_buyer("groups.h = { roster = ['s0'], app.prefix = 'h:' }", 400, |fleet| {
+        fleet.until_ready([0]);
+        let (mut client, text) = (fleet.client(3), |kib: usize| "a".repeat(kib << 10));
+        let large = format!("SET k {}", text(1023));
+        for (command, fitting, refusal) in [
+            ("PING", 150_000, "ERR transaction has more"),
+            (&large, 16, "ERR transaction is larger"),
+        ] {
+            client.transcript("MULTI => OK");
+            let replies = client.pipeline(std::iter::repeat_n(command, 3 * fitting));
+            assert!(replies[fitting - 1] == "QUEUED" && replies[fitting].starts_with(refusal));
+            client.transcript("EXEC => EXECABORT...");
+        }
+        let mut subscriber = fleet.client(3);
+        subscriber.pipeline((0..100).map(|it| format!("SUBSCRIBE {it:a>1000}")));
+        client.transcript(&format!(
+            "SCRIPT EXISTS {} => :0
+             SCRIPT EXISTS {} => ERR a command for every group...
+             CONFIG GET maxmemory-policy {} => maxmemory-policy...
+             CONFIG GET {} => ERR the patterns...
+             PUBSUB CHANNELS *{:a>60} => aaa...
+             PUBSUB CHANNELS *{:a>500} => ERR request takes too long...",
+            text(511),
+            text(1000),
+            text(15),
+            text(1000),
+            7,
+            7
+        ));
+    });
+}
+
+#[test]
+fn crowds_under_and_over_each_limit_of_a_server_leave_a_buyer_alone() {
+    let files = rustix::process::getrlimit(Resource::Nofile);
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })
+        .unwrap();
+    beside_a_buyer("", 700, |fleet| {
+        let mut crowd = Vec::from_iter((0..2040).map(|_| fleet.client(3)));
+        let is_served = |it: &mut Client| redis::cmd("PING").exec(&mut it.0).is_ok();
+        crowd.extend((0..500).filter_map(|_| fleet.try_client(3).ok()));
+        crowd.retain_mut(is_served);
+        assert_eq!(crowd.len(), 2047, "clients, besides the buyer");
+        crowd.truncate(200);
+
+        // Unanswered commands: 60 MB, and 200.
+        let set = &format!("SET large {}", "x".repeat(1_000_000));
+        for count in [60, 200] {
+            std::thread::scope(|scope| {
+                for client in &mut crowd[..count] {
+                    scope.spawn(|| eventually("a write", || client.say(set) == "OK"));
+                }
+            });
+        }
+
+        // Unread replies: 240 MB are kept, and 2,400 are not.
+        crowd.truncate(12);
+        crowd.iter_mut().for_each(|it| (0..20).for_each(|_| send(it, "GET large")));
+        std::thread::sleep(Duration::from_secs(6));
+        crowd
+            .iter_mut()
+            .for_each(|it| (0..20).for_each(|_| assert_eq!(it.hear().len(), 1_000_000)));
+        crowd.iter_mut().for_each(|it| (0..200).for_each(|_| send(it, "GET large")));
+        eventually("one to be closed", || fleet.log(3).contains("has stopped reading"));
+        drop(crowd);
+
+        // Tracked keys: 58 MiB are kept, and 87 are not.
+        let (mut tracker, mut listener) = (fleet.client(3), fleet.client(3));
+        let id = listener.say("CLIENT ID");
+        listener.say("SUBSCRIBE __redis__:invalidate");
+        tracker.transcript(&format!("CLIENT TRACKING ON REDIRECT {} => OK", &id[1..]));
+        tracker.pipeline((0..7400).map(|it| format!("GET {it:08000}")));
+        listener.transcript("PING => pong...");
+        tracker.pipeline((7400..11_000).map(|it| format!("GET {it:08000}")));
+        listener.transcript("PING => message,__redis__:invalidate,000...");
+    });
 }
 
 fn thirty_groups() -> Fleet {

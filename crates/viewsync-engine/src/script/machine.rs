@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mlua::chunk::ChunkMode;
 use mlua::{Function, Lua, LuaOptions, StdLib, Table, Value};
 
 use super::running::{Raised, Running, pace_hook, running};
@@ -26,9 +25,8 @@ const MAX_GARBAGE_BYTES: usize = 2 << 20;
 
 pub struct Machine {
     lua: Lua,
-    /// Every script's globals, which none can change.
-    environment: Table,
-    /// The `run` of sandbox.lua.
+    /// The `compile` and the `run` of sandbox.lua.
+    compiler: Function,
     runner: Function,
     compiled: BTreeMap<Digest, Compiled>,
     uses: u64,
@@ -51,7 +49,7 @@ impl Machine {
             lua.create_function(note_line)?,
             lua.create_function(super::running::spend)?,
         );
-        let (environment, runner) =
+        let (compiler, runner) =
             lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(helpers)?;
         lua.set_app_data(Running {
             call: Call::new(host),
@@ -62,7 +60,7 @@ impl Machine {
             idle_bytes: lua.used_memory(),
             instructions_per_hook: 0,
         });
-        Ok(Machine { lua, environment, runner, compiled: BTreeMap::new(), uses: 0 })
+        Ok(Machine { lua, compiler, runner, compiled: BTreeMap::new(), uses: 0 })
     }
 
     pub fn has_compiled(&self, digest: &Digest) -> bool {
@@ -73,18 +71,20 @@ impl Machine {
         self.compiled.clear();
     }
 
-    pub fn compile(&mut self, digest: &Digest, source: &[u8]) -> Result {
+    pub fn compile(&mut self, call: &mut Call, digest: &Digest, source: &[u8]) -> Result {
         let (access, source) = shebang::split(source)?;
-        // Lua does not check bytecode, which could therefore do anything.
-        let chunk = self.lua.load(source).set_name(CHUNK_NAME).set_mode(ChunkMode::Text);
+        std::mem::swap(&mut running(&self.lua).call, call);
+        let loaded = self.compiler.call((mlua::LuaString::wrap(source), CHUNK_NAME));
+        std::mem::swap(&mut running(&self.lua).call, call);
+        call.budget.refusal()?;
+        let function = match loaded {
+            Ok((Some(function), _)) => Ok(function),
+            Ok((None, Value::String(why))) => Err(why.to_string_lossy()),
+            Ok((None, other)) => Err(other.type_name().into()),
+            Err(error) => Err(error.to_string()),
+        };
         let function =
-            chunk.set_environment(self.environment.clone()).into_function().map_err(|error| {
-                let why = match error {
-                    mlua::Error::SyntaxError { message, .. } => message,
-                    other => other.to_string(),
-                };
-                format!("ERR Error compiling script (new function): {why}")
-            })?;
+            function.map_err(|why| format!("ERR Error compiling script (new function): {why}"))?;
         while (self.compiled.len() >= MAX_COMPILED
             || self.compiled.values().map(|it| it.source_bytes).sum::<usize>()
                 > MAX_COMPILED_SOURCE_BYTES)

@@ -59,11 +59,11 @@ pub fn compile(call: &mut Call, digest: &Digest, source: &[u8]) -> Result {
     if source.len() > MAX_SOURCE_BYTES {
         return Err(call.budget.refuse(Error::new("ERR script is larger than 256 KiB")));
     }
-    // Nothing can interrupt the compiler, which walks the whole of a chain of jumps to add one.
+    // The compiler walks the whole of a chain of jumps to add one.
     let count = |word: &str| memchr::memmem::find_iter(source, word).count();
     let jumps: usize = ["and", "or", "elseif", "break"].into_iter().map(count).sum();
     call.budget.spend(1000 + 4 * source.len() + jumps * jumps / 8)?;
-    with_machine(call, |machine, _| machine.compile(digest, source))
+    with_machine(call, |machine, call| machine.compile(call, digest, source))
 }
 
 /// Runs a script that has been compiled, and writes its reply.

@@ -104,4 +104,20 @@ local function run(script, keys, arguments)
   return ok, result
 end
 
-return setmetatable({}, { __index = globals, __newindex = refuse_write }), run
+local environment = setmetatable({}, { __index = globals, __newindex = refuse_write })
+local PIECE_BYTES = 1024
+
+-- The compiler can be interrupted only when it asks for more source.
+local function compile(source, name)
+  -- Lua does not check bytecode, which could therefore do anything.
+  if source:byte() == 27 then return nil, 'attempt to load a binary chunk' end
+  local given = 0
+  local script, why = load(function()
+    spend(0)
+    given = given + PIECE_BYTES
+    return source:sub(given - PIECE_BYTES + 1, given)
+  end, name)
+  return script and setfenv(script, environment), why
+end
+
+return compile, run

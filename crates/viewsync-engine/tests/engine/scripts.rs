@@ -344,10 +344,64 @@ fn replicas_get_what_a_script_drew_and_read_from_the_clock() {
     assert_eq!(replica.say("LPOP l 2"), "[1800000000 7000]");
 }
 
+/// Of the 100 ms between any two readings of its stopwatch, it runs for only this long.
+struct StarvedHost(AtomicU32, Duration);
+
+impl Host for StarvedHost {
+    fn stopwatch(&self) -> Duration {
+        self.0.fetch_add(1, Ordering::Relaxed) * Duration::from_millis(100)
+    }
+
+    fn processor_time(&self) -> Option<Duration> {
+        Some(self.0.load(Ordering::Relaxed) * self.1)
+    }
+
+    fn serves(&self, _: &[u8]) -> bool {
+        true
+    }
+
+    fn serves_all(&self, _: &[u8]) -> bool {
+        true
+    }
+
+    fn subscribers(&self, _: &[u8], _: bool) -> usize {
+        0
+    }
+}
+
 #[test]
-#[should_panic(expected = "request takes too long")]
-fn known_issue_a_short_script_is_not_refused_on_a_starved_machine() {
-    let always_paused = TimedHost(0.into(), |n| n * Duration::from_millis(100));
-    let mut owner = Member { engine: Engine::new(Arc::new(always_paused)), ..Member::new() };
-    assert_eq!(owner.eval("for _ = 1, 1e4 do end return 1"), "1");
+fn a_short_script_is_not_refused_on_a_starved_machine() {
+    let starved = |runs| Member {
+        engine: Engine::new(Arc::new(StarvedHost(0.into(), runs))),
+        ..Member::new()
+    };
+    let script = "for _ = 1, 1e4 do end return 1";
+    assert_eq!(starved(Duration::from_micros(10)).eval(script), "1");
+    assert_refused(&mut starved(Duration::from_millis(5)), script, "ERR request takes too long");
+}
+
+#[test]
+fn pcall_returns_any_number_of_values() {
+    let mut owner = Member::new();
+    for count in (1..300).chain([1000, 7900]) {
+        let arguments = String::from_iter((1..=count).map(|it| format!(" {it}")));
+        let reply = owner.say(&format!("EVAL return{{pcall(unpack,ARGV)}} 0{arguments}"));
+        assert_eq!(reply, format!("[1{arguments}]"));
+    }
+}
+
+/// Lua hashes only some bytes of a long string, so it compares each of these with all before it.
+#[test]
+fn a_script_that_is_slow_to_compile_is_refused_by_the_stopwatch() {
+    let ticking = TimedHost(0.into(), |n| n * Duration::from_millis(1));
+    let mut owner = Member { engine: Engine::new(Arc::new(ticking)), ..Member::new() };
+    let load = |count| {
+        let spread =
+            |it: u32| String::from_iter(format!("{it:04}").chars().flat_map(|it| [it, '-']));
+        let texts = String::from_iter((0..count).map(|it| format!("'{:-<32}',", spread(it))));
+        format!("SCRIPT LOAD return{{{texts}}}")
+    };
+    assert!(owner.say(&load(7000)).starts_with("ERR request takes too long"));
+    assert_eq!(owner.engine.seal(), None);
+    assert_eq!(owner.say(&load(70)).len(), 40);
 }

@@ -311,3 +311,18 @@ fn after_a_long_request_another_is_put_off_with_no_effect_and_brief_ones_pass_it
     group.wait_ms(200);
     assert!(group.send(&both(&group)).starts_with(":3 -ERR request takes too long"));
 }
+
+#[test]
+fn a_script_of_a_few_milliseconds_goes_ahead_of_runaway_ones() {
+    use crate::execution::{BRIEF, BRIEF_STEPS, Execution};
+    use viewsync_engine::Context;
+
+    let (mut group, long) = (Group::new(), crate::SharedLongRequests::default());
+    let in_a_rest = Context { time_limit: BRIEF, step_limit: BRIEF_STEPS, ..Context::at(0) };
+    let mut runs =
+        Vec::from_iter((0..8).map(|it| run(&format!("EVAL repeat--[[]]until(false) 0 {it}"))));
+    runs.push(encoded(|out| request::command(out, &["EVAL", "for _ = 1, 3e5 do end", "0"])));
+    let (state, name) = (&mut group.replicas[0].state, super::group());
+    let executed = Execution::new(state, &name, in_a_rest, &long, false).run(&runs);
+    assert_eq!(executed.replies.counts, [0, 0, 0, 0, 0, 0, 0, 0, 1]);
+}

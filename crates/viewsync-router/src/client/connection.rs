@@ -170,6 +170,7 @@ impl Connection {
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         let mut input = std::mem::take(&mut self.input);
         let is_done = self.start_all(cx, &mut input).is_some() || self.stage >= Stage::Finishing;
+        self.subscribe_ahead(cx, &input);
         // A buffer that is nearly empty is not kept.
         self.input = if is_done { BytesMut::from(&input[..]) } else { input };
         if is_done && self.stage == Stage::InputEnded {

@@ -56,6 +56,8 @@ pub struct Feeds {
     /// A feed asks for no more while it has news here. So if clients want more than the server can do, it is lost.
     undelivered: VecDeque<Undelivered>,
     delivering: Ration,
+    /// For working out what to ask owners for, which goes through every subscription.
+    applying: Ration,
     /// For `PUBSUB CHANNELS`.
     pub listing: Ration,
     /// Rises whenever what clients want does, and then the version that the feeds have been given.
@@ -225,16 +227,16 @@ impl Feeds {
             if news.events.len() > 0 {
                 return self.undelivered.push_front(news);
             }
-            self.tracking.broadcast(sink);
+            self.delivering.pay(&net.clock, self.tracking.broadcast(sink));
         }
     }
 
-    /// Returns the steps that patterns took.
+    /// Returns the steps that patterns and prefixes took.
     fn deliver(&mut self, id: GroupId, decision: &mut Position, event: Event, sink: Sink) -> usize {
         match event {
             Event::Decision(next) => {
-                self.tracking.broadcast(sink);
                 *decision = next;
+                return self.tracking.broadcast(sink);
             }
             Event::Changed(key, author) => {
                 self.tracking.note_change(id, &key, author, *decision, sink)
@@ -258,8 +260,10 @@ impl Feeds {
         if self.needs_every_group {
             net.keep_census_fresh();
         }
-        if self.applied_version != self.version {
+        if self.applied_version != self.version && self.applying.is_open(&mut net.clock) {
             self.apply_interests(net);
+            let copied = self.topics.copied_bytes() + self.tracking.distinct_prefix_bytes();
+            self.applying.pay(&net.clock, self.topics.bytes() + copied * self.holders.len());
         }
         self.deliver_some(net, sink);
         self.tracking.make_room(sink);

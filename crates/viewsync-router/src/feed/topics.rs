@@ -122,6 +122,10 @@ impl Topics {
         Some(was_confirmed)
     }
 
+    pub fn has(&self, client: ClientId, kind: Kind, topic: &[u8]) -> bool {
+        self.topics[kind as usize].get(&client).is_some_and(|it| it.contains(topic))
+    }
+
     pub fn of(&self, client: ClientId, kind: Kind) -> Vec<Bytes> {
         self.topics[kind as usize].get(&client).into_iter().flatten().cloned().collect()
     }

@@ -10,6 +10,7 @@ use super::{Push, Sink, topics};
 use crate::ClientId;
 use crate::limits::TRACKED_BYTES;
 use crate::net::GroupId;
+use crate::work::{MOST_STEPS, STEPS_PER_ITEM};
 
 const OVERHEAD_BYTES: usize = 256;
 const BUCKETS: u64 = 1024;
@@ -181,18 +182,27 @@ impl Tracking {
     }
 
     /// Call it at the end of each decision. Its keys share one message for each prefix.
-    pub fn broadcast(&mut self, sink: Sink) {
-        let changed = std::mem::take(&mut self.changed);
-        for (prefix, clients) in self.broadcasts.iter().filter(|_| !changed.is_empty()) {
+    /// Returns the steps that it took. Once those are too many, the other clients are told to drop everything.
+    pub fn broadcast(&mut self, sink: Sink) -> usize {
+        let (changed, mut steps) = (std::mem::take(&mut self.changed), 0);
+        for (prefix, clients) in self.broadcasts.iter().take_while(|_| !changed.is_empty()) {
             let keys = changed.range(prefix.clone()..).take_while(|it| it.0.starts_with(prefix));
+            steps += STEPS_PER_ITEM;
             for &client in clients {
-                let news = keys.clone().filter(|it| !is_own(&self.authors, client, *it.1));
-                let news = Vec::from_iter(news.map(|(key, _)| key.clone()));
-                if !news.is_empty() {
+                let mut news =
+                    keys.clone().filter(|it| !is_own(&self.authors, client, *it.1)).peekable();
+                steps += STEPS_PER_ITEM;
+                if news.peek().is_none() {
+                } else if steps >= MOST_STEPS {
+                    sink(client, Push::Invalidate(&[]));
+                } else {
+                    let news = Vec::from_iter(news.map(|(key, _)| key.clone()));
+                    steps += news.iter().map(|key| STEPS_PER_ITEM + key.len() / 8).sum::<usize>();
                     sink(client, Push::Invalidate(&news));
                 }
             }
         }
+        steps
     }
 
     /// Tells all that may hold any key of this group to drop everything.

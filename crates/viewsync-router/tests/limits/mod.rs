@@ -277,7 +277,7 @@ fn any_number_of_slow_senders_hold_up_a_large_command_only_for_seconds() {
         let transaction = format!("MULTI\n{}", large_set(1_000_000).repeat(bytes / 1_000_000));
         for (start, drip) in [(&large_set(bytes)[..bytes - 100], "v"), (&transaction, "GET k\n")] {
             let seconds = seconds_until_a_large_command_is_read(clients, start, drip);
-            assert!((4..=15).contains(&seconds), "{seconds} s behind {clients}");
+            assert!((4..=7).contains(&seconds), "{seconds} s behind {clients}");
         }
     }
 }

@@ -6,7 +6,7 @@ use std::fmt::Write;
 use bytes::{Bytes, BytesMut};
 use viewsync_engine::Command;
 use viewsync_replica::Touched;
-use viewsync_resp::{Protocol, Value};
+use viewsync_resp::{Protocol, Value, split_command};
 
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
 use crate::ClientId;
@@ -27,6 +27,8 @@ const WHILE_SUBSCRIBED: [&str; 9] = [
     "quit",
     "reset",
 ];
+const SUBSCRIBING: [(&[u8], Kind); 3] =
+    [(b"subscribe", Kind::Channel), (b"psubscribe", Kind::Pattern), (b"ssubscribe", Kind::Shard)];
 const TOPIC_TOO_LARGE: &str = "ERR a channel or a pattern is larger than 1 KiB";
 
 #[derive(Default)]
@@ -35,6 +37,9 @@ pub struct Listening {
     counts: [usize; 2],
     /// What the feeds must have reached before the present command is answered.
     awaited_version: Option<u64>,
+    /// The version of the feeds that has all its topics.
+    subscribed_at: u64,
+    has_new_topics: bool,
     tracking: Option<Tracking>,
     /// `CLIENT CACHING` has been sent for the next request.
     is_excepted: bool,
@@ -162,15 +167,11 @@ impl Connection {
         topics: &Words,
     ) -> Outcome {
         self.once_settled()?;
-        if self.listening.awaited_version.is_none() {
-            if topics.iter().any(|it| it.len() > TOPIC_BYTES) {
-                return fail(TOPIC_TOO_LARGE);
-            } else if !cx.feeds.has_room_for(cx.net, kind, topics.iter()) {
-                return fail("ERR this server has no room for more subscriptions");
-            }
+        self.add_topics(cx, kind, topics)?;
+        if !cx.feeds.has_reached(self.listening.subscribed_at) {
+            return Err(Halt::Later);
         }
         let client = self.id();
-        self.await_feeds(cx, |cx| cx.feeds.subscribe(client, kind, topics))?;
         let lost = cx.feeds.lost_for(cx.net, kind, topics);
         for topic in topics {
             let is_new = cx.feeds.topics.confirm(client, kind, topic);
@@ -185,6 +186,34 @@ impl Connection {
         // Libraries subscribe again when they have reconnected, but few do after an error.
         self.stage = Stage::Finishing;
         fail(cx.net.groups[id].unavailable())
+    }
+
+    fn add_topics(&mut self, cx: &mut Context, kind: Kind, topics: &Words) -> Outcome {
+        let new = Vec::from_iter(
+            topics.iter().copied().filter(|it| !cx.feeds.topics.has(self.id(), kind, it)),
+        );
+        if new.iter().any(|it| it.len() > TOPIC_BYTES) {
+            return fail(TOPIC_TOO_LARGE);
+        } else if new.is_empty() {
+        } else if cx.feeds.has_room_for(cx.net, kind, new.iter()) {
+            self.listening.subscribed_at = cx.feeds.subscribe(self.id(), kind, &new);
+            self.listening.has_new_topics = true;
+        } else {
+            return fail("ERR this server has no room for more subscriptions");
+        }
+        Ok(())
+    }
+
+    /// Subscriptions that are pipelined behind one that has begun to wait share its round trip.
+    pub(super) fn subscribe_ahead(&mut self, cx: &mut Context, mut input: &[u8]) {
+        let mut words = Vec::new();
+        while self.listening.has_new_topics
+            && split_command(&mut input, &mut words).is_some()
+            && let Some((_, kind)) =
+                SUBSCRIBING.iter().find(|it| words[0].eq_ignore_ascii_case(it.0))
+            && self.add_topics(cx, *kind, &words[1..]).is_ok()
+        {}
+        self.listening.has_new_topics = false;
     }
 
     pub(super) fn unsubscribe(

@@ -10,7 +10,7 @@ use viewsync_resp::{Protocol, Value, encode_command, split_command};
 use super::backlog::Kind;
 use super::dispatch::Span;
 use super::{Connection, Context, Halt, Outcome, Words, fail};
-use crate::limits::REQUEST_BYTES;
+use crate::limits::{REQUEST_BYTES, TRANSACTION_COMMANDS};
 use crate::net::GroupId;
 
 const TOO_LARGE: &str = "ERR transaction is larger than 16 MiB";
@@ -32,6 +32,7 @@ pub struct Transaction {
 struct Queued {
     /// As a client sends them.
     commands: BytesMut,
+    count: usize,
     span: Span,
     writes: bool,
     is_doomed: bool,
@@ -123,6 +124,12 @@ impl Connection {
     pub(super) fn queue(&mut self, command: &Command, words: &Words, span: Span) -> Outcome {
         if let Some(queued) = self.transaction.queued.as_mut().filter(|it| !it.is_doomed) {
             encode_command(words, &mut queued.commands);
+            queued.count += 1;
+            if queued.count > TRANSACTION_COMMANDS {
+                return fail(format!(
+                    "ERR transaction has more than {TRANSACTION_COMMANDS} commands"
+                ));
+            }
             (queued.span, queued.writes) = (queued.span.and(span), queued.writes || command.writes);
         }
         if self.transaction.bytes() > REQUEST_BYTES {
@@ -143,11 +150,13 @@ impl Connection {
             self.outbox.push(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
             return Ok(());
         }
-        let (mut rest, mut commands, mut next) = (&queued.commands[..], Vec::new(), Vec::new());
+        let (mut rest, mut next) = (&queued.commands[..], Vec::new());
+        let (mut sent, mut ends) = (words.to_vec(), vec![words.len()]);
         while split_command(&mut rest, &mut next).is_some() {
-            commands.push(next.clone());
+            sent.extend_from_slice(&next);
+            ends.push(sent.len());
         }
-        let sent = [words, &commands.concat()].concat();
+        let commands = Vec::from_iter(ends.windows(2).map(|it| &sent[it[0]..it[1]]));
         let encode =
             |out: &mut BytesMut| request::transaction(out, &transaction.watched, &commands);
         self.send(cx, id, Kind::Command(exec), queued.writes, &sent, encode);
