@@ -53,6 +53,8 @@ pub const CAUGHT_UP_AFTER: Duration = ms(50);
 pub const FEED_HEARTBEAT: Duration = ms(1000);
 /// A follower that has had no answer for this long tells its clients that they may have missed something.
 pub const FEED_LOST: Duration = ms(3000);
+/// A client whose invalidation has waited this long behind a reply is told to drop everything.
+pub const INVALIDATION_WAIT: Duration = ms(300);
 
 /// The time, and when the router next needs to be polled.
 #[derive(Default)]

@@ -248,6 +248,10 @@ impl Clients {
             self.next_tick = net.clock.running + TICK;
             self.close_those_in_the_way(net);
             self.refuse_slow_senders(net, feeds);
+            for (id, connection) in &mut self.connections {
+                self.touched
+                    .extend(connection.warn_of_late_invalidation(net.clock.running).then_some(id));
+            }
         }
         self.release(net);
         if !self.blocked.is_empty()

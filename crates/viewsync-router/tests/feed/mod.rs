@@ -73,3 +73,17 @@ fn a_change_that_overtakes_a_scripts_reply_invalidates_the_key_unless_the_script
         assert_eq!(it.heard(), format!("+OK\r\n{invalidation}"));
     }
 }
+
+#[test]
+fn a_client_drops_everything_if_an_invalidation_waits_behind_a_stalled_reply() {
+    let mut it = Outsider::tracking("BCAST");
+    it.say("GET stalled\n");
+    it.tell_of_sale();
+    it.wait(200);
+    assert_eq!(it.heard(), "");
+    it.wait(300);
+    assert_eq!(it.heard(), ALL_IS_STALE);
+    it.wait(1000);
+    it.serve();
+    assert_eq!(it.heard(), format!("+OK\r\n{SEAT_IS_STALE}"));
+}

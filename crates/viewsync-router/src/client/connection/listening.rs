@@ -5,6 +5,7 @@ use std::fmt::Write;
 
 use bytes::{Bytes, BytesMut};
 use viewsync_engine::Command;
+use viewsync_proto::Time;
 use viewsync_replica::Touched;
 use viewsync_resp::{Protocol, Value, split_command};
 
@@ -502,9 +503,24 @@ impl Connection {
             self.stage = Stage::Aborted;
         } else if self.handshake.protocol == Protocol::Resp3 {
             self.push_values([Value::bulk("invalidate"), keys]);
+            self.outbox.note_invalidation();
         } else if self.only_listens() {
             self.push_values([Value::bulk("message"), Value::bulk(INVALIDATIONS), keys]);
         }
+    }
+
+    /// An invalidation waits behind earlier replies, and one stalled group can hold those up for seconds.
+    pub fn warn_of_late_invalidation(&mut self, now: Time) -> bool {
+        let is_late = self.outbox.take_late_invalidation(now);
+        match self.listening.tracking.as_ref().and_then(|it| it.redirect) {
+            _ if !is_late => {}
+            Some(to) => self.outbox.redirects.push((to, Vec::new())),
+            None if self.handshake.protocol == Protocol::Resp3 => {
+                self.outbox.release(b">2\r\n$10\r\ninvalidate\r\n_\r\n")
+            }
+            None => {}
+        }
+        is_late
     }
 
     fn push_values(&mut self, values: impl IntoIterator<Item = Value>) {

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use viewsync_proto::Time;
 
 use super::scatter::Gather;
 use crate::ClientId;
+use crate::timing::INVALIDATION_WAIT;
 
 /// Small replies are joined up to this size.
 const BLOCK_BYTES: usize = 32 << 10;
@@ -37,6 +39,12 @@ pub struct Outbox {
     shared_held_bytes: usize,
     shared_taken_bytes: usize,
     pub redirects: Vec<(ClientId, Vec<Bytes>)>,
+    /// Every invalidation has left once `first` has come to this.
+    invalidations_end: u64,
+    /// The same for those that have waited longest, and since when.
+    oldest_invalidations: Option<(u64, Time)>,
+    /// What `first` was when the client was last told that they are late.
+    warned_at: Option<u64>,
 }
 
 impl Outbox {
@@ -105,7 +113,22 @@ impl Outbox {
     pub fn push_redirect(&mut self, to: ClientId, keys: Vec<Bytes>) {
         self.held_bytes += keys.iter().map(Bytes::len).sum::<usize>();
         self.slots.push_back(Slot::Redirect(to, keys));
+        self.note_invalidation();
         self.release_ready();
+    }
+
+    /// The last push was one.
+    pub fn note_invalidation(&mut self) {
+        self.invalidations_end = self.first + self.slots.len() as u64;
+    }
+
+    /// Whether an invalidation is late. It says so again only once the client has had another reply to keep.
+    pub fn take_late_invalidation(&mut self, now: Time) -> bool {
+        self.oldest_invalidations.take_if(|(end, _)| *end <= self.first);
+        self.invalidations_end > self.first
+            && now - self.oldest_invalidations.get_or_insert((self.invalidations_end, now)).1
+                >= INVALIDATION_WAIT
+            && self.warned_at.replace(self.first) != Some(self.first)
     }
 
     /// `part` says which group's reply it is, if the command went to several.
@@ -149,7 +172,8 @@ impl Outbox {
         }
     }
 
-    fn release(&mut self, reply: &[u8]) {
+    /// It goes ahead of whatever is still in a slot.
+    pub fn release(&mut self, reply: &[u8]) {
         if self.tail.len() + reply.len() > BLOCK_BYTES {
             self.seal();
         }
