@@ -21,9 +21,13 @@ The other design was to count from the last moment at which the backlog was seen
 **Cause.** Such a connection has the same bytes and the same age as a fresh refill, so no server can tell them apart unless the operator sends something that the restore has changed.
 
 **Fix.** Each `HALT` adds one to the nonce of the epoch that `REFILL`, `RESUME` and `HALT` must name. `status` shows that epoch while the group is halted, in its steps and in `view.epoch`, so a program that takes it from there keeps working.
-The connection that sent the `HALT` goes on with the epoch that it named. This begins with format 7, since a router of 0.2.0 does not say which connection that is.
+The connection that sent the `HALT` goes on with the epoch that it named. So may any connection through a router of 0.2.0, which does not say which that is. Only the owner reports the changed epoch, so `status` is right whichever release owns the group.
+
+**A failed attempt.** The first form began with format 7. A model tester showed that a fleet which has lost every disk is forced in format 6.
 
 **Tests.** `operator/a-refill-held-by-a-proxy-outlives-a-restore` failed before, also with `HOW=resume`. So would `a_restore_shuts_out_a_refill_that_a_proxy_had_yet_to_connect`.
 The script above and the tests in `backups.rs` reused an epoch from before a restore, and now take it from `status` again.
 
-**Cost.** A refill file that was exported before a restore must be exported again. The `restore` of 0.2.0 cannot fill a group in format 7. Logs and `/status` show the view's own epoch.
+**Cost.** A refill file that was exported before a restore must be exported again. The `restore` of 0.2.0 cannot fill a group whose servers run this release. Logs and `/status` show the view's own epoch.
+
+**What is left.** A refill that goes through a server of 0.2.0, or to an owner that runs it, is judged as before.

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::watch;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
@@ -41,6 +42,7 @@ pub struct GroupMember {
     clocks: FleetClocks,
     asking: FuturesUnordered<BoxFuture<'static, ClockAnswer>>,
     measure_at_us: i64,
+    common: Arc<Common>,
     /// What operators were last told in this view, and why.
     reported: Option<(AppState, Option<Trouble>)>,
 }
@@ -50,6 +52,8 @@ pub struct GroupMember {
 pub struct Common {
     pub long_requests: SharedLongRequests,
     pub has_one_group: AtomicBool,
+    /// A setting at the top of the fleet file, where it has no effect.
+    pub misplaced_setting: watch::Sender<Option<&'static str>>,
 }
 
 struct Process {
@@ -100,7 +104,7 @@ impl GroupMember {
             seed: fastrand::u64(..),
             read_settings: |agreed| layout::agreed(agreed).map_err(|error| format!("{error:#}")),
             long_requests: common.long_requests.clone(),
-            surroundings: Arc::new(Process { subscribers, common }),
+            surroundings: Arc::new(Process { subscribers, common: common.clone() }),
         };
         let budget_bytes = (server.fleet().settings().group_budget_mib as usize) << 20;
         let replica = Some(Box::new(Replica::new(config, budget_bytes, clock::read())));
@@ -111,6 +115,7 @@ impl GroupMember {
             clocks,
             asking: FuturesUnordered::new(),
             measure_at_us: 0,
+            common,
             reported: Default::default(),
         }))
     }
@@ -189,7 +194,14 @@ impl GroupMember {
         group.set_snapshot_bytes(replica.snapshot_bytes() as u64);
         self.gauges.measure(&replica.summary());
         self.gauges.set_clock_skew(replica.own_skew(now));
-        let health = health::of(group.name(), replica, now);
+        let health =
+            match (health::of(group.name(), replica, now), *self.common.misplaced_setting.borrow())
+            {
+                (AppState::Serving, Some(key)) => {
+                    AppState::Degraded(viewsync_plan::settings::misplaced(key))
+                }
+                (health, _) => health,
+            };
         if self.reported.as_ref().is_none_or(|it| it.0 != health) {
             group.report(health.clone());
         }

@@ -104,9 +104,6 @@ struct Plan<'a> {
 impl<'a> Plan<'a> {
     fn new(file: &'a Fleet, census: &'a Census) -> anyhow::Result<Plan<'a>> {
         let (mut prefixes, mut held, mut planned) = (BTreeMap::new(), Vec::new(), Vec::new());
-        for key in settings::KEYS {
-            ensure!(!file.app().contains_key(key), settings::misplaced(key));
-        }
         for group in file.groups() {
             prefixes.insert(group.name.clone(), settings::wanted(file, group)?.prefix);
         }
@@ -148,6 +145,11 @@ impl<'a> Plan<'a> {
     /// started, with another share, on servers that the census does not cover.
     fn check_edit(&self, running: &Fleet) -> anyhow::Result<()> {
         const CURE: &str = "Keys cannot move between groups, so undo that edit";
+        // Only an edit is refused, since a server must start with any file that release 0.2.0 took.
+        for key in settings::KEYS {
+            let value = self.file.app().get(key);
+            ensure!(value.is_none() || value == running.app().get(key), settings::misplaced(key));
+        }
         for (group, wanted) in &self.prefixes {
             let agreed = &self.shares[group].prefix;
             ensure!(
@@ -258,17 +260,17 @@ mod tests {
     }
 
     #[test]
-    fn a_groups_setting_at_the_top_of_the_file_is_refused_at_a_start_and_at_a_reload() {
+    fn a_reload_may_not_put_a_groups_setting_at_the_top_of_the_file() {
         let [plain, misplaced] = ["", "app.max_memory_mib = 1"].map(|top| {
             let rest = "cluster = 't'\nservers.a.address = '127.0.0.1:1'\ngroups.g.roster = ['a']";
             Fleet::from_toml(&format!("{top}\n{rest}")).unwrap()
         });
-        let census = Census::default();
-        let running = Planner.prepare(&plain, &census).unwrap();
-        let start = Planner.prepare(&misplaced, &census).map(drop);
-        for outcome in [start, Planner.allow_reload(&misplaced, &running, &census)] {
-            assert!(outcome.unwrap_err().contains("set it for each group"));
-        }
+        let reload = |from, to| {
+            let running = Planner.prepare(from, &Census::default()).unwrap();
+            Planner.allow_reload(to, &running, &Census::default())
+        };
+        assert!(reload(&plain, &misplaced).unwrap_err().contains("set it for each group"));
+        assert_eq!(reload(&misplaced, &misplaced).and(reload(&misplaced, &plain)), Ok(()));
     }
 
     #[test]

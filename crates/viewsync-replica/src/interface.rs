@@ -110,6 +110,8 @@ pub enum Trouble {
     Skipped,
     /// The group is halted, and waits for a refill that names this epoch.
     Halted(Epoch),
+    /// A `HALT` has changed the epoch to name. Only the owner gives it, since one that runs 0.2.0 wants the view's.
+    HaltedByOrder,
     /// Writes get `OOM`.
     Full,
     /// Its settings give it other keys than those that it holds and serves.

@@ -236,6 +236,12 @@ impl Replica {
             (None, None) if state.is_halted => Trouble::JoiningHalted,
             (None, None) => return None,
             _ if state.is_halted && state.skipped.may_differ_from_others() => Trouble::Skipped,
+            _ if state.is_halted
+                && self.owner.is_none()
+                && state.epoch_of_halt() != state.epoch =>
+            {
+                Trouble::HaltedByOrder
+            }
             _ if state.is_halted => Trouble::Halted(state.epoch_of_halt()?),
             _ if state.engine.memory_bytes() + LEAST_ROOM_BYTES > limit => Trouble::Full,
             _ if *state.host.share.get()? != self.settings.share => Trouble::OtherShare,

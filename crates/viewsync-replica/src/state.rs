@@ -29,8 +29,6 @@ pub struct State {
     uncounted_era: Option<Era>,
     /// The number of the `HALT` that began this era, while only the connection that sent it has written.
     pub exclusive_halt: Option<u64>,
-    /// The group's format rules out release 0.2.0, whose routers do not say which `HALT` is a connection's own.
-    halts_change_the_epoch: bool,
     pub skipped: Skipped,
     /// That of the latest decision.
     pub stamp: Option<Stamp>,
@@ -58,7 +56,6 @@ impl State {
             era: Era::default(),
             uncounted_era: None,
             exclusive_halt: None,
-            halts_change_the_epoch: false,
             skipped: Skipped::default(),
             stamp: None,
             epoch: None,
@@ -77,7 +74,6 @@ impl State {
     /// The epoch that the operator must name: the view's, with one added to its nonce for each `HALT`.
     pub fn epoch_of_halt(&self) -> Option<Epoch> {
         let halts = self.uncounted_era.unwrap_or(self.era).halts();
-        let halts = if self.halts_change_the_epoch { halts } else { 0 };
         self.epoch.map(|it| Epoch { nonce: it.nonce.wrapping_add(halts), ..it })
     }
 
@@ -98,7 +94,6 @@ impl State {
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
         if view.configuration.format >= Format::SECOND {
             self.engine.allow_compact_snapshots();
-            self.halts_change_the_epoch = true;
         }
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);

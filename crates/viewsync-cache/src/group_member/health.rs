@@ -16,6 +16,9 @@ pub fn of(group: &Name, replica: &Replica, now: Moment) -> AppState {
                 .into(),
         ),
         Some(Trouble::Halted(epoch)) => AppState::Halted(steps_of_a_refill(group, epoch)),
+        Some(Trouble::HaltedByOrder) => AppState::Halted(format!(
+            "it waits for a refill: `viewsync status {group}` gives the steps"
+        )),
         Some(Trouble::Full) => AppState::Failing(format!(
             "it is full, so writes get OOM. Delete keys, or raise max_memory_mib from {} and reload",
             replica.summary().max_memory_bytes >> 20

@@ -177,3 +177,14 @@ fn force_does_not_carry_on_by_the_file_of_a_server_that_missed_a_change_to_halt(
         fleet.client(2).transcript("SET seat bob NX => HALTED...");
     }
 }
+
+#[test]
+fn a_group_is_degraded_while_a_setting_is_at_the_top_of_the_file() {
+    let fleet = Fleet::start(1, "app.max_memory_mib = 1\ngroups.g.roster = ['s0']");
+    fleet.until_ready([0]);
+    let health = || fleet.status().groups[0].health;
+    assert_eq!(health(), viewsync_ops::Health::Degraded);
+    assert!(fleet.get(0, "/status").contains("`app.max_memory_mib` at the top"));
+    fleet.reload([0], "groups.g = { roster = ['s0'], app.max_memory_mib = 1 }");
+    eventually("it to be well", || health() == viewsync_ops::Health::Ok);
+}

@@ -268,21 +268,32 @@ impl GroupOverview {
 
     /// What the application gives as the reason, if it is `halted` or `failing`.
     pub fn app_trouble(&self) -> Option<&str> {
-        let mut members = self.servers.iter().filter(|server| server.in_view);
-        let of_apps = members.find_map(|server| match (self.health, &server.app) {
+        let members = self.servers.iter().filter(|server| server.in_view);
+        let reasons = members.filter_map(|server| match (self.health, &server.app) {
             (Health::Halted, AppState::Halted(reason))
             | (Health::Failing, AppState::Failing(reason)) => Some(reason.as_str()),
             _ => None,
         });
+        let epoch = self.view.as_ref().map(|it| &*it.epoch);
+        let of_apps = reasons.min_by_key(|it| self.epoch_named_by(it) != epoch);
         let full = "it refuses sends, since its members' disks are full: make room on them";
         of_apps.or(self.lacks_room().then_some(full))
     }
 
-    /// A cache's steps end with the epoch for its `RESUME`, whose nonce changes at each restore.
+    /// If it is not the view's.
     fn epoch_asked_for(&self) -> Option<String> {
-        let (_, asked) = self.app_trouble()?.rsplit_once(" EPOCH ")?;
+        let own = &self.view.as_ref()?.epoch;
+        self.servers.iter().filter(|it| it.in_view).find_map(|server| {
+            let AppState::Halted(steps) = &server.app else { return None };
+            self.epoch_named_by(steps).filter(|it| it != own).map(String::from)
+        })
+    }
+
+    /// A cache's steps end with the epoch for its `RESUME`, whose nonce changes at each restore.
+    fn epoch_named_by<'a>(&self, steps: &'a str) -> Option<&'a str> {
+        let (_, asked) = steps.rsplit_once(" EPOCH ")?;
         let (round, _) = self.view.as_ref()?.epoch.split_once('-')?;
-        (asked.split_once('-')?.0 == round).then(|| asked.into())
+        (asked.split_once('-')?.0 == round).then_some(asked)
     }
 
     /// Whether too few members have room for the rest to be left out.

@@ -248,7 +248,7 @@ fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     let now = group.now.steady();
     era.hear(group.replicas[0].state.era.age(now), now, now);
     let opened = now + std::time::Duration::from_millis(1);
-    let runs = [None, Some(epoch), None].map(|refill| {
+    let runs = [None, group.replicas[0].state.epoch_of_halt(), None].map(|refill| {
         let operator = Some(era.operator(opened, refill));
         Run { caller: Caller { operator, ..Caller::default() }, ..run("SET seat ann") }
     });
