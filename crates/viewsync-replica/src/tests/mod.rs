@@ -319,7 +319,7 @@ impl Group {
     }
 
     fn resume(&mut self) -> String {
-        let epoch = self.view.id.epoch;
+        let epoch = self.replicas[self.owner()].state.epoch_of_halt().unwrap();
         self.run(ALL);
         self.ask(encoded(|out| request::resume(out, epoch)))
     }
