@@ -125,7 +125,7 @@ def _merge(parts: list[Path], form: str, fleets: list[plans.Plan]) -> tuple[repo
 
 def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool) -> list[str]:
     """What makes a run too thin to count, even if nothing is broken."""
-    loaded = ("stable-means-saved", "no-seat-sold-twice")
+    loaded = ("stable-means-saved", "no-seat-sold-twice", "heard-once-in-order", "sold-seats-are-invalidated")
     idle = [where for name in loaded for where, each in verdicts.get(name, {}).items() if not each.checked]
     found = [f"{where} did no work" for where in idle]
     if whole:  # a shorter run may find no case for some judges

@@ -29,6 +29,9 @@ class Plan:
     bouts: tuple[str, ...] = ()  # if any are named, only these are played
     without: tuple[str, ...] = ()  # bouts that are not played
     spares: tuple[str, ...] = ()  # servers that start on no roster
+    listeners: bool = False  # whether a cache also has subscribers, long holds and buyers who wait
+    trackers: bool = True  # whether its listeners include tracking clients
+    ram_disks: bool = False  # whether the disks are in memory, even if no bout fills them
     batch: int = 1  # the fleets of one batch run side by side
 
     @property
@@ -39,7 +42,7 @@ class Plan:
     @property
     def spares_nobody(self) -> bool:
         """Whether its bouts stop whole rosters, so that no process can live long."""
-        return self.bouts in (_STOPS, _CUTS)
+        return self.bouts in (_STOPS, _CUTS, _STALLS, _PASSING)
 
     @property
     def servers(self) -> list[str]:
@@ -56,6 +59,14 @@ def _group(name: str, first: int, size: int) -> Group:
 
 def _stable(groups: tuple[Group, ...], *names: str) -> tuple[Group, ...]:
     return tuple(replace(group, answer_at="stable") if group.name in names else group for group in groups)
+
+
+def _logged(groups: tuple[Group, ...]) -> tuple[Group, ...]:
+    return tuple(replace(group, durable=True) for group in groups)
+
+
+def _durable(plan: Plan) -> Plan:
+    return replace(plan, name=f"{plan.name}-durable", groups=_logged(plan.groups))
 
 
 _SMALL = (_group("five", 1, 5), _group("three-safe", 1, 3))
@@ -88,13 +99,22 @@ _STOPPING = (
 _CUTS = ("cut_all", "cut_all", "cut_majority", "storm_of_cuts", "cut_and_empty_a_disk", "cut_and_damage_a_log")
 _CUTS += ("cut_and_restore_a_disk", "cut_beside_a_silent_server", "cut_and_lose_a_server")
 _CUTS += ("stop_twice", "pause", "split")
-_LOGGED = tuple(replace(group, durable=True) for group in _STOPPED)
+_LOGGED = _logged(_STOPPED)
 _DURABLE = (
     Plan("durable", False, _LOGGED, 40, bouts=_CUTS),
     Plan("cache-durable", True, _stable(_LOGGED, "three"), 60, bouts=_CUTS),
 )
 _ORDERED = (_group("five-total", 1, 5), _group("three-total", 1, 3))
-_ORDERED_LOGS = tuple(replace(group, durable=True) for group in (_ORDERED[1], _group("five-total", 4, 5)))
+_ORDERED_LOGS = _logged((_ORDERED[1], _group("five-total", 4, 5)))
+_HEARD = _logged(_stable((_group("three-stable", 1, 3), _group("three", 3, 3)), "three-stable"))
+_STALLED = tuple(replace(group, evict_after_ms=12_000) for group in _HEARD)
+_STALLS = ("owner_wakes", "owner_is_evicted", "owner_dies", "stall_beside_a_new_group")
+_STALLS += ("stall_beside_an_idle_server",)
+_PASSING = ("group_comes_and_goes", "group_comes_and_goes", "kill", "stop", "pause", "isolate", "blackout")
+_LISTENING = (
+    Plan("cache-stalls", True, _STALLED, 20, bouts=_STALLS, listeners=True),
+    Plan("cache-groups", True, _HEARD, 20, bouts=_PASSING, listeners=True),
+)
 
 _FULL = (
     Plan("small", False, _SMALL + _MORE, 80),
@@ -143,6 +163,16 @@ _SIDECARS = Plan("operated", False, _FEW_EDITED, 10, spares=("s06",), without=_R
 _CACHES = Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",), without=_CACHE_RECOVERIES)
 # Keys are taken over from a stalled owner only at committed, so the group that meets `stall` answers there.
 _STABLE_MISFORCED, _STABLE_MOVING = _stable(_FEW_EDITED, MISFORCED), _stable(_FEW_EDITED, "moving-changing")
+_MISTAKES = ("repeat_init", "mistaken_init", "mistaken_force", "add_cache_group", "force_cache_group")
+_MISTAKES += ("differing_files", "omit_group")
+# These expect a crashed roster to wait or halt, or a member with a full disk to serve. A durable one does neither.
+_ONLY_IN_MEMORY = ("file_names_the_dead", "note_names_the_dead", "retired_state", "old_on_loss")
+_ONLY_IN_MEMORY += ("full_disks", "power_loss_after_reload")
+_DURABLE_TWINS = tuple(
+    replace(_durable(plan), without=_ONLY_IN_MEMORY)
+    for plan in _FULL
+    if plan.name in ("cache-small", "cache-large", "cache-operated", "cache-joins")
+)
 # The short form has to fit on two cores, so its operated fleets wait for the others to finish.
 _SHORT = (
     *(replace(plan, name="heavy") if plan.padding else plan for plan in _UNOPERATED),
@@ -165,6 +195,17 @@ _SHORT = (
     Plan("ordered", False, _ORDERED, 40, bouts=_REORDERING, batch=7),
     Plan("ordered-durable", False, _ORDERED_LOGS, 40, bouts=_CUTS, batch=7),
 )
+# Only the full form has what meets a known issue: tracking clients in a stall (W149), and a durable majority that
+# restarts on any disks (P109).
+_DURABLE_CACHES = (
+    replace(_LISTENING[0], batch=8, trackers=False),
+    replace(_LISTENING[1], batch=8, without=("blackout",)),
+    _durable(replace(_UNOPERATED[-1], batch=9)),
+    _durable(replace(_CACHES, batch=9, name="cache-edits", bouts=_EDITS, without=("edit_and_disaster",))),
+    _durable(replace(_CACHES, batch=9, groups=_STABLE_MISFORCED, bouts=_MISTAKES, without=())),
+)
+# Other tests share the short form's disk, and their syncs would be faults that no judge knows of.
+_SHORT += tuple(replace(plan, ram_disks=True) for plan in _DURABLE_CACHES)
 # The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
 _CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)
 # Each takes about five cores, and should have eight. A heavy fleet that is short of CPU is seconds behind with
@@ -177,12 +218,14 @@ _FULL_BATCHES = (
     ("larger", "cache-large", "patient"),
     ("small", "cache-small", "durable"),
     ("large", "ordered", "cache-joins"),
+    ("cache-small-durable", "cache-operated-durable", "cache-stalls"),
+    ("cache-large-durable", "cache-joins-durable", "cache-groups"),
 )
 _BATCH_OF = {name: number for number, names in enumerate(_FULL_BATCHES, 1) for name in names}
 FORMS = {
     "short": _SHORT,
     "crowded": _CROWDED,
-    "full": tuple(replace(plan, batch=_BATCH_OF[plan.name]) for plan in _FULL),
+    "full": tuple(replace(plan, batch=_BATCH_OF[plan.name]) for plan in _FULL + _DURABLE_TWINS + _LISTENING),
 }
 
 

@@ -19,7 +19,6 @@
 - Some thousands of fresh seeds ran, and not hundreds of thousands. The full models and the full outside check did not.
 - [Planted mistake 50 is missed](2027-01-09-costs-and-planted-mistakes.md), and the slower restart of 600 servers is not traced.
 - Nothing ran on two cores.
-- The outside check has no subscribers, tracking clients or added groups.
 - `tests/upgrade/samples` has no sample of format 7. Make it when the format is final.
 - The open ends in the entries of 2027-01-08 have no rows among the known issues.
 

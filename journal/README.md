@@ -166,6 +166,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 - [Checking from outside that a stop loses nothing](2027-01-08-checking-stops-from-outside.md)
 - [Flaky tests](2027-01-08-flaky-tests.md)
+- [The outside check gains listeners and durable caches](2027-01-09-checking-listeners-and-durable-caches.md)
 - [Making the full outside check hold](2027-01-08-making-the-outside-check-hold.md)
 - [The cache from outside: a faster on-sale, a checkout, and stock libraries](2027-01-08-the-cache-from-outside.md)
 - [Checking committed sends and dead paths from outside](2027-01-05-checking-committed-and-paths.md)

@@ -4,7 +4,7 @@
 # needs: iproute2 nftables python3 python3-venv util-linux
 # cores: 4
 # minutes: 3
-# parts: 7
+# parts: 9
 set -euo pipefail
 
 # The parts share the clients that this installs.

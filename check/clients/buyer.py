@@ -11,6 +11,7 @@ import itertools
 import os
 import random
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -27,6 +28,8 @@ HOLD_MS = 100
 KEEP_S = 60  # keys expire, so that a server's memory has no cause to grow
 # What is done to a cold key, and how many seconds after the answer to the step before.
 COLD_LIFE = (("SET", 0), ("SET", 0), ("GET", 0.7), ("GET", 10))
+FIRST_COLD_READ = 2
+SEAT_SHARE = 1 / 8  # seats that go on sale in each group, for each request to one server
 COLD_SHARE = 1 / 20  # new cold keys, for each of the other requests
 COLD_AT_ONCE = 20  # keys that are being overwritten in a rush
 
@@ -62,14 +65,21 @@ class Buyers:
         self.cold: list[tuple[float, str, int]] = []  # a heap: when which key is due for which step
         self.cold_is_due = asyncio.Event()
         self.overwriting = 0  # until when each cold key that has been overwritten is followed by another
+        self.idle_until = 0.0
+
+    async def may_buy(self) -> bool:
+        """Waits for as long as the driver wants this server idle."""
+        while self.buying and now() < self.idle_until:
+            await asyncio.sleep(0.1)
+        return self.buying
 
     async def run(self, rate: float, groups: list[str], protocol: int) -> None:
         while self.buying:
             pipeline = Pipeline(await connect(self.folder, self.host, protocol))
             connection = f"{self.server}.{next(self.connections)}"
-            while self.buying and not pipeline.broken:
+            while await self.may_buy() and not pipeline.broken:
                 if len(pipeline) < MOST_IN_FLIGHT:
-                    command = request(self.random, self.random.choice(groups), next(self.names), rate / 8)
+                    command = request(self.random, self.random.choice(groups), next(self.names), rate * SEAT_SHARE)
                     await pipeline.call(command, self.on_reply(command, connection))
                 await asyncio.sleep(self.random.expovariate(rate / CONNECTIONS))
 
@@ -96,7 +106,7 @@ class Buyers:
         while self.buying:
             pipeline = Pipeline(await connect(self.folder, self.host, 2))
             connection = f"{self.server}.cold{next(self.connections)}"
-            while self.buying and not pipeline.broken:
+            while await self.may_buy() and not pipeline.broken:
                 if self.cold and self.cold[0][0] <= now() and len(pipeline) < MOST_IN_FLIGHT:
                     await self.take_cold_step(pipeline, connection)
                     continue
@@ -130,7 +140,7 @@ class Buyers:
                 await asyncio.sleep(RUSH_TURN_S)
             elif n % 100 == 0:  # even when behind, the other connections must be heard
                 await asyncio.sleep(0)
-            command = request(self.random, group, next(self.names), rate / 8)
+            command = request(self.random, group, next(self.names), rate * SEAT_SHARE)
             await pipeline.call(command, self.on_reply(command, connection))
         while len(pipeline):
             await asyncio.sleep(RUSH_TURN_S)
@@ -154,12 +164,12 @@ class Buyers:
         return on_reply
 
 
-async def main(folder: str, server: str, host: str, rate: str, seed: str, *groups: str) -> None:
-    buyers = Buyers(Path(folder), server, host, seed)
+async def serve(buyers: Buyers, rate: float, groups: list[str], **errands: Callable) -> None:
+    """Buys, and obeys the driver, which may also start those errands by their names."""
     async with asyncio.TaskGroup() as tasks:
         for n in range(CONNECTIONS):
-            tasks.create_task(buyers.run(float(rate), list(groups), 2 + n % 2))
-        tasks.create_task(buyers.make_cold_keys(float(rate), list(groups)))
+            tasks.create_task(buyers.run(rate, groups, 2 + n % 2))
+        tasks.create_task(buyers.make_cold_keys(rate, groups))
         tasks.create_task(buyers.run_cold())
         async for order in orders():
             if order == ["end"]:
@@ -167,13 +177,23 @@ async def main(folder: str, server: str, host: str, rate: str, seed: str, *group
             if order[0] == "overwrite":
                 buyers.overwrite(order[1], float(order[2]))
                 continue
+            if order[0] == "idle":
+                buyers.idle_until = now() + float(order[1]) * SECOND
+                continue
+            if order[0] in errands:
+                tasks.create_task(errands[order[0]](buyers, *order[1:]))
+                continue
             if order[0] == "rush":
-                await buyers.rush(float(rate), order[1], float(order[2]), int(order[3]))
+                await buyers.rush(rate, order[1], float(order[2]), int(order[3]))
             else:
                 buyers.buying = False
                 while buyers.in_flight:
                     await asyncio.sleep(0.02)
             print("drained", flush=True)
+
+
+async def main(folder: str, server: str, host: str, rate: str, seed: str, *groups: str) -> None:
+    await serve(Buyers(Path(folder), server, host, seed), float(rate), list(groups))
 
 
 if __name__ == "__main__":

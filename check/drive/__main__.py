@@ -16,6 +16,7 @@ from .faults import Injector
 from .fleet import DRAIN_S, Fleet
 from .network import Network
 from .operator import Operator
+from .passing_groups import PassingGroups
 from .power_cuts import PowerCuts
 from .recoveries import Recoveries
 
@@ -80,7 +81,7 @@ def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: s
         probes.ask(fleet, record)
         fleet.disks.keep_copies()
         injector = Injector(fleet, network, record)
-        kind = Recoveries if plan.operated else PowerCuts
+        kind = Recoveries if plan.operated else PassingGroups if plan.listeners else PowerCuts
         _play(fleet, kind(fleet, injector, operator, record, random.Random(seed + name)), float(seconds))
     time.sleep(1)
     waiting = fleet.drain()

@@ -186,10 +186,12 @@ class Bouts:
 
     def _disk(self, server: str) -> str:
         """Any disk, short of leaving a whole roster with empty ones: the bouts that do so say so."""
-        disk = self.rng.choice(("kept", "old", "empty"))
+        # A durable group allows for only one old disk that it cannot recognise.
+        old = "kept" if self.group.durable and not self.fleet.disks.has_birth_times(server) else "old"
+        disk = self.rng.choice(("kept", old, "empty"))
         if disk == "empty":
             if any(self._emptied | {server} >= set(group.roster) for group in self.fleet.groups.values()):
-                return "old"
+                return old
             self._emptied.add(server)
         return disk
 

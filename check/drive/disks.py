@@ -1,5 +1,6 @@
 """The servers' data directories, which can be emptied, rolled back or filled."""
 
+import hashlib
 import json
 import random
 import shutil
@@ -8,6 +9,8 @@ import zlib
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+
+from ..record import now
 
 ROOM, FILES = 1 << 30, 256
 
@@ -25,6 +28,8 @@ class Disks:
     def __init__(self, folder: Path, servers: list[str], fillable: bool):
         self._folder, self._servers = folder, servers
         self._damage: dict[str, str] = {}  # what has been done to each server's saves since it last started
+        self._copied: dict[str, int] = {}  # when the "old" and the "recent" disks were
+        self._first_seen: dict[bytes, int] = {}  # each saved state, by its digest
         for server in servers:
             self.data_dir(server).mkdir(parents=True)
             if fillable:
@@ -54,17 +59,22 @@ class Disks:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]
         subprocess.run([*command, self.data_dir(server).parent], check=True)
 
+    def has_birth_times(self, server: str) -> bool:
+        """Without them a server cannot tell that its files are copies."""
+        return subprocess.check_output(["stat", "-c", "%W", self.data_dir(server)]).strip() != b"0"
+
     def keep_copies(self, age: str = "old") -> None:
         """These are the "old" or "recent" disks that a server may be restarted on."""
         shutil.rmtree(self._folder / age, ignore_errors=True)
         for server in self._servers:
             with suppress(shutil.Error):  # a file was renamed meanwhile; the rest is copied
                 shutil.copytree(self.data_dir(server), self._folder / age / server)
+        self._copied[age] = now()
 
-    def prepare(self, server: str, disk: str) -> list[str]:
+    def prepare(self, server: str, disk: str) -> dict[str, int]:
         """It is "kept", "empty", "old", "recent", or "without GROUP".
 
-        Returns the groups whose places it may hold.
+        Returns its `places`, but for the damaged ones.
         """
         if disk.startswith("without "):
             self.note(server, disk.removeprefix("without ")).unlink(missing_ok=True)
@@ -73,11 +83,17 @@ class Disks:
         if disk in ("old", "recent"):
             shutil.copytree(self._folder / disk / server, self.data_dir(server))
         self.data_dir(server).mkdir(exist_ok=True)
-        return self.places(server) if self._damage.pop(server, None) in (None, "old") else []
+        return self.places(server, disk) if self._damage.pop(server, None) in (None, "old") else {}
 
-    def places(self, server: str) -> list[str]:
-        files = [*self.data_dir(server).glob("*.saved"), *self.data_dir(server).glob("*.checkpoint")]
-        return [file.stem for file in files]
+    def places(self, server: str, disk: str = "kept") -> dict[str, int]:
+        """The groups whose places it may hold, each with a time by which its files had been written."""
+        written = self._copied.get(disk, now())
+        places = {file.stem: written for file in self.data_dir(server).glob("*.checkpoint")}
+        for file in self.data_dir(server).glob("*.saved"):
+            with suppress(FileNotFoundError):  # a running server has spent it
+                digest = hashlib.sha256(file.read_bytes()).digest()
+                places[file.stem] = self._first_seen.setdefault(digest, written)
+        return places
 
     def damage_saves(self, server: str, how: str, rng: random.Random) -> int:
         """What it has saved is "deleted", "truncated", "flipped", or "old" as on the recent copy. Counts the files."""

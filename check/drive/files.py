@@ -11,7 +11,8 @@ TINY = "tiny"  # a cache group that is only there to be filled
 
 
 def first_groups(plan: Plan) -> list[Group]:
-    tiny = Group(TINY, tuple(plan.servers[:3]), carry_on=True, durable=plan.groups[0].durable)
+    first, roster = plan.groups[0], tuple(plan.servers[:3])
+    tiny = Group(TINY, roster, carry_on=True, durable=first.durable, evict_after_ms=first.evict_after_ms)
     return [*plan.groups, *[tiny] * plan.cache]
 
 

@@ -36,7 +36,8 @@ class Fleet:
         self._lives = Counter()
         self._logging = {"RUST_LOG": routes.LOGGING} if plan.padding else {}
         (folder / "logs").mkdir(parents=True)
-        self.disks = Disks(folder, plan.servers, fillable=plan.operated or "stop_on_full_disks" in plan.bouts)
+        fillable = plan.ram_disks or plan.operated or "stop_on_full_disks" in plan.bouts
+        self.disks = Disks(folder, plan.servers, fillable)
         self.groups = {group.name: group for group in files.first_groups(plan)}  # as the operator wants them
         for server in (None, *plan.servers):
             self.write_file(server, files.text(plan, self.groups.values()))
@@ -61,7 +62,7 @@ class Fleet:
         for server in servers:
             self.servers[server].send_signal(signal.SIGHUP)
 
-    def start_server(self, server: str, disk: str = "kept") -> list[str]:
+    def start_server(self, server: str, disk: str = "kept") -> dict[str, int]:
         """Returns the places that it found on its disk."""
         places = self.disks.prepare(server, disk)
         program = self._programs / ("viewsync-cache" if self.plan.cache else "viewsync")
@@ -77,7 +78,9 @@ class Fleet:
         load = [str(self.plan.rate), str(self._seed)]
         if self.plan.cache:
             groups = [group.name for group in self.plan.groups]
-            arguments = ["check.clients.buyer", self.folder, server, address(server), *load, *groups]
+            audience = ["check.clients.audience", "tracking" if self.plan.trackers else "plain"]
+            program = audience if self.plan.listeners else ["check.clients.buyer"]
+            arguments = [*program, self.folder, server, address(server), *load, *groups]
         else:
             self._lives[server] += 1
             life = f"{server}.{self._lives[server]}"
@@ -144,18 +147,25 @@ class Fleet:
         )
         return next((f"{epoch['round']}-{epoch['nonce']:x}" for epoch in epochs), "0-0")
 
+    def asker(self, server: str) -> redis.Redis:
+        """A client for questions about groups."""
+        return self.redis(server, protocol=3, decode_responses=True)
+
     def sidecar_groups(self, server: str) -> list[dict]:
-        with self.redis(server, protocol=3, decode_responses=True) as client:
+        with self.asker(server) as client:
             return client.execute_command("GROUPS")
 
     def view_size(self, server: str, group: Group) -> int:
+        with self.asker(server) as client:
+            return self.view_size_at(client, group)
+
+    def view_size_at(self, client: redis.Redis, group: Group) -> int:
         """How many members a server tells its clients that the group has; 0 unless it is in the primary."""
         try:
             if self.plan.cache:
-                with self.redis(server) as client:
-                    line = client.info().get(f"group_{group.name}", {})
+                line = client.info().get(f"group_{group.name}", {})
                 return line["members"] if line.get("state") in ("serving", "halted") else 0
-            line = next((line for line in self.sidecar_groups(server) if line["name"] == group.name), {})
+            line = next((line for line in client.execute_command("GROUPS") if line["name"] == group.name), {})
             return len(line["members"]) if line.get("phase") in ("primary", "flushing") else 0
         except redis.RedisError:
             return 0

@@ -13,6 +13,7 @@ from ..plans import Group
 from ..record import Record, now
 from . import files
 from .fleet import Fleet
+from .lookout import Lookout
 
 SETTLE_S = 60
 WAITING_S = 1.5  # how long servers that should wait for an order are given to start without one
@@ -216,15 +217,12 @@ class Operator:
             self._record.write("unadvised", group=group.name, began=asked)
         if not order or not self.may_need_force(group, " ".join(advice.split())):
             return False
-        began, servers = time.monotonic(), {*group.roster, *self.movers(group)}
+        began, lookout = time.monotonic(), Lookout(self._fleet, group, {*group.roster, *self.movers(group)})
         self.run(*order, expect=None, why="it may lack the evidence to form anew")
-        while not (formed := any(self._fleet.view_size(server, group) for server in servers)):
-            if time.monotonic() > began + FORCED_VIEW_S:
-                break
-            time.sleep(0.05)
-        took = time.monotonic() - began
+        formed = lookout.first_view(began + FORCED_VIEW_S)
+        took = (formed or time.monotonic()) - began
         detail = f"{group.name}, {took:.1f} s after the order that was advised: {advice}"
-        self._record.write("probe", name="forced-view", ok=formed and took <= FORCED_VIEW_S, detail=detail)
+        self._record.write("probe", name="forced-view", ok=formed is not None, detail=detail)
         return True
 
     def resume(self, group: Group, server: str) -> None:

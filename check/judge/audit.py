@@ -12,9 +12,9 @@ from ..record import NEVER, read
 from .folder import read_history
 from .history import History
 from .messages import died_untold
-from .timeline import Timeline
+from .resuming import resumed
+from .timeline import DEADLINE, Timeline
 from .verdict import Verdict
-from .views import DEADLINE, resumed
 
 # These take one epoch to end before the next begins, which a mistaken `force` makes untrue of its epoch.
 OF_EPOCHS = "epoch-justified,one-epoch,epoch-keeps-stable"

@@ -5,9 +5,8 @@ from collections import defaultdict
 from ..record import NEVER, SECOND
 from .paths import PATIENCE
 from .requests import Request, Requests
-from .timeline import Timeline
+from .timeline import DEADLINE, Timeline
 from .verdict import Verdict
-from .views import DEADLINE
 
 DOCUMENTED = (None, "CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "LOST")
 DEADLY = ("kill", "vanish", "stop")

@@ -14,7 +14,9 @@ from . import (
     errors,
     heavy,
     keys,
+    late_writes,
     messages,
+    news,
     operations,
     order,
     paths,
@@ -24,6 +26,7 @@ from . import (
     views,
 )
 from .history import History
+from .listeners import Listeners
 from .requests import Requests
 from .timeline import Timeline
 from .verdict import Verdict, rule
@@ -83,7 +86,11 @@ def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
     timeline = _timeline(folder)
     warnings = [(t, server, line["group"]) for t, server, line in _logged(folder, timeline, *TROUBLE)]
     lines = (line for path in folder.glob("requests/*.jsonl") for line in read(path))
-    return rule(
-        keys.JUDGES + errors.JUDGES + operations.CACHE_JUDGES + stops.CACHE_JUDGES,
-        Requests(plan, timeline, lines, warnings),
-    )
+    requests = Requests(plan, timeline, lines, warnings)
+    verdicts = rule(keys.JUDGES + late_writes.JUDGES + errors.JUDGES, requests)
+    verdicts |= rule(operations.CACHE_JUDGES + stops.CACHE_JUDGES, requests)
+    if plan.listeners:
+        told = (line for path in folder.glob("listeners/*.jsonl") for line in read(path))
+        judges = news.SUBSCRIBER_JUDGES + news.TRACKER_JUDGES * plan.trackers
+        verdicts |= rule(judges, Listeners(requests, told))
+    return verdicts

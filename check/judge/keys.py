@@ -7,15 +7,14 @@ from bisect import bisect_right
 from collections import defaultdict
 from itertools import pairwise
 
-from ..clients.buyer import HOLD_MS
 from ..record import NEVER
 from .requests import Request, Requests
 from .verdict import Verdict
 
-HOLD, ROUNDING = HOLD_MS * 1000, 2000  # microseconds
+ROUNDING = 2000  # microseconds
 
 
-def _seen(request: Request):
+def seen_by(request: Request):
     """The value that the key had as this answered request took effect, or `...` for "some value"."""
     if request.command[0] == "GET":
         return request.reply
@@ -26,18 +25,18 @@ def _seen(request: Request):
 
 def no_seat_sold_twice(requests: Requests, verdict: Verdict):
     for key, answered, unsure in requests.by_key("seat"):
-        taken = [request for request in answered if _seen(request) is not None]
+        taken = [request for request in answered if seen_by(request) is not None]
         if not taken:
             continue
-        owners = {_seen(request) for request in taken} - {...}
+        owners = {seen_by(request) for request in taken} - {...}
         sold_by = min(request.end for request in taken)
-        claims = unsure + [request for request in taken if request.value and _seen(request) == request.value]
+        claims = unsure + [request for request in taken if request.value and seen_by(request) == request.value]
         claimed = any(claim.began <= sold_by and owners <= {claim.value} for claim in claims)
         verdict.expect(claimed, "%s went to %s, of the claims %s", key, owners, claims)
-        stale = [request for request in answered if _seen(request) is None and request.began > sold_by]
+        stale = [request for request in answered if seen_by(request) is None and request.began > sold_by]
         verdict.expect(not stale, "%s was sold by t=%s, and then free: %s", key, sold_by, stale[:1])
         verdict.figures["seats"] += 1
-        verdict.figures["losing claims"] += sum(r.value not in (None, _seen(r)) for r in taken)
+        verdict.figures["losing claims"] += sum(r.value not in (None, seen_by(r)) for r in taken)
 
 
 def counted_exactly_once(requests: Requests, verdict: Verdict):
@@ -93,7 +92,7 @@ def expired_stays_gone(requests: Requests, verdict: Verdict):
     for key, answered, _ in requests.by_key("hold"):
         by_value = defaultdict(list)
         for request in answered:
-            by_value[_seen(request)].append(request)
+            by_value[seen_by(request)].append(request)
         by_value.pop(..., None)
         for value in by_value.keys() - {None}:
             there = min(request.end for request in by_value[value])
@@ -108,15 +107,16 @@ def expires_on_time(requests: Requests, verdict: Verdict):
     timeline = requests.timeline
     for key, answered, unsure in requests.by_key("hold"):
         writes = {request.value: request for request in answered + unsure if request.value}
-        for value in {_seen(request) for request in answered} - {None, ...}:
-            seen = [request for request in answered if _seen(request) == value]
+        for value in {seen_by(request) for request in answered} - {None, ...}:
+            seen = [request for request in answered if seen_by(request) == value]
             there = min(request.end for request in seen)
             made = writes[value].began if value in writes else NEVER
-            over = timeline.latest_expiry(made, there, HOLD + ROUNDING)
+            life = int(writes[value].command[-1]) * 1000 if value in writes else 0
+            over = timeline.latest_expiry(made, there, life + ROUNDING)
             late = [request for request in seen if request.began > over]
             verdict.expect(not late, "%s: %s was there at t=%s, and still: %s", key, value, there, late[:1])
-            due = timeline.soonest_expiry(made, HOLD - ROUNDING)
-            early = [r for r in answered if _seen(r) not in (value, ...) and there < r.began and r.end < due]
+            due = timeline.soonest_expiry(made, life - ROUNDING)
+            early = [r for r in answered if seen_by(r) not in (value, ...) and there < r.began and r.end < due]
             verdict.expect(not early, "%s: %s was due at t=%s, and gone: %s", key, value, due, early[:1])
 
 

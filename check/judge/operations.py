@@ -8,9 +8,8 @@ from ..record import NEVER, SECOND
 from .history import History, Stay, server_of
 from .messages import LAG
 from .requests import Requests
-from .timeline import Timeline
+from .timeline import DEADLINE, Timeline
 from .verdict import Verdict
-from .views import DEADLINE
 
 
 def _no_long_gap(window: dict, successes: list[int], verdict: Verdict) -> None:

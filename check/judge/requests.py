@@ -62,6 +62,10 @@ class Requests:
         first, last = (bisect_left(self.all, t, key=lambda request: request.began) for t in (start, end))
         return self.all[first:last]
 
+    def as_answered(self, write: Request) -> Request:
+        """An unsure write from `by_key`, with the time at which its client was answered."""
+        return next(request for request in self._keys[write.command[1]] if request.command is write.command)
+
     def resumes(self, group: str) -> list[dict]:
         return [line for line in self.timeline.lines["resume"] if line["group"] == group]
 

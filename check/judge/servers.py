@@ -16,6 +16,7 @@ LONG_LIFE = 300 * SECOND
 LONG_RELOAD = 30 * SECOND
 # The most by which a long life's last quarter may exceed its second. The first is for warming up.
 CREEP = {"rss": 4 * MIB, "descriptors": 4, "disk": 4096}
+LONGEST_LOG = 65 * MIB  # a small durable group's log may grow so far between checkpoints
 
 
 @dataclass
@@ -51,13 +52,14 @@ def bounded(servers: Servers, verdict: Verdict):
 
 def no_creep(servers: Servers, verdict: Verdict):
     lives = defaultdict(list)
+    logs = sum(group.durable for group in servers.plan.groups) * LONGEST_LOG
     for gauge in servers.gauges:
         lives[gauge["server"], gauge["pid"]].append(gauge)
     for life, gauges in lives.items():
         if gauges[-1]["t"] - gauges[0]["t"] < LONG_LIFE:
             continue
         quarter = len(gauges) // 4
-        for name, allowed in CREEP.items():
+        for name, allowed in (CREEP | {"disk": CREEP["disk"] + logs}).items():
             early, late = (
                 median(g[name] for g in part) for part in (gauges[quarter : 2 * quarter], gauges[-quarter:])
             )

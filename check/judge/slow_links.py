@@ -3,8 +3,9 @@
 from ..record import NEVER, SECOND
 from .history import History, Send, server_of
 from .paths import LEFT_OUT
+from .timeline import DEADLINE
 from .verdict import Verdict
-from .views import DEADLINE, newest
+from .views import newest
 
 
 def _is_late(send: Send, fault: dict) -> bool:

@@ -303,6 +303,13 @@ class Doctored(Trial):
     def test_group(self):
         self.hold(group_record, judge_group, GROUP_CASES)
 
+    def test_a_durable_group_may_grow_by_a_log_and_no_more(self):
+        plan = Plan("doctored", True, (Group("g", GROUP.roster, durable=True),), 1)
+        for mib, broken in ((64, 0), (66, 1)):
+            change("gauges", 400, disk=mib << 20)(record := servers_record())
+            found = servers.Servers(plan, Timeline(record["faults"]), record["gauges"])
+            self.assertEqual(rule([servers.no_creep], found)["no-creep"].broken, broken)
+
     def test_only_faults_that_met_heavy_traffic_are_counted(self):
         def count(sizes, *changes, senders="abcdef"):
             servers = "abcdefghijk"

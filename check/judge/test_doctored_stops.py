@@ -16,7 +16,8 @@ def restart(began, seconds, keepers, lossless):
 
 
 def start(seconds, number, server, *places):
-    return line(seconds, "undo", id=number, began=seconds * SECOND, places={server: places})
+    t = seconds * SECOND
+    return line(seconds, "undo", id=number, began=t, places={server: dict.fromkeys(places, t)})
 
 
 def state(count, total):
@@ -72,13 +73,30 @@ def resume_with(**fields):
     return both(change("a.2", 8, **fields), change("b.2", 8, **fields))
 
 
+def unread(record):
+    record["b.1"] = [line(0.5, "reset"), line(6.1, "left")]
+
+
+def resumed_earlier(record):
+    """So `b/1` is of its server's second life, and the first life's stop cannot stand in for its own."""
+    record["b.0"] = [view(0.1, "b/0", 1, "", 0, "zero") | {"members": ["b/0"]}]
+    record["faults"][:0] = [fault(0.2, 8, "stop", "b"), start(0.3, 8, "b", "g")]
+
+
+KILLED = change("faults", 5.1, do="kill")
+OUTDATED = change("faults", 7.1, places={"b": {"g": 0.3 * SECOND}})
+KILLED_BEFORE_SPENDING = both(add("faults", fault(7.3, 9, "kill", "b")), add("faults", start(7.5, 9, "b", "g")))
 GROUP_CASES = [
+    ("one-primary", both(unread, KILLED)),
+    ("one-primary", both(unread, resumed_earlier, KILLED)),
+    ("one-primary", both(resumed_earlier, OUTDATED)),
+    ("one-primary", both(unread, resumed_earlier, OUTDATED)),
     ("one-primary", resume_with(members=["a/2"])),
     ("one-primary", drop("faults", 7.1)),
-    ("one-primary", change("faults", 7.1, places={"b": []})),
-    ("one-primary", change("faults", 7.1, places={"b": ["another"]})),
+    ("one-primary", change("faults", 7.1, places={"b": {}})),
+    ("one-primary", change("faults", 7.1, places={"b": {"another": 7 * SECOND}})),
     ("one-primary", drop("faults", 7.2)),
-    ("one-primary", change("faults", 5.1, do="kill")),
+    ("one-primary", KILLED),
     ("one-primary", add("faults", start(7.5, 9, "b"))),
     ("resumed-views-lose-nothing", resume_with(**state(0, 0))),
     ("resumed-views-lose-nothing", resume_with(**state(1, 1))),
@@ -131,6 +149,11 @@ class Doctored(Trial):
             record = group_record() | {"b.1": [line(0.5, "reset"), line(6.1, "left")]}
             record["faults"] += faults
             self.assertEqual(judge_group(record)["one-primary"].broken, broken)
+
+    def test_a_stopped_member_counts_although_it_read_no_view_or_a_later_life_was_killed(self):
+        for doctor in (both(unread, resumed_earlier), KILLED_BEFORE_SPENDING, both(unread, KILLED_BEFORE_SPENDING)):
+            doctor(record := group_record())
+            self.assertEqual(judge_group(record)["one-primary"].broken, 0)
 
     def test_only_a_tied_send_may_be_skipped_and_only_uncommitted_and_for_a_view_that_nobody_read(self):
         for number, tied, is_committed, broken in ((3, 1, 0, 0), (2, 1, 0, 1), (3, None, 0, 1), (3, 1, 1, 1)):

@@ -9,6 +9,9 @@ from itertools import takewhile
 from ..plans import Group
 from ..record import NEVER, SECOND
 
+DEADLINE = 5 * SECOND
+KILLS = ("kill", "vanish")
+
 
 class Timeline:
     def __init__(self, lines: Iterable[dict]):

@@ -6,10 +6,9 @@ from itertools import pairwise
 
 from ..record import NEVER, SECOND
 from .history import History, Stay, last_view, server_of
+from .resuming import resumed
+from .timeline import DEADLINE, KILLS
 from .verdict import Verdict
-
-DEADLINE = 5 * SECOND
-KILLS = ("kill", "vanish")
 
 
 def one_story(history: History, verdict: Verdict):
@@ -23,39 +22,6 @@ def one_story(history: History, verdict: Verdict):
             kept = [name for name in stay.members if name in stay.next.members]
             verdict.expect(stay.next.members[: len(kept)] == kept, "%s is not oldest first", stay.next)
     verdict.figures["views"] = len(history.views)
-
-
-def resumed(history: History, before: Stay, after: Stay) -> set[str]:
-    """The members of one view that restarted with their places on disk, and are in the next under new names."""
-
-    def starts(name: str) -> list[dict]:
-        server, undos = server_of(name), history.timeline.lines["undo"]
-        undos = [undo for undo in undos if server in undo.get("places", ()) and undo["began"] < after.t]
-        if name in history.members:
-            return [undo for undo in undos if undo["began"] > history.members[name].stays[0].t]
-        # It ended before it had read any view, so only the last start is certain to have come later.
-        return [undo for undo in undos[-1:] if undo["t"] > before.t - DEADLINE]
-
-    def had_no_time_to_save(name: str) -> bool:
-        """Its file can then only be one that should have been spent, unless the driver put an old disk back."""
-        first = starts(name)[0]
-        is_old = first.get("disks", {}).get(server_of(name)) == "old"
-        was_killed = any(f["id"] == first["id"] and f["do"] in KILLS for f in history.timeline.faults)
-        return name in history.members and was_killed and not is_old and not history.group.durable
-
-    def has_kept_its_place(name: str) -> bool:
-        found = [history.group.name in undo["places"][server_of(name)] for undo in starts(name)]
-        return bool(found) and all(found) and not had_no_time_to_save(name)
-
-    restarted = {name: starts(name) for name in before.members if has_kept_its_place(name)}
-    first_start = min((undos[0]["began"] for undos in restarted.values()), default=NEVER)
-    # A member may vote and not be kept, as a leaver does.
-    running = {name for name, member in history.members.items() if member.process.last > first_start}
-    voters = restarted.keys() | set(before.members) & (running | set(after.members))
-    # Any one disk may be old, so it takes so many that they meet every majority in two.
-    has_slack = 2 * len(voters) >= len(before.members) + 2 or len(before.members) == 1
-    renamed = {server_of(name) for name in after.members if name not in before.members}
-    return {name for name in restarted if has_slack and server_of(name) in renamed}
 
 
 def one_primary(history: History, verdict: Verdict):
