@@ -29,8 +29,7 @@ class Plan:
     bouts: tuple[str, ...] = ()  # if any are named, only these are played
     without: tuple[str, ...] = ()  # bouts that are not played
     spares: tuple[str, ...] = ()  # servers that start on no roster
-    listeners: bool = False  # whether a cache also has subscribers, long holds and buyers who wait
-    trackers: bool = True  # whether its listeners include tracking clients
+    listeners: bool = False  # whether a cache also has subscribers, tracking clients and long holds
     ram_disks: bool = False  # whether the disks are in memory, even if no bout fills them
     batch: int = 1  # the fleets of one batch run side by side
 
@@ -195,10 +194,9 @@ _SHORT = (
     Plan("ordered", False, _ORDERED, 40, bouts=_REORDERING, batch=7),
     Plan("ordered-durable", False, _ORDERED_LOGS, 40, bouts=_CUTS, batch=7),
 )
-# Only the full form has what meets a known issue: tracking clients in a stall (W149), and a durable majority that
-# restarts on any disks (P109).
+# Only the full form has a durable majority that restarts on any disks, which meets the known issue P109.
 _DURABLE_CACHES = (
-    replace(_LISTENING[0], batch=8, trackers=False),
+    replace(_LISTENING[0], batch=8),
     replace(_LISTENING[1], batch=8, without=("blackout",)),
     _durable(replace(_UNOPERATED[-1], batch=9)),
     _durable(replace(_CACHES, batch=9, name="cache-edits", bouts=_EDITS, without=("edit_and_disaster",))),

@@ -22,7 +22,7 @@ Four cache fleets have durable twins. Six bouts are left out of them. Two were s
 and `power_loss_after_reload` wants a member with a full disk in its view. The other four were left out for the same reasons, by reading.
 `no-creep` lets each durable group's files grow by the documented 65 MiB. Its limit on memory is unchanged.
 
-The short form has durable moves, slow links and false orders, on disks in memory. It leaves out what meets W149 and P109, and the full form keeps that.
+The short form has durable moves, slow links and false orders, on disks in memory. It leaves out what meets P109, and the full form keeps that.
 
 ## One primary
 
@@ -48,9 +48,10 @@ All ran on three cores of a busy machine, most of them beside another run. "Morn
 | 0.2.0 | 2910043171, 2247767274 | the idle server | **failed**: `no-late-write` 2 and 9 |
 | 0.2.0 | 3253290708 | its third try | held |
 | 0.2.0 | 1194730164 | batch 8, with a blackout | **failed**: both kinds of listener, and seats sold twice on two old disks and an empty one |
-| 0.2.0, morning | 556341911, 689083827 | a first draft, with trackers in stalls | **failed**. The draft sent no `SPUBLISH`. The morning build also showed [W149](bugs/2027-01-09-w149-invalidations-wait-behind-a-stalled-group.md) |
+| 0.2.0, morning | 556341911, 689083827 | a first draft, with trackers in stalls | **failed**. The draft sent no `SPUBLISH`. The morning build also showed [W149](bugs/2027-01-09-w149-invalidation-behind-a-stall.md) |
 | morning | 3278625479, 1835819425 | batch 8, with a blackout | held |
 | later | 2291384979, 495640687, 1048284479, 2055946334 (release) | batch 8 | held. No listener waited over 2.2 s |
+| with the cure of W149 | 2870861080, 3437236402, 1882100928 | `cache-stalls` with trackers, which the runs of batch 8 above lacked there | held. No listener waited over 3.4 s |
 | morning | 631308376 | every short cache fleet, durable | **failed** in the two bouts above |
 | morning, later | 1867633449, 2457528135, 279924753 | batch 9, with `cache-small-durable` and disasters | held |
 | later | 853212271, 2235790318 (release) | batch 9 | held |

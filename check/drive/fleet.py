@@ -78,9 +78,8 @@ class Fleet:
         load = [str(self.plan.rate), str(self._seed)]
         if self.plan.cache:
             groups = [group.name for group in self.plan.groups]
-            audience = ["check.clients.audience", "tracking" if self.plan.trackers else "plain"]
-            program = audience if self.plan.listeners else ["check.clients.buyer"]
-            arguments = [*program, self.folder, server, address(server), *load, *groups]
+            program = "check.clients.audience" if self.plan.listeners else "check.clients.buyer"
+            arguments = [program, self.folder, server, address(server), *load, *groups]
         else:
             self._lives[server] += 1
             life = f"{server}.{self._lives[server]}"

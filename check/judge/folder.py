@@ -91,6 +91,5 @@ def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
     verdicts |= rule(operations.CACHE_JUDGES + stops.CACHE_JUDGES, requests)
     if plan.listeners:
         told = (line for path in folder.glob("listeners/*.jsonl") for line in read(path))
-        judges = news.SUBSCRIBER_JUDGES + news.TRACKER_JUDGES * plan.trackers
-        verdicts |= rule(judges, Listeners(requests, told))
+        verdicts |= rule(news.JUDGES, Listeners(requests, told))
     return verdicts

@@ -84,5 +84,4 @@ def sold_seats_are_invalidated(listeners: Listeners, verdict: Verdict) -> None:
             verdict.expect(was_lost, "%s was read after %s", copy, sale)
 
 
-SUBSCRIBER_JUDGES = [subscribers_miss_nothing, heard_once_in_order]
-TRACKER_JUDGES = [sold_seats_are_invalidated]
+JUDGES = [subscribers_miss_nothing, heard_once_in_order, sold_seats_are_invalidated]

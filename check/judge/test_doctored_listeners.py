@@ -62,7 +62,7 @@ def honest():
 def judge(record):
     requests = Requests(PLAN, Timeline(record["faults"]), record["requests"], [])
     listeners = Listeners(requests, sorted(record["told"], key=lambda it: it["t"]))
-    verdicts = rule(news.SUBSCRIBER_JUDGES + news.TRACKER_JUDGES, listeners)
+    verdicts = rule(news.JUDGES, listeners)
     return verdicts | rule([*late_writes.JUDGES, keys.expires_on_time], requests)
 
 

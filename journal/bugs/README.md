@@ -364,5 +364,5 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [A Go pointer to a field of the state became a pointer to a copy](2027-01-09-w154-a-pointer-into-the-state.md)
 - [An `OrderedDict` gave no snapshot after `move_to_end`](2027-01-09-h150-a-reordered-dict.md)
 - [A replica took 30 s to notice that its sidecar's machine had rebooted](2027-01-09-h151-a-rebooted-sidecar.md)
-- [An invalidation waits behind a read of a stalled group](2027-01-09-w149-invalidations-wait-behind-a-stalled-group.md)
+- [An invalidation waits behind a read of a stalled group](2027-01-09-w149-invalidation-behind-a-stall.md)
 - [A copy from before a `force` passes for a second primary](2027-01-09-p109-an-old-copy-passes-for-a-second-primary.md)
