@@ -44,6 +44,7 @@ class Bouts:
         self.group: Group = fleet.plan.groups[0]
         self._emptied: set[str] = set()
         self._rolled_back: set[str] = set()
+        self._copied: set[str] = set()
         self._troubled: set[str] = set()
         self._losses = Losses()
         self._restarted: dict[str, int] = {}  # when each last was
@@ -74,7 +75,7 @@ class Bouts:
     def play(self, bout) -> None:
         groups = [g for g in self.groups() if len(g.roster) > 2]
         self.group = self.rng.choice((self._trios() if bout == self.slow_survivor else []) or groups)
-        self._emptied, self._rolled_back, self._troubled = set(), set(), set()
+        self._emptied, self._rolled_back, self._copied, self._troubled = set(), set(), set(), set()
         self._losses = Losses()
         self._before = dict(self.fleet.groups)
         if self.fleet.plan.padding:
@@ -111,7 +112,7 @@ class Bouts:
     def _may_need_force(self, group: Group, advice: str) -> bool:
         before, wanted = set(self._before[group.name].roster), set(group.roster)
         noteless = set(self.fleet.disks.noteless(before | wanted, group.name))
-        noteless |= self._rolled_back & (before | wanted)  # a copied note may have missed a move
+        noteless |= self._copied & (before | wanted)  # a copied note may have missed a move
         return self._losses.may_need_force(before, wanted, noteless, self.fleet.newest_view(group), advice)
 
     def _movers(self, group: Group) -> set[str]:
@@ -179,6 +180,7 @@ class Bouts:
         disks = {server: disk or self._disk(server) for server in restarted}
         self._emptied.update(server for server in disks if disks[server] == "empty")
         self._rolled_back.update(server for server in disks if disks[server] == "old")
+        self._copied.update(server for server in disks if disks[server] in ("old", "recent"))
         self._losses.replaced.update(server for server in disks if disks[server] != "kept")
         self._losses.mended = True
         self._restarted |= dict.fromkeys(restarted, now())

@@ -27,3 +27,7 @@ Making every recovery with no witness wait for `force` was rejected on paper. It
 `lose_power_after_a_move` played a power cut by copying a note back. It now links the file, and demands the same. The outside check allows a `force` beside a note that it has copied back.
 
 **Cost.** A recovery with no witness waits for `force` beside a copied note, as it did beside a lost one.
+
+## The outside check
+
+Its short form failed `mends` with seed 2763832546. Two servers of three crashed, and one came back on a recent copy of its disk, so the group waited for `force`, as this cure demands. The check allowed that only for its older copies, and now does for both kinds.
