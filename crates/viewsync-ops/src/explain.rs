@@ -134,12 +134,20 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
                 .to_owned(),
         );
     }
-    if plan.configuration.durable && !survey.is_fenced(group, plan, |_| false) {
+    // A group that is not durable asks the whole fleet, so one record is enough.
+    let keepers = survey.answers.keys().filter(|it| survey.keeps_fences(it)).count();
+    if !survey.is_fenced(group, plan, |_| false) && (plan.configuration.durable || keepers == 0) {
         sentences.push(format!(
             "Too few servers can record this order, so it CANNOT BE FENCED: if {} are switched on \
              out of reach of the others, they may go on as a second primary. Erase their data \
              directories before they next start.",
             few(survey.passed_over(group, plan), usize::MAX)
+        ));
+    } else if !survey.has_a_record_to_spare(group, plan) {
+        sentences.push(format!(
+            "Few servers can record this order. If one of them loses its disk, {} may resume, so \
+             delete their files of {group} before they next start.",
+            few(survey.passed_over(group, plan), 8)
         ));
     } else if !survey.passed_over(group, plan).is_empty() {
         sentences.push(format!(

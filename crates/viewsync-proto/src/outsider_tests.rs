@@ -47,6 +47,7 @@ fn canvass(a: &mut Victim, on: ConnectionId, ballot: Epoch) -> Option<Member> {
         Recovery::Confirm {
             keepers: None,
             replays: None,
+            earlier: None,
             ballot,
             candidate: candidate.clone(),
             founder,

@@ -19,9 +19,12 @@ impl Client {
         let mut plans = BTreeMap::from_iter(plans);
         let format_limit = survey.format_limit();
         plans.values_mut().for_each(|it| it.format_limit = format_limit.or(it.format_limit));
-        let fences = Vec::from_iter(plans.iter_mut().filter_map(|(group, plan)| {
+        let fences = Vec::from_iter(plans.iter_mut().map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
-            survey.keeps_fences(&plan.founder).then(|| plan.fence(group, fastrand::u64(..), silent))
+            let fence = plan.fence(group, fastrand::u64(..), silent);
+            // Release 0.2.0 puts no mark in its views, so such a fence holds until its servers have rejoined.
+            plan.mark.take_if(|_| !survey.keeps_fences(&plan.founder));
+            fence
         }));
         let keepers = survey.answers.keys().filter(|it| survey.keeps_fences(it));
         let keepers = keepers.filter(|_| !fences.is_empty());
@@ -83,8 +86,13 @@ impl Survey {
         };
         let older = fleet.iter().copied().filter(|it| !is_new(it));
         let quorums = [Quorum::new(group, older), Quorum::new(group, fleet.iter().copied())];
-        silent.is_empty()
-            || self.keeps_fences(&plan.founder)
-                && !quorums.iter().any(|it| it.is_met_by(is_unaware))
+        silent.is_empty() || !quorums.iter().any(|it| it.is_met_by(is_unaware))
+    }
+
+    /// Whether that would still be so if any one server's disk were rolled back.
+    pub(crate) fn has_a_record_to_spare(&self, group: &Name, plan: &Plan) -> bool {
+        // No record counts towards more prefixes than the first.
+        let keepers = Quorum::new(group, self.answers.keys().filter(|it| self.keeps_fences(it)));
+        self.is_fenced(group, plan, |it| keepers.prefix(1).any(|first| first == it))
     }
 }

@@ -178,7 +178,8 @@ impl Group {
             is_moving: self.membership().is_some_and(Membership::is_moving),
             highest_round: known.map(|id| id.epoch.round).fold(bare.highest_round, u64::max),
             missed_order: self.clearances().find_map(Clearance::missed_order),
-            is_behind: (!self.has_primary() && !self.app.inbox.has_caught_up()).then_some(true),
+            is_behind: Some(!self.has_primary() && !self.app.inbox.has_caught_up()),
+            has_met_a_gap: self.clearances().any(Clearance::has_met_a_gap).then_some(true),
             ..bare
         };
         self.recovery.complete(cx.now, standing, matches!(self.role, Role::Seeker(_)))

@@ -235,6 +235,49 @@ fn the_record_of_an_order_that_a_later_one_undid_holds_up_no_restart() {
     assert_eq!(stage.epochs(), 3);
 }
 
+/// `--absent` says that a server does not run the group, and not that it has no record.
+#[test]
+fn force_reports_a_possible_loss_if_one_keeper_of_a_record_has_forgotten_it_and_the_other_is_absent()
+ {
+    let ((mut stage, ..), roster @ [a, b, c]) = (after_a_sale_in_a_fleet_of::<3>(4), [0, 1, 2]);
+    cut_power(&mut stage, &[a, b]);
+    stage.force_as_printed(&[a, b]);
+    stage.until_view_of(&[c]);
+    stage.send_until_stable(c);
+    cut_power(&mut stage, &[c, 3]);
+    stage.start(c, Disk::Empty);
+    stage.start_all(&roster);
+    stage.force_as_printed(&[]);
+    stage.until_view_of(&roster);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+/// Nobody that took part in the order had heard of the epoch that the gone were in.
+#[test]
+fn the_logs_of_the_gone_are_no_second_history() {
+    let ((mut stage, everyone @ [_, _, _, _], _), old, new) =
+        (after_a_sale_in_a_fleet_of(4), [0, 1], [2, 3]);
+    let restart_with_one_disk = |stage: &mut Stage, roster: [usize; 2]| {
+        stage.wait(SECOND);
+        let epochs = stage.epochs();
+        cut_power(stage, &roster);
+        stage.start(roster[0], Disk::Empty);
+        stage.start_all(&everyone);
+        stage.until(|stage| stage.epochs() > epochs);
+        stage.until_view_of(&roster);
+    };
+    stage.edit(&old);
+    stage.until_view_of(&old);
+    stage.wait(SECOND);
+    new.into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    restart_with_one_disk(&mut stage, old);
+    stage.wait(SECOND);
+    cut_power(&mut stage, &old);
+    stage.edit(&new);
+    force_onto(&mut stage, new, &old);
+    restart_with_one_disk(&mut stage, new);
+}
+
 /// The others cannot tell it from an order whose founder ran, and then lost its disk.
 #[test]
 #[should_panic(expected = "it waits for an operator")]

@@ -76,6 +76,10 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         lock(&self.list)
     }
 
+    pub fn has_disk(&self) -> bool {
+        self.dir.is_some()
+    }
+
     pub fn is_unread(&self) -> bool {
         self.is_unread.load(Ordering::Relaxed)
     }

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::answers::Answers;
 use super::survey::Survey;
 use crate::fence::Quorum;
+use crate::format::Format;
 use crate::group::context::Context;
 use crate::name::Name;
 use crate::note::{Note, SavedNote};
@@ -44,6 +45,10 @@ pub(crate) struct Clearance {
     gaps: BTreeMap<Name, Vec<u64>>,
     /// Those whose own log is from the view's epoch. They have forgotten nothing since.
     fellows: BTreeSet<Name>,
+    /// Those whose files put most of the group on servers that this one cannot ask.
+    point_elsewhere: BTreeSet<Name>,
+    /// Those that run 0.2.0. They may have been rolled back to it since they recorded an order.
+    old_builds: BTreeSet<Name>,
     /// The rosters that answers' files give the group, or its rivals. It needs a majority of each.
     leads: BTreeSet<Vec<Name>>,
     /// A roll call does not tell of fences, so these are asked whatever it finds.
@@ -71,6 +76,11 @@ impl Clearance {
         self.fenced_by.values().flatten().next().copied()
     }
 
+    /// Whether a server that has answered may have forgotten an order.
+    pub fn has_met_a_gap(&self) -> bool {
+        self.gaps.keys().any(|it| !self.remembers(it))
+    }
+
     pub fn pass_over(&mut self, strangers: impl Iterator<Item = Name>) {
         for server in
             strangers.filter(|it| !self.objectors.contains(it) && !self.always_asked.contains(it))
@@ -85,6 +95,7 @@ impl Clearance {
         let why = |it| match self.fears_rival.get(it) {
             Some(true) => Why::KnowsRival,
             _ if self.objectors.contains(it) || self.fenced_by.contains_key(it) => Why::Remembers,
+            _ if self.point_elsewhere.contains(it) => Why::FileDiffers,
             _ => Why::Silent,
         };
         self.asked
@@ -104,7 +115,7 @@ impl Clearance {
         match message {
             _ if !self.asked.contains(from) => {}
             Message::Rivals(rivals) => self.record_rivals(cx, from, rivals),
-            Message::Standing(answer) => self.record(own, answer),
+            Message::Standing(answer) => self.record(cx, own, answer),
             _ => {}
         }
     }
@@ -117,11 +128,14 @@ impl Clearance {
         let missed = rivals.fences.iter().flatten().filter(|mark| !self.marks.contains(mark));
         let missed = Some(Vec::from_iter(missed.copied())).filter(|it| !it.is_empty());
         self.fenced_by.extend(missed.map(|marks| (from.clone(), marks)));
+        if cx.format_with(from) == Some(Format::FIRST) {
+            self.old_builds.insert(from.clone());
+        }
         self.gaps.remove(from);
         self.gaps.extend(rivals.since_gap.clone().map(|marks| (from.clone(), marks)));
     }
 
-    fn record(&mut self, own: &Standing, answer: &Standing) {
+    fn record(&mut self, cx: &Context, own: &Standing, answer: &Standing) {
         let Some(Note { as_of, configuration, .. }) = &self.subject else { return };
         // A wrong clock can give a later epoch a lower number.
         let is_earlier = |epoch| epoch == as_of.epoch || own.earlier_epochs().contains(&epoch);
@@ -129,6 +143,15 @@ impl Clearance {
             && answer.notes().all(|note| is_earlier(note.as_of.epoch));
         let clears = !knows_of_the_end(answer, *as_of) && (is_sure || configuration.durable);
         self.leads.extend(answer.wanted.iter().map(|it| it.roster.clone()));
+        let is_unknown = |it: &&Name| !cx.is_in_fleet(it) && !configuration.lists(it);
+        match answer
+            .wanted
+            .iter()
+            .any(|it| it.roster.iter().filter(is_unknown).count() >= it.majority())
+        {
+            true => self.point_elsewhere.insert(answer.server.clone()),
+            false => self.point_elsewhere.remove(&answer.server),
+        };
         if answer.reach.as_ref().is_some_and(|it| it.view.id.epoch == as_of.epoch) {
             self.fellows.insert(answer.server.clone());
         }
@@ -137,7 +160,11 @@ impl Clearance {
     }
 
     fn has_no_objection(&self, server: &Name) -> bool {
-        self.cleared_by.contains(server) && self.fears_rival.get(server) == Some(&false)
+        // Without a record of orders, a file is the only sign of one.
+        let has_record = self.remembers(server) && !self.old_builds.contains(server);
+        self.cleared_by.contains(server)
+            && self.fears_rival.get(server) == Some(&false)
+            && (has_record || !self.point_elsewhere.contains(server))
     }
 
     fn consents(&self, server: &Name) -> bool {

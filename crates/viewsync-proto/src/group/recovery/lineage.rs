@@ -21,16 +21,10 @@ impl Lineage {
         own: &'a Standing,
         others: impl Iterator<Item = &'a Standing> + Clone,
     ) {
-        let answers = others.chain([own]);
-        let held: Vec<_> = answers.clone().filter_map(|it| Some(it.state()?.view.epoch)).collect();
-        let noted = answers.clone().flat_map(Standing::notes).map(|note| note.as_of.epoch);
-        let inherited = answers.flat_map(Standing::earlier_epochs).copied();
-        let mut earlier: Vec<_> = noted.chain(inherited).chain(held.iter().copied()).collect();
-        earlier.extend(self.before(epoch));
-        earlier.retain(|it| *it != epoch);
-        // Those that somebody still holds a state of are the last to be forgotten.
-        earlier.sort_by_key(|it| Reverse((held.contains(it), *it)));
-        earlier.dedup();
+        self.keep(epoch, own, epochs_before(epoch, others.chain([own]), self.before(epoch)));
+    }
+
+    pub fn keep(&mut self, epoch: Epoch, own: &Standing, mut earlier: Vec<Epoch>) {
         earlier.truncate(MOST_EARLIER_EPOCHS);
         self.0.retain(|of, _| own.state().is_some_and(|state| state.view.epoch == *of));
         self.0.insert(epoch, earlier);
@@ -43,4 +37,23 @@ impl Lineage {
     pub fn before(&self, epoch: Epoch) -> &[Epoch] {
         self.0.get(&epoch).map_or(&[], Vec::as_slice)
     }
+}
+
+/// The other epochs that these answers tell of, with those that are `known` already.
+pub(super) fn epochs_before<'a>(
+    epoch: Epoch,
+    answers: impl Iterator<Item = &'a Standing> + Clone,
+    known: &[Epoch],
+) -> Vec<Epoch> {
+    let held: Vec<_> = answers.clone().filter_map(|it| Some(it.state()?.view.epoch)).collect();
+    let noted = answers.clone().flat_map(Standing::notes).map(|note| note.as_of.epoch);
+    let inherited = answers.flat_map(Standing::earlier_epochs).copied();
+    let mut earlier: Vec<_> = noted.chain(inherited).chain(held.iter().copied()).collect();
+    earlier.extend(known);
+    earlier.retain(|it| *it != epoch);
+    // Those that somebody still holds a state of are the last to be forgotten.
+    earlier.sort_by_key(|it| Reverse((held.contains(it), *it)));
+    earlier.dedup();
+    earlier.truncate(MOST_EARLIER_EPOCHS);
+    earlier
 }

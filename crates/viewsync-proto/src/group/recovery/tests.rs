@@ -45,7 +45,8 @@ fn blank(server: &str, file: &str) -> Standing {
         highest_round: 0,
         window_bytes: 0,
         missed_order: None,
-        is_behind: None,
+        is_behind: Some(false),
+        has_met_a_gap: None,
     }
 }
 
@@ -603,4 +604,16 @@ fn a_move_that_no_note_has_is_still_waited_for_and_its_servers_must_have_their_n
     answers.push(blank("x", "").unjoined());
     assert_eq!(obstacle(&answers, None).0, Cause::FewNotes);
     assert_eq!(plan(&answers, force("")).founder, name("a"));
+}
+
+#[test]
+fn beside_the_released_build_equals_found_by_name_unless_an_order_names_a_newer_one() {
+    let behind = witness("a", "abcd", "abcd").with(|it| it.is_behind = Some(true));
+    let released = |server| witness(server, "abcd", "abcd").with(|it| it.is_behind = None);
+    let founder = |one, other, order| {
+        plan(&[one, other, rebooted("c", "abcd"), rebooted("d", "abcd")], order).founder
+    };
+    assert_eq!(founder(behind.clone(), witness("b", "abcd", "abcd"), None), name("b"));
+    assert_eq!(founder(behind, released("b"), None), name("a"));
+    assert_eq!(founder(released("a"), witness("b", "abcd", "abcd"), force("")), name("b"));
 }

@@ -64,11 +64,12 @@ pub(super) async fn run(
 }
 
 impl CatchUp<'_> {
-    /// Only a durable group can resume without the whole fleet.
+    /// A server with no disk would ask at every start, which only the quorum of a durable group is worth.
     fn is_needed(&self) -> bool {
         let fleet = self.fleet.borrow().clone();
         let mut groups = fleet.groups().iter().filter_map(|it| fleet.configuration(&it.name));
-        groups.any(|it| it.durable) && self.file.kept.list().orders.has_gap()
+        let has_gap = self.file.kept.list().orders.has_gap();
+        has_gap && (self.file.kept.has_disk() || groups.any(|it| it.durable))
     }
 
     async fn answer(&self, mut inbox: Inbox) {
