@@ -136,7 +136,8 @@ fn a_rebuilt_server_finds_a_roster_that_lists_it_although_no_member_can_call_it(
     let (old, new) = (channel("g", "ab"), channel("g", "cd"));
     let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, &old]);
     cluster.stop('a', Signal::KILL);
-    cluster.wipe('a');
+    // Without its record of orders it would call the members, which could then answer.
+    std::fs::remove_file(cluster.path("data-a/g.note")).unwrap();
     cluster.write_fleet("abcd", &[TOLD_TO_START, &new]);
     cluster.edit_fleet("a.address = '127.0.0.1", "a.address = '127.0.0.2");
     cluster.start('a');

@@ -119,23 +119,30 @@ impl CatchUp<'_> {
             self.channel
                 .ask(server, encode(&Request::Take { process: it.process, pool: pool.clone() }))
         });
-        let gifts = Vec::from_iter(gifts);
+        // The last name first, or one whose neighbour had been served would ask the fleet itself.
+        let gifts = Vec::from_iter(gifts.rev());
         stream::iter(gifts).buffer_unordered(MOST_AT_ONCE).count().await;
         Some(())
     }
 
-    /// `None` if too few answer, or if a server with an earlier name is asking too.
+    /// `None` if too few answer, or if another server does the asking.
     async fn gather(&self) -> Option<(BTreeMap<Name, Answer>, Fences)> {
         let mut servers =
             Vec::from_iter(self.fleet.borrow().servers().iter().map(|it| it.name.clone()));
         // Servers that were added together tend to be neighbours.
         servers.sort_by_cached_key(|it| (it >= self.me, std::cmp::Reverse(it.clone())));
         let mut questions = Vec::from_iter(servers.iter().map(|it| self.show(it))).into_iter();
-        let nearest = stream::iter([questions.next()?.await]);
+        let mut nearest = None;
+        while nearest.is_none() {
+            nearest = questions.next()?.await;
+        }
+        let nearest = stream::iter([nearest]);
         let mut replies = nearest.chain(stream::iter(questions).buffer_unordered(MOST_AT_ONCE));
         let mut answers = BTreeMap::new();
         while let Some(reply) = replies.next().await {
-            if reply.as_ref().is_some_and(|(server, it)| it.is_asking && server < self.me) {
+            let defers =
+                reply.as_ref().is_some_and(|(server, it)| it.is_asking && server < self.me);
+            if defers || !self.is_needed() {
                 return None;
             }
             answers.extend(reply);
