@@ -183,7 +183,7 @@ impl Clearance {
         let is_barred = own.note.legible().is_none() && !view.configuration.durable
             || survey.answers().chain([own]).any(|it| knows_of_the_end(it, view.id));
         let is_vouched_for = survey.answers().any(|it| vouches_for(it, view));
-        let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
+        let is_due = self.is_due(cx);
         let mut unheard = match is_barred || is_vouched_for {
             true => Vec::new(),
             false => self.unheard(cx, view.configuration.durable, is_due),
@@ -224,10 +224,15 @@ impl Clearance {
         self.marks = inherited.chain(noted).collect();
         self.fenced_by.retain(|_, marks| marks.iter().any(|it| !self.marks.contains(it)));
         self.cleared_by.extend(answers.iter().map(|it| it.server.clone()));
-        let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
+        let is_due = self.is_due(cx);
         let unheard = self.unheard(cx, !needs_all, is_due);
         self.ask_all(cx, unheard, is_due);
         self.asked.is_empty()
+    }
+
+    /// Each round asks one more server. In a fleet that is only overloaded, that would add to the load.
+    fn is_due(&mut self, cx: &mut Context) -> bool {
+        cx.every(cx.timing().inquiry_interval() + 8 * cx.lateness(), &mut self.ask_at)
     }
 
     /// The servers whose consent it has yet to get. There are none once it has enough.
