@@ -12,4 +12,4 @@
 | P101, `the_logs_of_the_gone_are_no_second_history` | A forced epoch had never heard of the one that the gone were in, so `status` asked to discard a side | What a gone server had saved is known to be earlier. The tester's storm was not run again |
 | P102, `beside_the_released_build_equals_found_by_name_unless_an_order_names_a_newer_one` | [H24's rank](2027-01-09-h24-hung-founder.md) differs from that of 0.2.0, so each could wait for the other | Beside that release, all go by name, and H24 is back until the upgrade ends. A `force` prefers a newer founder among equals. This test was not run without the fix |
 
-**What is left.** After a rollback, the gone still resume if no server that they reach has the new roster in its file. A founder that runs 0.2.0, and has the only best state, still refuses a `force` that reports more loss than it would. To give it the plan that it accepts would bring W34 back.
+**What is left.** After a rollback, the gone still resume if no server that they reach has the new roster in its file. To count no server of 0.2.0 towards a quorum would cure that, unless they all answer, but a power cut during an upgrade would then need the whole fleet. A founder that runs 0.2.0, and has the only best state, still refuses a `force` that reports more loss than it would. To give it the plan that it accepts would bring W34 back.

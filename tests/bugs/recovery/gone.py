@@ -1,9 +1,9 @@
-"""Servers that were called gone come back on the released build."""
+"""Servers that were called gone come back, while they or the outsiders run the released build."""
 
 from rig import CONTROL, Fleet, need, sleep, until
 
 
-def return_on_the_released_build(out_of_reach: str) -> tuple[bool, str]:
+def return_on_the_released_build(out_of_reach: str, released: str = "ab") -> tuple[bool, str]:
     f = Fleet("abcdef", {"seats": ("ab", "")})
     f.released = "ab"
     f.up("abcdef", count=2)
@@ -15,8 +15,9 @@ def return_on_the_released_build(out_of_reach: str) -> tuple[bool, str]:
     f.refill_and_resume("c", "seats")
     need(f.sell("c", "ann") == 100, "the new servers do not sell")
     f.cut("ab", out_of_reach)
-    f.released = "" if CONTROL else "ab"
-    f.start("ab")
+    f.released = "" if CONTROL else released
+    f.stop("ef")
+    f.start("efab")
     sleep(6)
     again = f.sell("a", "bob", timeout=4)
     return again > 0, f"{again} of 100 sold seats were sold again"

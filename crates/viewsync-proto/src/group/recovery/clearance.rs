@@ -26,6 +26,7 @@ use crate::wire::{Recovery as Message, Rivals, Standing};
 
 /// How many servers it asks at a time, if it needs them all. Each takes a connection.
 const MOST_ASKED: usize = 32;
+const REST_PER_LATENESS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Clearance {
@@ -232,7 +233,10 @@ impl Clearance {
 
     /// Each round asks one more server. In a fleet that is only overloaded, that would add to the load.
     fn is_due(&mut self, cx: &mut Context) -> bool {
-        cx.every(cx.timing().inquiry_interval() + 8 * cx.lateness(), &mut self.ask_at)
+        cx.every(
+            cx.timing().inquiry_interval() + REST_PER_LATENESS * cx.lateness(),
+            &mut self.ask_at,
+        )
     }
 
     /// The servers whose consent it has yet to get. There are none once it has enough.
