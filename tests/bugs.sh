@@ -2,7 +2,7 @@
 # Plays one part of the scripts in tests/bugs. See tests/bugs/README.md.
 # needs: e2fsprogs gcc git iproute2 nftables openssl python3-venv redis-tools rsync util-linux
 # cores: 4
-# minutes: 5
+# minutes: 8
 # parts: 10
 set -euo pipefail
 . tests/lib/go.sh "target/bugs-go-${1:-1}"
