@@ -10,4 +10,14 @@
 
 **Cost.** Any client of one group must reconnect every 5 s while that group is down.
 
-**Undone, so the bug is open.** A server cannot tell a Sentinel client from any other, so this closed plain buyers too. `--cache` seeds 6, 8, 15 and 16 failed with "a buyer is disconnected", and that check is right: a program for 0.2.0 may count on its connection outlasting an outage. A next attempt could close only connections that were opened while their server was the owner, in a fleet where somebody has asked `SENTINEL`.
+**That was undone.** A server cannot tell a Sentinel client from any other, so this closed plain buyers too. `--cache` seeds 6, 8, 15 and 16 failed with "a buyer is disconnected", and that check is right: a program for 0.2.0 may count on its connection outlasting an outage.
+
+## The cure
+
+A server that is asked `SENTINEL` for a group tells its owner so, once for each term. Only a server that has been told closes connections, as Redis closes every client of a master that Sentinel deposes. A fleet with no Sentinel clients keeps its connections.
+
+Two narrower rules were rejected on paper. "Has used only one group" strands a Sentinel client after a `SCRIPT LOAD`. "Was opened at an owner" strands one that a slow sentinel sends there just afterwards.
+
+**Test.** The same script is served after 6.4 s. `an_owner_without_a_majority_closes_connections_only_if_a_sentinel_has_named_it` also checks that another group's client stays.
+
+**Cost.** At such a server, a plain client that gets only `CLUSTERDOWN` must reconnect every 5 s too. The sentinel and the owner both need this build.

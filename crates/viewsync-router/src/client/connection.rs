@@ -101,6 +101,8 @@ pub struct Connection {
     pub transaction: Transaction,
     pub orders: Orders,
     pub listening: Listening,
+    /// Since when every request for a group has got `CLUSTERDOWN`.
+    refused_since: Option<Time>,
 
     /// What the server's totals include for it.
     pub counted: Usage,
@@ -138,6 +140,7 @@ impl Connection {
             transaction,
             orders: Orders::new(now),
             listening,
+            refused_since: None,
             counted,
             is_woken,
             has_unread,
