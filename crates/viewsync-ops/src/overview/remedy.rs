@@ -113,6 +113,7 @@ impl Remedy {
                  of each side, and run `viewsync reload --no-wait`. Go on once this warning has gone."
             );
         }
+        advice.extend(back_from_the_gone(group, sides, survey));
         advice.extend(unseen_members(group, survey));
         advice += &format!(
             " Choose the side to keep, and leave it running. Restart the servers of the other side \
@@ -232,6 +233,25 @@ impl Remedy {
         let risk = format!("A restart loses whatever only {founder} holds.");
         Remedy { advice, command: None, risk: Some(risk) }
     }
+}
+
+/// After a true order, servers that come back look just as they do after a false one. Only the operator knows which it was.
+fn back_from_the_gone(group: &Name, sides: &[Side], survey: &Survey) -> Option<String> {
+    let [view] = survey.primaries(group)[..] else { return None };
+    let others = sides.iter().filter(|it| it.epoch != view.id.epoch.to_string());
+    let others = Vec::from_iter(others.flat_map(|it| &it.servers));
+    let was_left_behind = |server: &&Name| {
+        let state = survey.status(server, group).and_then(|it| it.state_as_of);
+        view.called_gone().any(|it| it == *server) && state < Some(view.id)
+    };
+    others.iter().all(was_left_behind).then(|| {
+        format!(
+            " But {} were called gone, and are not serving now. If you know that they were down when \
+             that order was given, and have answered no client since, the sides need not meet: keep \
+             the one that is serving.",
+            few(&others, usize::MAX)
+        )
+    })
 }
 
 /// A warning of the silent servers that may belong to a side. Those that answer and have stopped cannot speak for

@@ -153,13 +153,15 @@ fn forced_without(gone: char, mut status: GroupStatus) -> GroupStatus {
 fn a_side_with_no_majority_is_shown_before_it_has_heard_of_the_other() {
     let serving = status(Phase::Primary, 5, "abcde", &[]);
     let survivor = status(Phase::Minority, 3, "fg", &[]);
-    for (serving, survivor) in [
-        (forced_without('f', serving.clone()), survivor.clone()),
-        (serving, forced_without('a', survivor)),
+    for (serving, survivor, may_be_true) in [
+        (forced_without('f', serving.clone()), survivor.clone(), true),
+        (serving, forced_without('a', survivor), false),
     ] {
         let group = merge(&[("abcde", serving), ("f", survivor)]);
         assert_eq!(group.health, Health::TwoPrimaries);
-        assert!(group.remedy.unwrap().advice.contains("STILL SERVING"));
+        let advice = group.remedy.unwrap().advice;
+        assert!(advice.contains("STILL SERVING"));
+        assert_eq!(advice.contains("the sides need not meet"), may_be_true, "{advice}");
     }
 }
 
