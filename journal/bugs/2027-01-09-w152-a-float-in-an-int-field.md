@@ -11,3 +11,5 @@
 **Cost.** Such a state is read in a loop of Python, as one with infinity is.
 
 **Failed attempt.** The snapshot first only counted its stand-ins. A model tester had a later program spend that count on a renamed enum, and sell a seat again. It also found that a stand-in of 0 for infinity failed a record's own check. See `python-a-later-program-gets-stand-ins-for-real-values` and `python-a-validated-record-with-infinity-loses-every-sale-at-a-stop`.
+
+Another check refused 10^308 (`python-a-record-that-allows-only-infinity-loses-every-sale-at-a-stop`). Such a state is read again with infinity itself. That needs msgspec's lax mode, which would hide a later program's changed types, so it is not the first try.

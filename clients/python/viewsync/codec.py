@@ -30,8 +30,8 @@ Fitted = Callable[[Any, kinds.Type], Any]
 class Replaceable:
     """A scalar of JSON that a patch will replace."""
 
-    def __init__(self, value: Any) -> None:
-        self.value = value
+    def __init__(self, value: Any, number: str = "") -> None:
+        self.value, self.number = value, number
 
 
 class Codec:
@@ -41,6 +41,7 @@ class Codec:
             _check_part_of_state(part)
         self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
         self.decode_own = json.Decoder(annotation).decode
+        self._decode_laxly = json.Decoder(annotation, strict=False).decode
 
     def decode(self, data: bytes | Raw) -> Any:
         """Reads what a replica in either language wrote."""
@@ -49,8 +50,10 @@ class Codec:
     def decode_for_patch(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
         """A scalar that is not of its annotated type gets a stand-in, if the patch will replace it, or may yet."""
 
-        def fitted(scalar: Any, kind: kinds.Type) -> Any:
+        def fitted(scalar: Any, kind: kinds.Type, is_exact: bool = False) -> Any:
             if type(scalar) is Replaceable:
+                if is_exact and scalar.number:
+                    return scalar.number if self._fits(0.5, kind) and not self._fits("", kind) else 0
                 scalar = scalar.value
             elif is_final:
                 return scalar
@@ -59,7 +62,14 @@ class Codec:
             choices = kind.values if isinstance(kind, kinds.LiteralType) else list(kind.cls) if isinstance(kind, kinds.EnumType) else STAND_INS
             return next((it for it in choices if self._fits(it, kind)), scalar)
 
-        value, adapted = self._decode(data, patch, fitted)
+        try:
+            value, adapted = self._decode(data, patch, fitted)
+        except Exception as error:
+            if isinstance(error, ValidationError) and not error.__cause__:
+                raise
+            # A record's own check has refused a stand-in. Only a lax decoder takes infinity itself, as text.
+            adapted = self._adapt(data, patch, partial(fitted, is_exact=True))
+            value = self._decode_laxly(adapted)
         written = UNTYPED.decode(adapted) if self._schema.holders_of_sets else None
         return value, Orders(sets_in(value, written, self._schema.whole, self._schema))
 
@@ -79,8 +89,11 @@ class Codec:
         with suppress(ValidationError):
             if not (self._has_times and NANOSECONDS.search(memoryview(data))):
                 return self.decode_own(data), data
-        adapted = json.encode(_adapted(_marked(UNTYPED.decode(data), patch), self._schema.whole, fitted), enc_hook=attrgetter("value"))
+        adapted = self._adapt(data, patch, fitted)
         return self.decode_own(adapted), adapted
+
+    def _adapt(self, data: bytes | Raw, patch: Patch | None, fitted: Fitted) -> bytes:
+        return json.encode(_adapted(_marked(UNTYPED.decode(data), patch), self._schema.whole, fitted), enc_hook=attrgetter("value"))
 
 
 def _check_part_of_state(kind: kinds.Type) -> None:
@@ -108,7 +121,7 @@ def _marked(written: Any, patch: Patch | None) -> Any:
     if isinstance(written, list):
         return [_marked(it, patch.parts.get(str(index))) for index, it in enumerate(written)]
     if patch.number:
-        return Replaceable(NEARLY_INFINITE.get(float(patch.number), 0))
+        return Replaceable(NEARLY_INFINITE.get(float(patch.number), 0), repr(float(patch.number)))
     return Replaceable(written) if patch.python else written
 
 

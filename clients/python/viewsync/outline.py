@@ -135,7 +135,7 @@ class Outline:
         for path, row in self._cached:
             self._locate[path](whole, row)
         copy = Outline(self._name, patched(decoded, whole, orders, {}), (self, orders))
-        for path, row in self._changes(copy):
+        for path, row in chain(self._changes(copy), dict(self.numbers)):
             describe_scalar(copy._locate[path](whole, row), self._scalars[path][row], copy._scalars[path][row])
         for path, containers in self._objects.items():
             for row in compress(count(), map(is_not, map(type, containers), map(type, copy._objects[path]))):
