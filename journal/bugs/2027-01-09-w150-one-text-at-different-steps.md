@@ -12,6 +12,6 @@
 
 **Two faults in the first fix**, which a model tester found. A program with one more field halted at its replay of such a note. So the digest now names the state's types, and a program with other types compares only the error. And the digest was of JSON alone, which lacks infinity. `a-new-field-turns-an-old-rejection-into-a-halt` and `replicas-that-differ-by-an-infinity-pass-for-alike` show them.
 
-**A third.** At first only a deliberate `PermissionError` was left out. Twelve `TimeoutError`s, at 0.7 s each for 50,000 records, got a slow replica evicted, which halted the group. A burst of real system errors still can, and so can Go's own panics in a far larger state. One pass for each note, at its place in the order, would avoid that, but needs a second round of questions and was not built.
+**A third.** At first only a deliberate `PermissionError` was left out. Twelve `TimeoutError`s, at 0.7 s each for 50,000 records, got a slow replica evicted, which halted the group. A burst of real system errors still can (H152, `system-errors-in-a-large-state-halt-a-healthy-group`), and so can Go's own panics in a far larger state. One pass for each note, at its place in the order, would avoid that, but needs a second round of questions and was not built.
 
 A socket's timeout has no `errno` either, as a model tester showed with `python-replicas-that-time-out-at-different-steps-differ`. So the error must also come from a `raise` statement, outside any handler.
