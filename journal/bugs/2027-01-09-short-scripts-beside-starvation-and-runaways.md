@@ -1,0 +1,11 @@
+# Short scripts were refused on a starved machine, and queued behind runaways
+
+**Found by** earlier tests, which kept both as expected failures.
+
+**Starved.** The 80 ms were counted by the stopwatch, and only one pause was forgiven. A request of few steps is now timed by its thread's processor time once it has taken a millisecond, so ordinary ones make no system call.
+`a_short_script_is_not_refused_on_a_starved_machine` now has a host that tells that time, and also demands that a script which really is slow be refused.
+
+**Behind runaways.** Any request of over 0.3 ms joined the line of long ones. It now first gets a trial of 8 ms. A kind of request that has outlasted one gets no other, and at most two fail in each rest.
+The first form let a failed trial end its batch, so brief requests no longer passed it. `a_script_of_a_few_milliseconds_goes_ahead_of_runaway_ones` now runs real scripts.
+
+**Cost.** Up to 16 ms of each rest. A script that has once run long waits in the line, even when it would be short. Neither fix was measured with real processes.
