@@ -13,3 +13,7 @@
 | P102, `beside_the_released_build_equals_found_by_name_unless_an_order_names_a_newer_one` | [H24's rank](2027-01-09-h24-hung-founder.md) differs from that of 0.2.0, so each could wait for the other | Beside that release, all go by name, and H24 is back until the upgrade ends. A `force` prefers a newer founder among equals. This test was not run without the fix |
 
 **What is left.** After a rollback, the gone still resume if no server that they reach has the new roster in its file. To count no server of 0.2.0 towards a quorum would cure that, unless they all answer, but a power cut during an upgrade would then need the whole fleet. A founder that runs 0.2.0, and has the only best state, still refuses a `force` that reports more loss than it would. To give it the plan that it accepts would bring W34 back.
+
+**Two durable seeds** then failed by faults of the simulator's operator. In 95302032 it called a server absent that the group had been forced onto, which the promises call false. It now calls that one gone. No rule could catch that word, short of a halt after every `force` beside a silent outsider. In 95301471 it withheld a `force` that a garbled note rightly called for.
+
+After these cures 12,000 fresh durable seeds passed, from 97000000, and not the 200,000 that were wanted. The model in `spec/restarts` has none of these rules.

@@ -287,6 +287,11 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [W18: one failed read discarded good logs](2027-01-09-w18-a-read-error-taken-for-damage.md)
 - [W19. Servers that were called gone resumed, and sold every seat again](2027-01-09-w19-gone-servers-resume.md)
 - [Ways round the first fences](2027-01-09-w19-ways-round-a-fence.md)
+- [W19, P37 and P39. Fences that were forgotten, ignored or out of date](2027-01-09-w19-forgotten-and-outdated-fences.md)
+- [W100 to W102, P38 and P100 to P102. More ways round a fence, and needless waits](2027-01-09-w100-more-ways-round-a-fence.md)
+- [P104. A killed fleet took three times as long to sell again](2027-01-09-p104-slow-restart.md)
+- [N4. The side that a false order made can end unreported](2027-01-09-n4-a-false-order.md)
+- [A directory from another cluster halted a healthy group](2027-01-09-another-clusters-directory.md)
 - [One `PermissionError` in `apply` destroyed a group](2027-01-09-w20-an-oserror-in-apply.md)
 - [Tuple keys, NaN or infinity lost the state at a restart](2027-01-09-w21-a-state-that-json-cannot-carry.md)
 - [A snapshot changed the state](2027-01-09-w22-a-snapshot-changed-the-state.md)

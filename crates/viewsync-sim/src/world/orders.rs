@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use viewsync_proto::{Answers, AreRivals, Fences, Obstacle, Order, Origin, Plan, Quorum, Standing};
+use viewsync_proto::{
+    Answers, AreRivals, Fences, Obstacle, Order, Origin, Plan, Quorum, SavedNote, Standing,
+};
 
 use super::{Process, World, group_name};
 use crate::disk::Disk;
@@ -214,7 +216,10 @@ impl World {
         };
         let consents = |it| it == founder || self.is_running(it) && !has_a_fence(it);
         let counts = |it| it == founder || consents(it) && !self.servers[it].fences.has_gap();
-        self.servers().any(|it| self.is_running(it) && noted(it) > noted(founder))
+        let is_garbled =
+            |it| !plan.configuration.durable && *self.note(it, group) == SavedNote::Illegible;
+        self.servers()
+            .any(|it| self.is_running(it) && (noted(it) > noted(founder) || is_garbled(it)))
             || !self.is_quorum(group, counts) && !self.servers().all(consents)
             || self.may_lack_a_witness(group, plan) && !self.servers().all(consents)
     }
