@@ -10,4 +10,6 @@
 
 **Test.** `a_directory_from_another_cluster_halts_nothing`. As an expected failure it copied only the note. It now reuses the whole directory.
 
-**Cost.** To rename a cluster, delete that file at each server. A directory that only 0.2.0 has used, or a note that is copied by itself, still cannot be told.
+**Cost.** To rename a cluster, delete that file at each server. A directory that 0.2.0 began, or a note that is copied by itself, still cannot be told.
+
+**Failed attempt.** A start first claimed a directory of 0.2.0 too. A model tester showed that one wrong fleet file then locked its server out: `one-wrong-file-takes-a-directory-for-another-cluster`. Only a directory with no note is now claimed.

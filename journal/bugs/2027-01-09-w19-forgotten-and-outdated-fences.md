@@ -24,6 +24,8 @@ A server closes its gap by pooling the records of four fifths of the fleet that 
 
 **Cost.** A server with a new directory asks every other twice. A power cut before that may need `force`, if servers also stay dead. A deleted `known-orders.json` opens no gap, since a directory of 0.2.0 looks the same.
 
+A model tester found that a volume which was mounted late had no gap: `a-late-volume-lacks-an-order-and-consents`. Its record is now replaced by a copy. That tester also found that a fleet of five with one dead server cannot close a gap, and so needs `force` after a power cut. That stays, since the dead one may have the only record of an order.
+
 **The seeds** now lose a record unless it is the last, and restore disks while a gone server has its files. Those are the two faults that they had left out. A disk that is rolled back block for block loses its record unnoticed only while such servers are no quorum. Planted mistake 278 counts a gap as consent.
 
 Seed 369 then failed. A survivor that had been rolled back resumed, since no fence named it, and the gone server took its word. A server now also hears of the fences against its roster, and is fenced by one that it should have recorded and has not: `the_gone_stay_out_beside_a_survivor_that_is_rolled_back_block_for_block`, and planted mistake 280. In that seed it also had the only record, which is the first case below.

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use tracing::error;
 use viewsync_proto::Name;
-use viewsync_store::{RealDir, mark_outdated, states_set_aside};
+use viewsync_store::{RealDir, mark_outdated, small_file, states_set_aside};
 
 use super::lock::Lock;
-use super::{DataDir, lock, owner};
+use super::{DataDir, ORDERS_FILE, lock, owner};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -62,7 +62,12 @@ impl DataDir {
         if owner::read(&*dir)?.as_ref() != Some(server) {
             return Ok(());
         }
-        self.notes.taken().iter().try_for_each(|group| mark_outdated(dir.clone(), group))
+        self.notes.taken().iter().try_for_each(|group| mark_outdated(dir.clone(), group))?;
+        // As a copy of itself, its record of orders counts only once it has caught up.
+        match small_file::read(&*dir, ORDERS_FILE, u64::MAX) {
+            Err(it) if it.kind() == io::ErrorKind::NotFound => Ok(()),
+            bytes => small_file::replace(&*dir, ORDERS_FILE, &bytes?),
+        }
     }
 
     /// What is wrong with the directory as a whole.

@@ -15,11 +15,10 @@ use viewsync_store::{Dir, small_file};
 use super::kept::Kept;
 use super::past_files::ROSTERS_FILE;
 use crate::config::Fleet;
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, ORDERS_FILE};
 use crate::error::Error;
 use crate::state::Hold;
 
-const FILE: &str = "known-orders.json";
 /// Beyond this size, the file takes nothing from a peer about a group that this server has never heard of.
 const MOST_UNCHECKED_BYTES: usize = 4 << 20;
 const LOOK_FOR_DELETION_EVERY: Duration = Duration::from_millis(200);
@@ -41,7 +40,8 @@ pub(super) struct FenceFile {
 
 impl FenceFile {
     pub fn open(dir: Option<&DataDir>, are_rivals: AreRivals) -> Result<FenceFile, Error> {
-        let kept = Kept::open_stamped(dir, FILE, |it: &mut Contents, born| it.born = Some(born))?;
+        let kept =
+            Kept::open_stamped(dir, ORDERS_FILE, |it: &mut Contents, born| it.born = Some(born))?;
         if !kept.is_unread() {
             let born = kept.list().born;
             let is_whole = |dir: &DataDir| {
@@ -118,7 +118,7 @@ impl FenceFile {
 
 /// A directory that has been used, and has no such file, is from 0.2.0, or its operator has deleted the file on purpose.
 fn has_forgotten_nothing(dir: &dyn Dir, born: Option<u64>) -> io::Result<bool> {
-    match small_file::birth(dir, FILE) {
+    match small_file::birth(dir, ORDERS_FILE) {
         Err(it) if it.kind() == ErrorKind::NotFound => {
             Ok(dir.list()?.iter().any(|it| it == ROSTERS_FILE))
         }
