@@ -23,7 +23,7 @@ const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(10);
 ///
 /// Messages travel on the connections that the groups use, so they have the same certificates and
 /// addresses, and between the members of a group they go around a dead path. Any other server is dialled
-/// when there is a message for it, and is hung up on five seconds after the last.
+/// when there is a message for it, and is hung up on after five idle seconds.
 ///
 /// A message arrives at most once, and in no particular order with respect to any group's events.
 #[derive(Debug, Clone)]

@@ -133,11 +133,12 @@ impl Links {
         Ok(())
     }
 
-    /// Hangs up on the guests for which there has lately been no message.
+    /// Hangs up on the guests that have lately been neither called nor heard. One that awaits a reply keeps pinging.
     pub(super) fn end_idle_calls(&mut self, now: Uptime) {
         let mut idle = Vec::new();
         self.peers.retain(|_, peer| {
-            let is_over = peer.called_at.take_if(|at| now - *at >= CALL_LASTS).is_some();
+            let is_over =
+                peer.called_at.take_if(|at| now - peer.heard_at.max(*at) >= CALL_LASTS).is_some();
             let hangs_up = is_over && peer.is_guest;
             idle.extend(
                 [peer.current, peer.dial, peer.side_dial]
@@ -193,6 +194,44 @@ mod tests {
             }
         }
         assert_eq!(owner.directs.len(), 1);
+    }
+
+    #[test]
+    fn a_guest_is_hung_up_on_only_once_it_has_stopped_waiting_for_a_reply() {
+        let ((mut asker, out), (mut callee, back)) = (with_guest("x", "a"), with_guest("a", "x"));
+        let mut now = Uptime::default();
+        callee.reach(now, &asker.me.server);
+        while now < Uptime::default() + 2 * CALL_LASTS {
+            now = now + Duration::from_millis(100);
+            asker.reach(now, &callee.me.server);
+            callee.handle_bytes(now, back, &output(&mut asker, out), |_, _, _, _, _| Ok(()));
+            asker.handle_bytes(now, out, &output(&mut callee, back), |_, _, _, _, _| Ok(()));
+            callee.poll(now);
+            assert!(callee.is_open(back));
+        }
+        callee.poll(now + CALL_LASTS);
+        assert!(!callee.is_open(back));
+    }
+
+    #[test]
+    fn a_member_that_wakes_keeps_the_connection_that_its_requests_are_on() {
+        let ((mut asker, out), (mut callee, back)) = (with_guest("x", "a"), with_guest("a", "x"));
+        let (mut now, name) = (Uptime::default(), callee.me.server.clone());
+        asker.set_peers(now, vec![[name.clone()].into()]);
+        while asker.peers[&name].dial.is_none() {
+            now = now + Duration::from_millis(100);
+            asker.reach(now, &name);
+            asker.poll(now);
+        }
+        let (dial, call) = (asker.peers[&name].dial.unwrap(), callee.handle_accepted(now, None));
+        asker.handle_connected(now, dial);
+        for (from, to) in [(dial, call), (out, back)] {
+            callee.handle_bytes(now, to, &output(&mut asker, from), |_, _, _, _, _| Ok(()));
+        }
+        for (from, to) in [(back, out), (call, dial)] {
+            asker.handle_bytes(now, to, &output(&mut callee, from), |_, _, _, _, _| Ok(()));
+        }
+        assert!(asker.is_open(out) && callee.is_open(back) && !asker.is_open(dial));
     }
 
     #[test]

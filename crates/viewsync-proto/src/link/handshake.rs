@@ -12,6 +12,7 @@ use super::connection::{Connection, Stage};
 use super::peer::Peer;
 use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId, Relay};
+use crate::format::Format;
 use crate::name::Name;
 use crate::time::Uptime;
 use crate::timing::{
@@ -183,18 +184,35 @@ impl Links {
             self.say_hello(now, id, known.map_or(0, |peer| peer.generation));
         }
         match checked {
-            // Only one direction has carried a full packet yet, so a relay that works is kept for now.
-            Ok(hello)
-                if !dialled
-                    && self.relay_of(&hello.server).is_some()
-                    && !self.is_overdue(&hello.server) =>
-            {
+            Ok(hello) if !dialled && self.may_keep_connection_to(&hello) => {
                 self.connections
                     .entry(id)
                     .and_modify(|it| (it.stage, it.hello) = (Stage::Unproven, Some(hello)));
             }
             Ok(hello) => self.open(now, id, hello),
             Err(problem) => self.turn_away(now, id, expected.or(claimed), problem),
+        }
+    }
+
+    /// Only one direction of a call has carried a full packet yet, so a relay that works is kept for now.
+    /// So is a direct connection, since the caller [thinks again](Links::withdraw_dials) if that answers first.
+    fn may_keep_connection_to(&self, caller: &Hello) -> bool {
+        let Some(peer) = self.peers.get(&caller.server) else { return false };
+        let has_worked = peer.current.is_some() && peer.fastest.is_some();
+        match peer.via {
+            Some(_) => !self.is_overdue(&caller.server),
+            None => has_worked && caller.via.is_none() && peer.process == Some(caller.process),
+        }
+    }
+
+    /// The open connection has answered after all, and to replace it would lose its requests and replies.
+    /// But a server with only the first format lets go of it as soon as it is called.
+    pub(super) fn withdraw_dials(&mut self, now: Uptime, server: &Name) {
+        if self.format_with(server) >= Some(Format::SECOND)
+            && let Some(peer) = self.peers.get_mut(server).filter(|it| it.is_direct())
+        {
+            let dials = [peer.dial.take(), peer.side_dial.take()];
+            dials.into_iter().flatten().for_each(|id| self.close(now, id));
         }
     }
 

@@ -662,9 +662,8 @@ fn a_flush_keeps_a_distant_member_and_is_in_time_all_the_same() {
 }
 
 #[test]
-#[should_panic(expected = "there is a storm of views")]
-fn known_issue_two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views() {
-    // About one distance in three escapes by chance.
+fn two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views() {
+    // Any one distance may escape by chance.
     (0..12).for_each(|it| assert_no_storm_of_views_between_two_sites(600 * MS + it * 100));
 }
 

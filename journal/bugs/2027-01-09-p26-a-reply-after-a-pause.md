@@ -1,0 +1,13 @@
+# P26: a reply was lost after a pause that the group tolerated
+
+A model tester found it.
+
+**Cause.** After a second of silence the asker dialled again, in case of a cut. When the paused server woke, both ends took the new connection and closed the old, which had the request.
+
+**Fix.** A pong on the open connection withdraws the dials that would replace it. A server that is called keeps its direct connection until the caller uses the new one, as it already did for a relayed one. Neither waiting longer to dial nor moving requests between connections would do: the first delays the healing of a cut, and the second loses a reply that is already written.
+
+**It cured a known issue too.** `two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views` now passes, with each of nine seeds. Presumably each slow pong used to cost a connection. That was not traced.
+
+**Tests.** `a_member_that_wakes_keeps_the_connection_that_its_requests_are_on`, and the script.
+
+**Cost.** After a cut, the server that is called takes up the new connection one round trip later. Beside 0.2.0 no dial is withdrawn, so the reply is still lost.
