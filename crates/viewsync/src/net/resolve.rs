@@ -2,8 +2,8 @@
 //!
 //! A crash is recognised by a refused dial, so a dial must not wait for DNS. Answers are kept, and
 //! are looked up again in the background whenever a dial fails. To connect is no success yet, since
-//! another server may have been given the address. Nor is a refusal believed at once if the server has
-//! since called from another address, as a replaced pod does before its peers' answers have caught up.
+//! another server may have been given the address. A replaced pod calls from another address before its
+//! peers' answers have caught up. So after such a call each dial has a lookup beside it, and a refusal waits for that.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -55,7 +55,11 @@ impl Resolver {
             return Ok((connect(literal).await?, Unconfirmed { host: None, index: None }));
         }
         let host = self.host(server, address);
-        let outcome = host.try_each(&connect).await;
+        let outcome = tokio::select! {
+            biased;
+            outcome = host.try_each(&connect) => outcome,
+            true = host.has_moved() => return host.try_each(&connect).await,
+        };
         let is_refused =
             outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
         if !(is_refused && host.lookup.borrow().is_in_doubt) {
@@ -114,6 +118,18 @@ impl Host {
             }
         }
         Err(failure)
+    }
+
+    /// Whether an answer that is in doubt turns out to be outdated. Its addresses may swallow a dial.
+    async fn has_moved(self: &Arc<Self>) -> bool {
+        let kept = match &*self.lookup.borrow() {
+            Lookup { found, is_in_doubt: true, .. } if !found.is_empty() => found.clone(),
+            _ => return false,
+        };
+        self.look_up();
+        let mut lookups = self.lookup.subscribe();
+        let lookup = lookups.wait_for(|it| !it.running).await;
+        lookup.is_ok_and(|lookup| kept.iter().any(|it| !lookup.found.contains(it)))
     }
 
     async fn addresses(self: &Arc<Self>) -> io::Result<Vec<SocketAddr>> {
@@ -221,6 +237,22 @@ mod tests {
             let outcome = resolver.try_each(&server, "localhost:3", connect).await;
             assert_eq!(outcome.ok().map(|(port, _)| port), port);
         }
+    }
+
+    #[tokio::test]
+    async fn a_dial_that_an_old_address_swallows_turns_to_the_new_one() {
+        let (resolver, server) = (Resolver::default(), "a".parse().unwrap());
+        let stale = SocketAddr::from(([127, 0, 0, 9], 1));
+        resolver.host(&server, "localhost:3").lookup.send_modify(|it| it.found = vec![stale]);
+        resolver.note_call(&server, [127, 0, 0, 1].into());
+        let connect = |address: SocketAddr| async move {
+            if address == stale { std::future::pending().await } else { Ok(address.port()) }
+        };
+        let dial = resolver.try_each(&server, "localhost:3", connect);
+        assert_eq!(
+            tokio::time::timeout(Duration::from_secs(10), dial).await.unwrap().unwrap().0,
+            3
+        );
     }
 
     #[tokio::test]
