@@ -32,6 +32,16 @@ fn a_lone_send_takes_a_post_two_waves_and_an_answer() {
 }
 
 #[test]
+fn a_sender_commits_512_kib_while_the_sequencer_is_stalled() {
+    let (mut stage, [a, b, _]) = Stage::from(Layout { timeouts: vec![60 * SECOND], ..ordered(3) });
+    stage.pause(a, false);
+    for _ in 0..512 {
+        let message = stage.send_bytes(b, 1020, false).unwrap();
+        stage.until(|stage| stage.is_committed(0, message));
+    }
+}
+
+#[test]
 fn nobody_follows_an_ordering_that_may_be_lost_with_the_sequencer() {
     let (mut stage, [a, b, c, d, e]) = Stage::from(ordered(5));
     stage.mute(a, &[b, c, d, e]);
