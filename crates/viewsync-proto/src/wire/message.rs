@@ -192,6 +192,9 @@ pub(crate) struct HealthReport {
     /// It wants no place in the next view, and is in a flush or waits for a third member.
     #[cbor(n(10), skip_if = "std::ops::Not::not")]
     pub is_leaving: bool,
+    /// Its application has gone without leaving, so its leave counts as a failure.
+    #[cbor(n(11), skip_if = "std::ops::Not::not")]
+    pub is_abandoned: bool,
 }
 
 /// How the author's application is doing.

@@ -416,3 +416,17 @@ fn a_distant_server_rejoins_under_a_heavy_load_with_the_smallest_budget() {
 fn a_server_rejoins_over_a_path_that_carries_little_of_the_traffic() {
     rejoins_from_afar([64, 64, 64], 20 * MS, 20_000, MS);
 }
+
+#[test]
+fn an_application_that_keeps_crashing_is_readmitted_ever_later() {
+    let (mut stage, [.., e]) = Stage::of::<5>();
+    for _ in 0..1_000 {
+        match stage.app(e, 0) {
+            Some(app) if app.view().is_some() => stage.leave_without_waiting(e, 0),
+            Some(_) => {}
+            None => stage.join(e, 0),
+        }
+        stage.wait(20 * MS);
+    }
+    assert!((10..20).contains(&stage.views().len()), "{} views", stage.views().len());
+}

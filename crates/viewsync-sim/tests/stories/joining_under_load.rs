@@ -135,10 +135,8 @@ fn a_joiner_catches_up_with_applications_that_are_as_slow_as_its_own_and_never_i
     assert_eq!(attempts_to_finish(&mut stage, 4_000), 1);
 }
 
-/// A donor that waits for a learner is idle, so it cannot tell that its own application has recovered.
 #[test]
-#[should_panic(expected = "the group keeps the joiner's pace")]
-fn known_issue_a_slow_joiner_sets_the_pace_only_while_its_donor_is_slow_too() {
+fn a_slow_joiner_sets_the_pace_only_while_its_donor_is_slow_too() {
     let mut stage = begin::<3>(layout(3, 0, true), 0);
     let donor = stage.until_anyone("began to feed a learner");
     stage.set_pace(JOINER, 0, 380 * MS);

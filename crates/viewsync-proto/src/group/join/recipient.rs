@@ -126,10 +126,6 @@ impl Recipient {
         }
     }
 
-    pub fn has_ceiling(&self) -> bool {
-        self.throttle.has_ceiling()
-    }
-
     /// After its probation, brings it level and puts it forward. `probation` is `None` if the view would not
     /// admit it. Returns whether it is put forward.
     pub fn review(
