@@ -44,6 +44,7 @@ struct Outsider {
     /// What it is told when it asks who the owner is. With none, it is not answered.
     placement: Option<Placement>,
     is_minority: bool,
+    is_loading: bool,
     batches: VecDeque<(u64, Batch)>,
     /// The tickets of its questions for news.
     follows: VecDeque<u64>,
@@ -64,6 +65,7 @@ impl Outsider {
             now: Time::default(),
             placement: Some(PLACEMENT.clone()),
             is_minority: false,
+            is_loading: false,
             batches: [].into(),
             follows: [].into(),
         }
@@ -79,6 +81,7 @@ impl Outsider {
                 (Question::Locate { known, .. }, Some(it)) if known == Some(it.term()) => {
                     self.reply(ticket, Reply::SameTerm)
                 }
+                (_, Some(_)) if self.is_loading => self.reply(ticket, lead(Route::Loading)),
                 (_, Some(_)) if self.is_minority => self.reply(ticket, lead(Route::Minority)),
                 (_, Some(it)) => self.reply(ticket, lead(Route::Primary(it))),
                 (_, None) => {}
@@ -463,4 +466,20 @@ fn known_issue_a_write_to_a_live_owner_is_never_in_doubt_however_often_its_link_
         (0..it.batches.len()).for_each(|_| _ = it.end(Reply::Failed(AskFailure::NoReply)));
         assert_eq!(it.heard(), "");
     }
+}
+
+#[test]
+fn a_server_that_a_move_takes_out_holds_requests_while_it_finds_the_owner() {
+    let (mut it, group) = (Outsider::new(), "g".parse().unwrap());
+    for route in [Route::Primary(PLACEMENT.clone()), Route::Loading] {
+        it.router.handle_replica(&group, Output::Route(route));
+    }
+    it.is_loading = true;
+    it.say("SET seat ann\n");
+    it.wait(6000);
+    it.is_loading = false;
+    it.wait(200);
+    assert_eq!(it.heard(), "");
+    it.serve();
+    assert_eq!(it.heard(), "+OK\r\n");
 }

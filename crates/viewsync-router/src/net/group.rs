@@ -47,6 +47,8 @@ pub struct Group {
     pub confirmed_at: Option<Time>,
     /// When one was last asked that said that it has no majority.
     pub(super) minority_at: Time,
+    /// When it last had an owner, if nothing has since been found wrong with it. It may only be moving.
+    pub(super) lost_owner_at: Option<Time>,
     pub era: KnownEra,
     /// While an answer is being handed out: the changes that its requests are known to have seen.
     pub answer_is_after: Option<Position>,
@@ -76,6 +78,7 @@ impl Group {
             reach,
             confirmed_at,
             minority_at: Time::default(),
+            lost_owner_at: None,
             era,
             answer_is_after: None,
             referrals: Referrals::default(),
@@ -136,6 +139,9 @@ impl Group {
     /// How long a request is held while the group answers nothing.
     pub fn timeout(&self, clock: &Clock) -> Duration {
         match self.reach {
+            Reach::Loading if self.lost_owner_at.is_some_and(|at| clock.running - at < TIMEOUT) => {
+                TIMEOUT
+            }
             Reach::Loading => LOADING_WAIT,
             // The majority may be back, so an outsider refuses only what arrived before it last asked.
             Reach::Minority if self.is_outside() => CUT_OFF_WAIT.min(clock.now - self.minority_at),

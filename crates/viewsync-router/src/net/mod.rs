@@ -156,6 +156,7 @@ impl Net {
                 self.searches.remove(&Goal::Owner(id));
             }
             let group = &mut self.groups[id];
+            group.lost_owner_at = group.placement().map(|_| self.clock.running);
             (group.reach, group.approach, self.has_news) = (reach, Default::default(), true);
             self.tell_of_referrals(id);
         }
