@@ -422,7 +422,7 @@ fn an_application_that_keeps_crashing_is_readmitted_ever_later() {
     let (mut stage, [.., e]) = Stage::of::<5>();
     for _ in 0..1_000 {
         match stage.app(e, 0) {
-            Some(app) if app.view().is_some() => stage.leave_without_waiting(e, 0),
+            Some(app) if app.view().is_some() => stage.lose_application(e, 0),
             Some(_) => {}
             None => stage.join(e, 0),
         }

@@ -19,6 +19,8 @@ pub(crate) struct Progress {
     pub lag_at_gate: Option<Duration>,
     /// How many events it has ever acknowledged.
     pub acknowledged: u64,
+    /// How long it has ever spent capturing snapshots.
+    pub captures: Duration,
     /// Whether flow control is holding a sender back, and so keeps the lag from growing.
     pub is_window_full: bool,
 }
@@ -26,7 +28,13 @@ pub(crate) struct Progress {
 impl Progress {
     pub fn of(inbox: &Inbox, now: Time) -> Progress {
         let (lag, lag_at_gate) = (inbox.lag(now), inbox.lag_at_gate(now));
-        Progress { lag, lag_at_gate, acknowledged: inbox.acknowledged(), is_window_full: false }
+        Progress {
+            lag,
+            lag_at_gate,
+            acknowledged: inbox.acknowledged(),
+            captures: inbox.time_in_captures(),
+            is_window_full: false,
+        }
     }
 }
 
@@ -39,6 +47,7 @@ pub(crate) struct LagMeter {
     /// been behind with no more than that.
     acknowledged: u64,
     stuck_since: Option<Time>,
+    captures: Duration,
     strained_until: Time,
     reviewed_at: Option<Time>,
     /// As of that review.
@@ -56,6 +65,12 @@ impl LagMeter {
 
     pub fn review(&mut self, cx: &Context, progress: Progress) -> Lag {
         let (now, timing, acknowledged) = (cx.now, cx.timing(), progress.acknowledged);
+        // A capture stops these clocks as it does the lag's, and a window that it fills is no evidence.
+        let excused = progress.captures - std::mem::replace(&mut self.captures, progress.captures);
+        [&mut self.behind_since, &mut self.stuck_since]
+            .into_iter()
+            .flatten()
+            .for_each(|it| *it = *it + excused);
         let has_moved = std::mem::replace(&mut self.acknowledged, acknowledged) != acknowledged;
         let stuck_since = self.stuck_since.filter(|_| !has_moved).unwrap_or(now);
         // One that is behind has not caught up by reaching a gate. Whether a review fell in that moment
@@ -77,7 +92,7 @@ impl LagMeter {
         self.stuck_since = self.behind_since.map(|_| stuck_since);
         let has_lasted =
             self.behind_since.is_some_and(|since| now - since >= timing.behind_borne());
-        let is_at_limit = lag >= timing.lag_limit() || progress.is_window_full;
+        let is_at_limit = lag >= timing.lag_limit() || progress.is_window_full && excused.is_zero();
         self.is_lagging = has_lasted && (self.is_lagging || is_at_limit);
         match self.behind_since {
             Some(_) if now - stuck_since >= timing.behind_borne() => Lag::Hung,
