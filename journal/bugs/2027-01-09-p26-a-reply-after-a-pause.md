@@ -6,7 +6,9 @@ A model tester found it.
 
 **Fix.** A pong on the open connection withdraws the dials that would replace it. A server that is called keeps its direct connection until the caller uses the new one, as it already did for a relayed one. Neither waiting longer to dial nor moving requests between connections would do: the first delays the healing of a cut, and the second loses a reply that is already written.
 
-**It cured a known issue too.** `two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views` now passes, with each of nine seeds. Presumably each slow pong used to cost a connection. That was not traced.
+**A first version** also withdrew a dial that had crossed the other server's. Joins became slower, which `a_path_that_loses_large_packets_between_regions_costs_nobody_a_place_at_a_flush` caught.
+
+**It cured a known issue too.** `two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views` now passes, and did with nine seeds under an earlier version. Presumably each slow pong used to cost a connection. That was not traced.
 
 **Tests.** `a_member_that_wakes_keeps_the_connection_that_its_requests_are_on`, and the script.
 

@@ -206,10 +206,12 @@ impl Links {
     }
 
     /// The open connection has answered after all, and to replace it would lose its requests and replies.
-    /// But a server with only the first format lets go of it as soon as it is called.
+    /// But a server with only the first format lets go of it as soon as it is called, and so does any whose
+    /// own dial has crossed this one.
     pub(super) fn withdraw_dials(&mut self, now: Uptime, server: &Name) {
         if self.format_with(server) >= Some(Format::SECOND)
             && let Some(peer) = self.peers.get_mut(server).filter(|it| it.is_direct())
+            && peer.dialled_at > peer.opened_at
         {
             let dials = [peer.dial.take(), peer.side_dial.take()];
             dials.into_iter().flatten().for_each(|id| self.close(now, id));
