@@ -32,6 +32,8 @@ pub(super) struct GroupLog {
 #[derive(Debug, Default)]
 struct Accounting {
     sizes: Sizes,
+    /// As the application last said.
+    snapshot_bytes: u64,
     /// The latest, with the bytes that had been appended by then.
     mark: Option<(Position, u64)>,
     checkpoint: Option<Checkpoint>,
@@ -168,6 +170,9 @@ impl GroupLog {
         let mark = (is_marked && only.is_none()).then(|| writer.commit()).transpose()?;
         let mut accounting = lock(&self.accounting);
         accounting.sizes.appended_bytes += bytes_in(&all[..synced]);
+        if mark.is_some() {
+            accounting.sizes.peak_snapshot_bytes = accounting.snapshot_bytes;
+        }
         accounting.mark = mark.map(|it| (it, accounting.sizes.appended_bytes)).or(accounting.mark);
         Ok(Appended { only, needs_tending: writer.room_bytes() < accounting.sizes.ahead_bytes() })
     }
@@ -234,10 +239,14 @@ impl GroupLog {
     }
 
     pub fn wants_a_checkpoint(&self, snapshot_bytes: u64) -> bool {
-        let Accounting { sizes, checkpoint, is_tight, has_failed, .. } = &*lock(&self.accounting);
+        lock(&self.accounting).snapshot_bytes = snapshot_bytes;
+        let Accounting { sizes, checkpoint, is_tight, has_failed, .. } =
+            &mut *lock(&self.accounting);
+        sizes.peak_snapshot_bytes = sizes.peak_snapshot_bytes.max(snapshot_bytes);
         checkpoint.is_none()
             && (*has_failed
                 || sizes.is_checkpoint_due(snapshot_bytes)
+                || sizes.has_shrunk_to(snapshot_bytes)
                 || *is_tight && sizes.has_slack())
     }
 
@@ -272,7 +281,7 @@ impl GroupLog {
         upkeep.finish_checkpoint()?;
         let Accounting { sizes, mark, checkpoint, .. } = &mut *lock(&self.accounting);
         let Checkpoint { covered_bytes, written_bytes } = checkpoint.take().expect("it was begun");
-        (sizes.checkpoint_bytes, sizes.overflow_bytes) = (written_bytes, 0);
+        sizes.set_checkpoint_bytes(written_bytes);
         sizes.appended_bytes -= covered_bytes;
         mark.iter_mut().for_each(|(_, appended)| *appended -= covered_bytes);
         sizes.set_replay_bytes(upkeep.replay_bytes());

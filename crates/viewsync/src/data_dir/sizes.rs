@@ -24,12 +24,20 @@ pub(super) struct Sizes {
     longest_replay_bytes: u64,
     /// How far the latest checkpoint came, if the disk had no room for it.
     pub overflow_bytes: u64,
+    /// The largest size that the application has given since the last checkpoint was begun.
+    pub peak_snapshot_bytes: u64,
 }
 
 impl Sizes {
     pub fn set_replay_bytes(&mut self, bytes: u64) {
         self.replay_bytes = bytes;
         self.longest_replay_bytes = self.longest_replay_bytes.max(bytes);
+    }
+
+    /// A log that was once longer than this checkpoint calls for is no reason to keep room.
+    pub fn set_checkpoint_bytes(&mut self, bytes: u64) {
+        (self.checkpoint_bytes, self.overflow_bytes) = (bytes, 0);
+        self.longest_replay_bytes = self.longest_replay_bytes.min(self.most_waste_bytes(bytes));
     }
 
     /// The room that the log keeps ahead of its end. A busy one has more on its way when the disk fills.
@@ -54,6 +62,12 @@ impl Sizes {
             .clamp(self.checkpoint_bytes, self.checkpoint_bytes + self.appended_bytes);
         self.replay_bytes.max(self.appended_bytes) + self.appended_bytes
             >= self.most_waste_bytes(state_bytes) + 2 * (state_bytes - self.checkpoint_bytes)
+    }
+
+    /// Whether the state has lost so much that a checkpoint is due, however short the log is.
+    pub fn has_shrunk_to(self, snapshot_bytes: u64) -> bool {
+        self.peak_snapshot_bytes.saturating_sub(snapshot_bytes)
+            > snapshot_bytes.max(MOST_AHEAD_BYTES)
     }
 
     /// What a log that only overwrites the state needs, until its next checkpoint.
