@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Plays one part of the scripts in tests/bugs. See tests/bugs/README.md.
-# needs: e2fsprogs gcc git iproute2 nftables openssl python3-venv redis-tools rsync util-linux
+# needs: e2fsprogs gcc git iproute2 nftables openssl python3-venv redis-tools rsync util-linux xfsprogs
 # cores: 4
 # minutes: 8
 # parts: 10

@@ -10,4 +10,4 @@
 
 **Tests.** `tests/bugs/disks/a-full-xfs-disk-cannot-be-freed-or-restarted`, on real XFS and on its stand-in.
 
-**A torn log** must be recorded in an empty file, which at first still ended a start. If that cannot be made, the end mark or the seal is renamed to it. `tests/bugs/disks/a-torn-log-on-a-full-xfs-disk-ends-a-start` shows it.
+**A torn log** must be recorded in an empty file, which at first still ended a start. If that cannot be made, the end mark or the seal is renamed to it. `tests/bugs/disks/a-torn-log-on-a-full-xfs-disk-ends-a-start` shows it. A model tester found that a log of 0.2.0 has neither, and never loaded (`tests/bugs/recovery/a-torn-log-of-0.2.0-on-a-full-xfs-disk-never-loads`). It now gives up the file that holds room for its next checkpoint.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a long log brought a checkpoint about. And the room that a log keeps ahead went by the longest that it had ever been.
 
-**Fix.** A checkpoint is also due once the size that the application gives has halved, and fallen by 16 MiB. That alone left 87 MiB. So each checkpoint also cuts the room ahead to what its own size calls for.
+**Fix.** A checkpoint is also due once the size that the application gives has halved, and fallen by 16 MiB. That alone left 87 MiB. So such a checkpoint also cuts the room ahead to what its own size calls for.
 
 **Test.** `tests/bugs/disks/files-stay-large-after-the-state-has-shrunk`.
 

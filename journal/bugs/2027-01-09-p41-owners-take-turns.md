@@ -8,6 +8,6 @@
 
 **Fix.** It is judged against its longest recent wait, which fades by a sixteenth with each sync. One wait raises that by 250 ms at most, so that a hang does not excuse the next.
 
-**Test.** `tests/bugs/disks/equally-slow-disks-make-owners-take-turns`, unchanged. The owner can still change, and change back, in the moment when all disks become slow.
+**Test.** `tests/bugs/disks/equally-slow-disks-make-owners-take-turns`, unchanged. In 15 runs on crowded cores the owner changed twice at most. The owner can still change, and change back, in the moment when all disks become slow.
 
 **Cost.** After a hang, a second one within some dozens of syncs takes up to 0.5 s longer to notice. A first hang held writes up for 0.18 s on a busy machine.

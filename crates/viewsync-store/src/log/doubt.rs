@@ -37,6 +37,8 @@ pub(super) fn record(files: &Files, doubt: Doubt) -> io::Result<()> {
         Err(error) if is_full(&error) => {
             let kinds = files.kinds()?;
             let spared = kinds.iter().find(|it| it.starts_with(END_MARK) || *it == SEAL);
+            // A log of 0.2.0 has neither, and gives up the room for its next checkpoint.
+            let spared = spared.or_else(|| kinds.iter().find(|it| *it == layout::DRAFT));
             files.rename_and_sync(spared.ok_or(error)?, mark)
         }
         marked => marked,

@@ -34,6 +34,8 @@ struct Accounting {
     sizes: Sizes,
     /// As the application last said.
     snapshot_bytes: u64,
+    /// Whether the state had shrunk by the latest mark.
+    has_shrunk: bool,
     /// The latest, with the bytes that had been appended by then.
     mark: Option<(Position, u64)>,
     checkpoint: Option<Checkpoint>,
@@ -171,6 +173,7 @@ impl GroupLog {
         let mut accounting = lock(&self.accounting);
         accounting.sizes.appended_bytes += bytes_in(&all[..synced]);
         if mark.is_some() {
+            accounting.has_shrunk |= accounting.sizes.has_shrunk_to(accounting.snapshot_bytes);
             accounting.sizes.peak_snapshot_bytes = accounting.snapshot_bytes;
         }
         accounting.mark = mark.map(|it| (it, accounting.sizes.appended_bytes)).or(accounting.mark);
@@ -279,9 +282,12 @@ impl GroupLog {
 
     fn finish_checkpoint(&self, upkeep: &mut Upkeep) -> io::Result<()> {
         upkeep.finish_checkpoint()?;
-        let Accounting { sizes, mark, checkpoint, .. } = &mut *lock(&self.accounting);
+        let Accounting { sizes, mark, checkpoint, has_shrunk, .. } = &mut *lock(&self.accounting);
         let Checkpoint { covered_bytes, written_bytes } = checkpoint.take().expect("it was begun");
-        sizes.set_checkpoint_bytes(written_bytes);
+        (sizes.checkpoint_bytes, sizes.overflow_bytes) = (written_bytes, 0);
+        if std::mem::take(has_shrunk) {
+            sizes.forget_longest_replay();
+        }
         sizes.appended_bytes -= covered_bytes;
         mark.iter_mut().for_each(|(_, appended)| *appended -= covered_bytes);
         sizes.set_replay_bytes(upkeep.replay_bytes());

@@ -34,10 +34,10 @@ impl Sizes {
         self.longest_replay_bytes = self.longest_replay_bytes.max(bytes);
     }
 
-    /// A log that was once longer than this checkpoint calls for is no reason to keep room.
-    pub fn set_checkpoint_bytes(&mut self, bytes: u64) {
-        (self.checkpoint_bytes, self.overflow_bytes) = (bytes, 0);
-        self.longest_replay_bytes = self.longest_replay_bytes.min(self.most_waste_bytes(bytes));
+    /// The log of a much larger state is no reason to keep room.
+    pub fn forget_longest_replay(&mut self) {
+        self.longest_replay_bytes =
+            self.longest_replay_bytes.min(self.most_waste_bytes(self.checkpoint_bytes));
     }
 
     /// The room that the log keeps ahead of its end. A busy one has more on its way when the disk fills.
