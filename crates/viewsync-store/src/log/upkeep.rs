@@ -10,7 +10,7 @@ use super::layout::{self, CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Star
 use super::writer::SPARED_BY_SENDS;
 use super::{Replay, Shared, seal};
 use crate::copies;
-use crate::dir::File;
+use crate::dir::{File, is_full};
 use crate::files::Files;
 use crate::record_file::{Draft, Records};
 
@@ -131,6 +131,19 @@ impl Upkeep {
             self.shared.segments_end.store(end, SeqCst);
         }
         added
+    }
+
+    /// Makes room for records that cannot be refused any more, if need be out of that for the next checkpoint.
+    pub fn make_urgent_room(&mut self, log_bytes: u64) -> io::Result<()> {
+        let room = Room { checkpoint_bytes: 0, log_bytes };
+        match self.make_room(room) {
+            Err(error) if is_full(&error) && self.checkpoint.is_none() => self.shared.secure()?,
+            made => return made,
+        }
+        let needed = log_bytes + SPARED_BY_SENDS * self.shared.layout.segment_bytes;
+        let mut reserve = layout::draft(&self.shared.files)?;
+        reserve.truncate(reserve.size()?.saturating_sub(needed))?;
+        self.make_room(room)
     }
 
     /// Deletes some of the spare segments, if they take more than this. Returns whether it is worth calling again.

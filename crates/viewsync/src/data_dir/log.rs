@@ -162,8 +162,7 @@ impl GroupLog {
         let mut synced = writer.sync(all)?;
         if synced < all.len() {
             // Large records leave up to half of each segment unused.
-            let room = Room { checkpoint_bytes: 0, log_bytes: 2 * bytes_in(&all[synced..]) };
-            match self.with_upkeep(|it| it.make_room(room)) {
+            match self.with_upkeep(|it| it.make_urgent_room(2 * bytes_in(&all[synced..]))) {
                 Err(error) if !is_full(&error) => return Err(error),
                 _ => synced += writer.sync(&all[synced..])?,
             }
@@ -334,4 +333,28 @@ fn records_of(replay: Replay) -> impl Iterator<Item = io::Result<Vec<u8>>> {
 
 fn bytes_in(records: &[Bytes]) -> u64 {
     records.iter().map(|it| it.len() as u64).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use viewsync_store::MemoryDir;
+
+    use super::*;
+
+    /// Reads wait behind such records, and so does the checkpoint that the room was for.
+    #[test]
+    fn records_that_were_on_their_way_as_the_disk_filled_take_the_next_checkpoints_room() {
+        let disk = MemoryDir::default();
+        let log = GroupLog::new(Arc::new(disk.clone()), &"g".parse().unwrap());
+        let records = vec![Bytes::from(vec![1; 100_000]); 200];
+        assert_eq!(log.append(&records, false).unwrap().only, None);
+        log.tend();
+        disk.set_capacity(Some(disk.used_bytes()));
+        let fitting = log.with_upkeep(|it| Ok(it.room_bytes())).unwrap() / 100_000;
+        for _ in 0..fitting + 50 {
+            assert_eq!(log.append(&records[..1], false).unwrap().only, None);
+        }
+        log.tend();
+        assert!(!log.has_room());
+    }
 }
