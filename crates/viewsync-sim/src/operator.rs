@@ -158,7 +158,7 @@ impl Operator {
     /// It gives no order that would be false. Those servers must be dead, and no paused server, which
     /// `status` cannot see, may be running the group or be about to.
     pub fn order(&mut self, world: &mut World) -> Option<Vec<usize>> {
-        let mut gone = self.silent(world);
+        let gone = self.silent(world);
         let paused: Vec<_> = world.servers().filter(|it| !world.is_running(*it)).collect();
         let last_roster = world.agreed_roster(self.group);
         let is_at_work = |server| {
@@ -173,16 +173,6 @@ impl Operator {
         };
         if paused.iter().copied().any(is_at_work) || gone.iter().any(|it| world.is_alive(*it)) {
             return None;
-        }
-        // `--absent` would be false of a server that the group was forced onto while the others were down.
-        let force = Order::Force { gone: world.names(&gone).into_iter().collect() };
-        let latest = world.newest_decided(self.group).map(|view| view.id.epoch);
-        let is_behind = |it: Plan| it.rests_on_files && it.state_as_of.map(|id| id.epoch) != latest;
-        if gone.is_empty() && world.judge(self.group, Some(&force)).is_ok_and(is_behind) {
-            gone.extend(last_roster.iter().filter(|it| paused.contains(it)));
-            if gone.iter().any(|it| world.is_alive(*it)) {
-                return None;
-            }
         }
         self.ordered_at = Some(world.now());
         let is_started =

@@ -88,7 +88,12 @@ impl Tracking {
         let old = self.trackers.remove(&client);
         if let Some(Tracker::Broadcast(prefixes)) = &old {
             self.prefix_bytes -= size_of_prefixes(prefixes);
-            self.broadcasts.retain(|_, clients| !clients.remove(&client) || !clients.is_empty());
+            for prefix in prefixes {
+                let clients = self.broadcasts.get_mut(prefix);
+                if clients.is_some_and(|it| it.remove(&client) && it.is_empty()) {
+                    self.broadcasts.remove(prefix);
+                }
+            }
         }
         if self.trackers.is_empty() {
             (self.readers, self.latest, self.bytes) = Default::default();
@@ -187,7 +192,9 @@ impl Tracking {
         let (changed, mut steps) = (std::mem::take(&mut self.changed), 0);
         for (prefix, clients) in self.broadcasts.iter().take_while(|_| !changed.is_empty()) {
             let keys = changed.range(prefix.clone()..).take_while(|it| it.0.starts_with(prefix));
-            steps += STEPS_PER_ITEM;
+            if keys.clone().next().is_none() {
+                continue;
+            }
             for &client in clients {
                 let mut news =
                     keys.clone().filter(|it| !is_own(&self.authors, client, *it.1)).peekable();
