@@ -29,21 +29,6 @@ pub fn mark_outdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<()> {
     Files { dir, group: group.into() }.mark(OUTDATED)
 }
 
-/// Whether the group has a state, and each of its files was last written before it was made. That gives away a copy
-/// which has no stamps, if it has kept its original's times.
-pub fn is_backdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<bool> {
-    let files = Files { dir, group: group.into() };
-    let mut kinds = files.kinds()?;
-    kinds.retain(|it| it == crate::saved::SAVED || crate::log::holds_records(it));
-    for kind in &kinds {
-        let file = files.dir.open(&files.name(kind))?;
-        if file.modified()?.zip(file.birth()?).is_none_or(|(written, made)| written >= made) {
-            return Ok(false);
-        }
-    }
-    Ok(!kinds.is_empty())
-}
-
 pub(crate) fn birth_of(file: &dyn File) -> io::Result<Option<[u8; 8]>> {
     let age = file.birth()?.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     Ok(age.map(|it| (it.as_nanos() as u64).to_le_bytes()))

@@ -8,6 +8,7 @@
 //!
 //! Every file is called `GROUP.KIND`. A group's name may have dots, so a kind has none.
 
+mod backdated;
 mod copies;
 mod dir;
 mod files;
@@ -20,7 +21,8 @@ mod record_file;
 mod saved;
 pub mod small_file;
 
-pub use copies::{is_backdated, mark_outdated};
+pub use backdated::is_backdated;
+pub use copies::mark_outdated;
 pub use dir::{Dir, File, is_full};
 pub use files::states_set_aside;
 pub use memory::{Image, MemoryDir};
