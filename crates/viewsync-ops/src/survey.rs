@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use viewsync::{
     Answers, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Phase, Plan,
-    ServerStatus, Standing, View, Wait, Why,
+    Quorum, ServerStatus, Standing, View, Wait, Why,
 };
 
 use crate::statuses::Statuses;
@@ -134,7 +134,7 @@ impl Survey {
         let mut verdict = participants.judge(order);
         if let (Ok(plan), Some(_)) = (&mut verdict, order)
             && plan.rests_on_files
-            && self.lacks_consent_of_the_living(group)
+            && (!self.is_of_a_quorum(group) || self.lacks_consent_of_the_living(group))
         {
             plan.origin = viewsync::Origin::MayHaveLost;
         }
@@ -179,6 +179,12 @@ impl Survey {
         let listed = self.unreachable.keys().chain(self.unlisted.keys());
         let known = listed.chain(self.past_servers.get(group).into_iter().flatten());
         known.filter(|it| !self.answers.contains_key(*it))
+    }
+
+    /// Whether so many have answered that one of them would have the record of any earlier order.
+    fn is_of_a_quorum(&self, group: &Name) -> bool {
+        Quorum::new(group, BTreeSet::from_iter(self.answers.keys().chain(self.silent_about(group))))
+            .is_met_by(|server| self.answers.contains_key(server))
     }
 
     /// An order speaks only for the silent. One that answers here, and not to the members, may have a fence against them.

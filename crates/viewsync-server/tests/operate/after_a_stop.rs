@@ -6,8 +6,8 @@ use viewsync_harness::Signal;
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
 
 /// The group ran on a, b and c. They were stopped in that order, after d, which is in no group.
-fn stopped_in_turn() -> Cluster {
-    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+fn stopped_in_turn(fleet: &str) -> Cluster {
+    let mut cluster = Cluster::formed(fleet, &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
     assert_eq!(cluster.send('a', "g"), "STABLE");
     "dabc".chars().for_each(|server| assert!(cluster.stop(server, Signal::TERM).success()));
     cluster
@@ -15,7 +15,7 @@ fn stopped_in_turn() -> Cluster {
 
 #[test]
 fn status_names_the_outsider_that_a_stopped_group_waits_for_and_its_return_ends_the_wait() {
-    let mut cluster = stopped_in_turn();
+    let mut cluster = stopped_in_turn("abcde");
     cluster.start_all("abc");
     cluster.advised("g", "force g --absent d");
     let why = "Stopped members resume only once every server of the fleet has answered";
@@ -29,7 +29,7 @@ fn status_names_the_outsider_that_a_stopped_group_waits_for_and_its_return_ends_
 
 #[test]
 fn a_force_that_rests_on_saved_states_names_every_silent_server_and_says_what_is_in_doubt() {
-    let mut cluster = stopped_in_turn();
+    let mut cluster = stopped_in_turn("abcd");
     cluster.start_all("ac");
     let force = cluster.advised("g", "force g --gone b --absent d");
     cluster.run("force g --gone b --yes").expect(1, &["add --absent d"]);
@@ -48,7 +48,7 @@ fn a_force_that_rests_on_saved_states_names_every_silent_server_and_says_what_is
 
 #[test]
 fn remove_deletes_the_saved_states_of_a_group_that_is_still_waiting() {
-    let mut cluster = stopped_in_turn();
+    let mut cluster = stopped_in_turn("abcd");
     cluster.write_fleet("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("h", "d")]);
     cluster.start_all("ac");
     cluster.run("remove g --yes").expect(3, &["removed g at a, c", "no answer from b, d"]);
@@ -81,7 +81,7 @@ fn status_says_that_a_server_which_cannot_save_is_stopping() {
 
 #[test]
 fn status_blames_the_disk_of_a_server_that_cannot_resume_and_does_not_call_it_silent() {
-    let mut cluster = stopped_in_turn();
+    let mut cluster = stopped_in_turn("abcd");
     std::fs::create_dir_all(cluster.path("data-c/g.spent/in-the-way")).unwrap();
     cluster.start_all("bcd");
     cluster.start('a');

@@ -25,7 +25,14 @@ impl World {
 
     /// What `status` would conclude, or a command with this order.
     pub fn judge(&mut self, group: usize, order: Option<&Order>) -> Result<Plan, Obstacle> {
-        Answers::gather(&self.survey(group)).judge(order)
+        let mut plan = Answers::gather(&self.survey(group)).judge(order)?;
+        if order.is_some()
+            && plan.rests_on_files
+            && !self.is_quorum(group, |it| self.is_running(it))
+        {
+            plan.origin = Origin::MayHaveLost;
+        }
+        Ok(plan)
     }
 
     /// Gives a plan to its founder. Says whether that took it.

@@ -62,7 +62,7 @@ fn a_member_that_stayed_up_vouches_for_one_that_resumes() {
 #[test]
 fn with_no_state_in_memory_a_group_waits_for_the_whole_fleet_or_for_force() {
     for is_forced in [false, true] {
-        let (mut stage, everyone @ [a, _, c], [spare]) = Stage::with_spares();
+        let (mut stage, everyone @ [a, _, c], [spare, _]) = Stage::with_spares();
         let sale = sell_to_a_bare_majority(&mut stage, &everyone);
         stage.vanish(spare);
         stage.shut_down_in_place(&everyone);
@@ -79,6 +79,19 @@ fn with_no_state_in_memory_a_group_waits_for_the_whole_fleet_or_for_force() {
         stage.until_view_of(&everyone);
         assert!(stage.has(c, sale) && stage.view().origin != Origin::MayHaveLost);
     }
+}
+
+#[test]
+fn a_force_from_files_keeps_them_but_proves_nothing_unless_four_fifths_answer() {
+    let (mut stage, everyone @ [_, _, c], [spare]) = Stage::with_spares();
+    let sale = sell_to_a_bare_majority(&mut stage, &everyone);
+    stage.vanish(spare);
+    stage.shut_down_in_place(&everyone);
+    stage.start_all(&everyone);
+    stage.wait(30 * SECOND);
+    stage.force_as_asked();
+    stage.until_view_of(&everyone);
+    assert!(stage.has(c, sale) && stage.view().origin == Origin::MayHaveLost);
 }
 
 #[test]
