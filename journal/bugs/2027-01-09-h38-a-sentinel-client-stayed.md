@@ -21,3 +21,7 @@ Two narrower rules were rejected on paper. "Has used only one group" strands a S
 **Test.** The same script is served after 6.4 s. `an_owner_without_a_majority_closes_connections_only_if_a_sentinel_has_named_it` also checks that another group's client stays.
 
 **Cost.** At such a server, a plain client that gets only `CLUSTERDOWN` must reconnect every 5 s too. The sentinel and the owner both need this build.
+
+## The second cure was undone too
+
+A model tester showed that the close still cut a plain client's pipeline to a healthy group half way, and redis-py resent it: 2,000 `INCR`s counted up to 3,168. It ignored requests in flight to other groups, and counted idle time. `tests/bugs/clients/a-stranded-close-cuts-a-pipeline-to-a-healthy-group` guards any third attempt. H38 is open.

@@ -13,3 +13,5 @@ A model tester found it.
 **Tests.** `a_member_that_wakes_keeps_the_connection_that_its_requests_are_on`, and the script.
 
 **Cost.** After a cut, the server that is called takes up the new connection one round trip later. Beside 0.2.0 no dial is withdrawn, so the reply is still lost.
+
+**P26 is only partly cured.** In a full run of the tests its script lost one reply of four. That was not traced.

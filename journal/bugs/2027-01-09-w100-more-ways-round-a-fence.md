@@ -17,3 +17,9 @@
 **Two durable seeds** then failed by faults of the simulator's operator. In 95302032 it called a server absent that the group had been forced onto, which the promises call false. It now calls that one gone. No rule could catch that word, short of a halt after every `force` beside a silent outsider. In 95301471 it withheld a `force` that a garbled note rightly called for.
 
 After these cures 12,000 fresh durable seeds passed, from 97000000, and not the 200,000 that were wanted. The model in `spec/restarts` has none of these rules.
+
+## Afterwards
+
+- **P38's cure was undone.** A model tester showed that it ignored a once-absent server's note for ever, even of a rival that began later, and two primaries sold 100 seats twice. `tests/bugs/recovery/an-old-absence-hides-a-later-rival` guards that. A cure must show that the note is older than the order.
+- **P107** came with W102's cure, and is open. Participants that ran 0.2.0 have no record, so `fences_of_fellows` takes them to have forgotten it.
+- The verdict on seed 95302032 was wrong: see [W103](2027-01-09-w103-absent-servers-of-a-later-epoch.md).

@@ -8,4 +8,8 @@
 
 **Cause.** `--absent` stands in for those servers' consent, however few others answer.
 
-**Open.**
+**Fix.** An operator's word is no consent. A plan that rests on files reports a possible loss unless a quorum of the fleet answered, since only then must one of them have the record of any earlier order. The script now halts, and sells nothing again.
+
+**Tests that changed.** A story and an operator's test demanded "nothing lost" with three answers of four, which is this bug. They demand the same with four of five, and `a_force_from_files_keeps_them_but_proves_nothing_unless_four_fifths_answer` keeps the old case and its sale. `an-absent-server-that-reaches-nobody-omits-a-group` now resumes its group.
+
+**Cost.** In a fleet of four or fewer, one silent server makes such a `force` halt a cache, although it keeps the data. A founder that runs 0.2.0 refuses that plan, as in P103.

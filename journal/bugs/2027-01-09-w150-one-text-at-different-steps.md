@@ -15,3 +15,5 @@
 **A third.** At first only a deliberate `PermissionError` was left out. Twelve `TimeoutError`s, at 0.7 s each for 50,000 records, got a slow replica evicted, which halted the group. A burst of real system errors still can (H152, `system-errors-in-a-large-state-halt-a-healthy-group`), and so can Go's own panics in a far larger state. One pass for each note, at its place in the order, would avoid that, but needs a second round of questions and was not built.
 
 A socket's timeout has no `errno` either, as a model tester showed with `python-replicas-that-time-out-at-different-steps-differ`. So the error must also come from a `raise` statement, outside any handler.
+
+**The short cut for errors that `apply` raises itself was deleted.** The standard library raises too, as at a future's timeout, and replicas then differed in silence: `tests/bugs/clients/python-replicas-whose-futures-time-out-differ`. Such errors now cost a pass over the state, as in H152.

@@ -9,3 +9,5 @@
 **Test.** In `tests/bugs/clients`: `python-snapshot-has-a-set-members-later-value`, `python-infinity-in-a-set-loses-every-sale-at-a-stop`, `python-set-members-name-depends-on-the-hash-seed`, `python-rightly-typed-values-get-no-snapshot` and `python-a-changed-record-in-a-set-is-refused-its-snapshot`. The new `tests/clients/shapes.py` sends generated Python types to another process, and 3,000 seeds passed. It first found that two classes of one name shared a column, and that Go's `null` was not adapted within an array-like `Struct`.
 
 **Cost.** For 50,000 records in a set, the member waits 0.23 s where it waited 0.05, as for a list. The check takes 0.5 s where it took 1.2. These are single runs.
+
+**W155 is open.** A model tester found that the lax pass in `codec.py` still stands 0 in for infinity, in an `int` or a union, which a record's own check can refuse.

@@ -371,3 +371,36 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [A replica took 30 s to notice that its sidecar's machine had rebooted](2027-01-09-h151-a-rebooted-sidecar.md)
 - [An invalidation waits behind a read of a stalled group](2027-01-09-w149-invalidation-behind-a-stall.md)
 - [A copy from before a `force` passes for a second primary](2027-01-09-p109-an-old-copy-passes-for-a-second-primary.md)
+- [A founder was ready just before it reported a halt](2027-01-09-a-founder-was-ready-before-its-halt.md)
+- [H110: a server whose own log has filled its disk stays out](2027-01-09-h110-a-full-log-keeps-its-server-out.md)
+- [H120: a leaver did not admit its own slow learner](2027-01-09-h120-a-leavers-own-learner.md)
+- [H121: a donor that was a little behind was evicted as it captured](2027-01-09-h121-a-donor-a-little-behind.md)
+- [H130: compiling a script had no limit of time](2027-01-09-h130-compiling-had-no-limit.md)
+- [H131: pipelined subscriptions froze the owner](2027-01-09-h131-pipelined-subscriptions.md)
+- [H132: a bulk load beside `BCAST` clients froze their server](2027-01-09-h132-a-bulk-load-beside-bcast.md)
+- [H133: a transaction of a million commands evicted the owner](2027-01-09-h133-a-million-commands.md)
+- [H134: an eviction as the disks fill stops reads](2027-01-09-h134-an-eviction-as-the-disks-fill.md)
+- [H170, H171. Many tracked prefixes starved listeners, and evicted their server](2027-01-09-h170-many-tracked-prefixes.md)
+- [H21, H22, H23 and P23: members and learners were held to different measures of lag](2027-01-09-h21-one-measure-of-lag.md)
+- [H61: two stops beside two slow disks stopped a group of five](2027-01-09-h61-two-stops-beside-slow-disks.md)
+- [H62: after a crash, a server whose disk failed writes did not start](2027-01-09-h62-a-failed-write-ends-a-start.md)
+- [P110: a log's files stayed large after its state had shrunk](2027-01-09-p110-files-stayed-large.md)
+- [P111: a directory that was moved during a rollback loses its vote](2027-01-09-p111-moved-during-a-rollback.md)
+- [P24: a client in a crash loop changed the view 16 times a second](2027-01-09-p24-a-crashing-client.md)
+- [P25: an idle timer cut off a request that was in hand](2027-01-09-p25-idle-timer.md)
+- [P26: a reply was lost after a pause that the group tolerated](2027-01-09-p26-a-reply-after-a-pause.md)
+- [P27: a quick return failed after any other view change](2027-01-09-p27-quick-return-after-a-view.md)
+- [P28: the crash of a server at a new address was not noticed at once](2027-01-09-p28-a-crash-at-a-new-address.md)
+- [P34: under total order, commits stopped at 428 KiB and not 512](2027-01-09-p34-commits-under-total-order.md)
+- [P36: a move failed requests if round trips took 250 ms or more](2027-01-09-p36-a-move-over-slow-paths.md)
+- [P40: `SPUBLISH` outside every prefix got `CLUSTERDOWN`](2027-01-09-p40-spublish-outside-every-prefix.md)
+- [P41: owners took turns on equally slow disks](2027-01-09-p41-owners-take-turns.md)
+- [`pcall` with many results aborted a debug build](2027-01-09-pcall-aborted-a-debug-build.md)
+- [A server started with a cache's settings at the top of its file, and said nothing](2027-01-09-settings-at-the-top-of-the-file.md)
+- [Short scripts were refused on a starved machine, and queued behind runaways](2027-01-09-short-scripts-beside-starvation-and-runaways.md)
+- [Two known issues that deleting a rule cured](2027-01-09-two-deleted-rules.md)
+- [W103. `force --absent` says that nothing is lost, beside the stopped servers of a later epoch](2027-01-09-w103-absent-servers-of-a-later-epoch.md)
+- [W104, W105, P105, P106, and what is left of W39, W50 and P37](2027-01-09-w104-what-gaps-in-the-record-leave.md)
+- [W130: `CLIENT CACHING NO` outlasted the next command](2027-01-09-w130-client-caching-outlasted-its-command.md)
+- [W170. The advice of `force` gave a log that was set aside its vote back](2027-01-09-w170-advice-gives-a-set-aside-log-its-vote.md)
+- [W171. A second SIGTERM made `dev` kill its servers while they saved](2027-01-09-w171-a-second-sigterm-ends-the-saves-of-dev.md)

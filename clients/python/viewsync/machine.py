@@ -1,6 +1,5 @@
 """The replicated state: the application's, and the ledger. It does no I/O."""
 
-import dis
 import inspect
 import logging
 import secrets
@@ -211,8 +210,6 @@ class Machine(Generic[State, Command, Result]):
         except BaseException as error:
             if isinstance(error, PermissionError) and error.errno is None:  # which the system would have set
                 ledger.doubts[ledger.commands] = f"{DELIBERATE} {describe(error)}"
-            elif isinstance(error, OSError) and error.errno is None and is_from_raise(error):
-                ledger.doubts[ledger.commands] = describe(error)
             elif isinstance(error, MAY_BE_LOCAL):  # which can strike each member at another step
                 ledger.doubts[ledger.commands] = f"{describe(error)}{STATE_LEFT}{self._fingerprint()}"
             return Answer(error=stage + describe(error))
@@ -230,14 +227,6 @@ def encode(name: str, value: object) -> Raw:
         (path, _), number = numbers[0]
         raise ValueError(f"JSON cannot carry the {number} in {path}")
     return Raw(encoded)
-
-
-def is_from_raise(error: BaseException) -> bool:
-    """Whether a statement raised it, and for no other error. A socket's timeout comes from a call."""
-    last = error.__traceback__
-    while last and last.tb_next:
-        last = last.tb_next
-    return bool(last and not error.__context__ and last.tb_frame.f_code.co_code[last.tb_lasti] == dis.opmap["RAISE_VARARGS"])
 
 
 def describe(error: BaseException) -> str:

@@ -218,19 +218,7 @@ impl Fences {
     }
 
     /// Reads another server's answer in the light of this record.
-    pub(crate) fn interpret(
-        &self,
-        (server, format): (&Name, Format),
-        group: GroupKey,
-        answer: &mut Rivals,
-    ) {
-        // This group was started while that server was stopped, and it knows of no order against this one.
-        let was_silent = |it: &Entry| {
-            wire::digest([&*it.fence.group]) == group && it.fence.silent.contains(server)
-        };
-        let knows_no_better =
-            format >= Format::SECOND && answer.fences.is_none() && answer.since_gap.is_none();
-        answer.is_noted &= !(knows_no_better && self.entries.iter().any(was_silent));
+    pub(crate) fn interpret(&self, answer: &mut Rivals) {
         // This server answered those orders. If it has forgotten one, its disk is older than that, and it
         // must not resume and then vouch for the gone.
         let is_known = |mark: &u64| {

@@ -290,7 +290,6 @@ impl Router {
                 self.net.hear_of(&group, roster);
                 Reply::Declined
             }
-            Question::Referred(group) => self.net.note_referral(joined(&group)),
             Question::Relay(server, question) => return self.relay(asker, server, question),
         };
         self.net.reply(asker, reply);
@@ -371,8 +370,7 @@ impl Router {
             | Purpose::Search(_)
             | Purpose::Census
             | Purpose::Inquiry(_)
-            | Purpose::Notice
-            | Purpose::Referral(_) => {}
+            | Purpose::Notice => {}
         }
     }
 }

@@ -101,8 +101,6 @@ pub struct Connection {
     pub transaction: Transaction,
     pub orders: Orders,
     pub listening: Listening,
-    /// Since when every request for a group has got `CLUSTERDOWN`.
-    refused_since: Option<Time>,
 
     /// What the server's totals include for it.
     pub counted: Usage,
@@ -140,7 +138,6 @@ impl Connection {
             transaction,
             orders: Orders::new(now),
             listening,
-            refused_since: None,
             counted,
             is_woken,
             has_unread,

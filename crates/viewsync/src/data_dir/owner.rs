@@ -29,12 +29,9 @@ pub(super) fn claim(dir: &dyn Dir, server: &Name) -> io::Result<Name> {
     claim_in(dir, FILE, server)
 }
 
-/// Likewise, for its cluster. One that has notes and names no cluster may be from any, and stays unclaimed.
-pub(super) fn claim_for_cluster(dir: &dyn Dir, cluster: &Name, is_blank: bool) -> io::Result<Name> {
-    match is_blank {
-        true => claim_in(dir, CLUSTER_FILE, cluster),
-        false => Ok(read_name(dir, CLUSTER_FILE)?.unwrap_or_else(|| cluster.clone())),
-    }
+/// Likewise, for its cluster.
+pub(super) fn claim_for_cluster(dir: &dyn Dir, cluster: &Name) -> io::Result<Name> {
+    claim_in(dir, CLUSTER_FILE, cluster)
 }
 
 fn claim_in(dir: &dyn Dir, file: &str, name: &Name) -> io::Result<Name> {

@@ -162,7 +162,6 @@ impl Connection {
         mut reply: &[u8],
     ) {
         reply = self.listening.end_reads(id, request.slot, net.groups[id].answer_is_after, reply);
-        self.close_if_stranded(net, id, reply);
         self.queued_bytes -= request.memory_bytes();
         self.unanswered_bytes -= request.sent_bytes as usize;
         self.unanswered_writes -= usize::from(request.writes);

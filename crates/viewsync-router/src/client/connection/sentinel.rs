@@ -3,31 +3,14 @@
 use viewsync_proto::Name;
 use viewsync_resp::Value;
 
-use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
+use super::{Connection, Context, Halt, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
-use crate::timing::{LOOKUP_WAIT, STRANDED_AFTER};
+use crate::timing::LOOKUP_WAIT;
 
 /// Some libraries connect to every sentinel that they are told of.
 const MOST_SENTINELS: usize = 4;
 
 impl Connection {
-    /// Sentinel clients look for the owner again only when their connection ends. A library may then resend a whole
-    /// pipeline, so it is not ended soon after a success, or while input is waiting.
-    pub(super) fn close_if_stranded(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
-        let now = net.clock.running;
-        self.refused_since =
-            reply.starts_with(b"-CLUSTERDOWN").then(|| self.refused_since.unwrap_or(now));
-        if self.refused_since.is_some_and(|it| now - it >= STRANDED_AFTER)
-            && net.groups[id].referrals.are_received
-            && self.stage == Stage::Open
-            && self.held.is_none()
-            && self.input.is_empty()
-            && self.parser.is_between_commands()
-        {
-            self.stage = Stage::Finishing;
-        }
-    }
-
     pub(super) fn sentinel(
         &mut self,
         cx: &mut Context,
@@ -71,7 +54,6 @@ impl Connection {
     fn confirm_owners(&self, cx: &mut Context, groups: &[GroupId]) -> Outcome {
         let mut is_known = true;
         for &id in groups {
-            cx.net.refer_a_client(id);
             if cx.net.groups[id].is_outside() && !cx.net.is_fresh(cx.net.groups[id].confirmed_at) {
                 cx.net.seek_owner(id);
                 is_known = false;
