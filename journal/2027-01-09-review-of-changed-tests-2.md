@@ -64,3 +64,7 @@ Four things are missing from the documents:
 - **H45's script is as strict as its original.** It has the same 600 names, 50 s and limit of 3 s. Both ran on 0.2.0, and had a member out for 10 s. The new one had none with the cure, or in its control. It no longer starts a server on the large file, and neither form bounds the threads, of which there were over 600.
 - **`a_large_reply_is_written_over_many_turns` is justified by its cures.** A crowd still gets 32 KiB a turn, and the skipped turns are demanded exactly. It demands a shorter first turn, but not that it is 1 KiB, nor that readers skip turns.
 - **`tests/bugs/run` is stricter.** It ran on stand-in scripts. One that shows its bug fails, and so does one that twice cannot be played. Two leniencies remain. A script that times out or throws once is played again in silence, so a rare hang passes: retry only a missed window, and print it. And a listed script passes whatever it does, even if it cannot be played.
+
+## Mended since
+
+The first row is cured as W103, and the simulator's operator is as it was. The promise of 512 KiB is as it was. The known issues have the remainders and P35, and the promises have the new costs, but for a lone founder's lost disk. The rest stands.

@@ -1,25 +1,39 @@
 # What the cures since 0.2.0 still owe
 
-[The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Nine model testers made about 70 finds, most of them in fresh cures, so assume that an untested cure has some too.
+[The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure but one has found bugs in it, and four cures were undone for that, so assume that an untested cure has some too.
+
+**The records of orders have grown rule by rule**: gaps, lifted fences, fellows, and what 0.2.0 leaves out. W100, W104, W105, P37, P38 and P105 to P107 all come from there. Model them in `spec/restarts`, which has none of these rules, and look for a simpler one before adding another.
 
 **No independent tester has tried:**
 
-- the mends that followed each cure's tester: fences and `force --all`, the census of groups, removed groups, backups and `reload` beside 0.2.0, and a second SIGTERM;
-- the last mends of lone clocks, subscribers' turns, an owner's slow disk, and the members of Python's sets.
+- the cures of P24 to P26, P28, P34, P36, H120, H121, H170 and H171, and the two rules that were deleted with P24;
+- freeing a log's room after a shrink, and the limit on long keys in format 6;
+- an owner's slow disk, the epoch of a `HALT` in a mixed fleet, and `deploy/rollout`.
 
-**Tests that are weaker than they should be.** [The review](2027-01-09-review-of-changed-tests.md) lists them. Its items on the simulator were mended afterwards, with no second review, except that the seeds leave out the two faults behind W19's remainders, and a founder's own status sets off the healing of outsiders. These stand too:
+**Tests that are weaker than they should be.** [The first review](2027-01-09-review-of-changed-tests.md) and [the second](2027-01-09-review-of-changed-tests-2.md) list them. Of the second, these stand:
 
-- `tests/bugs/run` passes a script that cannot be played in four folders, whatever the reason. `known-a11-a-displaced-record-applies-a-command-twice` could not be played on a crowded machine.
-- Nobody has checked the new form of H45's script, or of `a_large_reply_is_written_over_many_turns`.
-- Several Rust tests were not run without their fix. For most, the bug's script was. Each bug's file has the details.
+- `epoch-justified` skips any member that awaits consent, and not only those that an order passed over.
+- The simulator's old disks come half as often as before, and none takes the last record of an order.
+- H36's script is listed under H134, so it cannot fail. H134 may be cured by bb908611, but that was not tried with `PAUSE=1`.
+- The test of a script beside runaway ones is easier than it was.
+- The short outside check leaves out the bouts that meet P109.
+
+Many Rust tests were not run without their fix. For most, the bug's script was. Each bug's file has the details. The known issues still have a section with no tests.
 
 **Runs.**
 
-- [The promise check](2027-01-09-promise-check.md) ran before most cures, covers 114 promises, and cannot judge durable groups yet.
-- Some thousands of fresh seeds ran, and not hundreds of thousands. The full models and the full outside check did not.
-- [Planted mistake 50 is missed](2027-01-09-costs-and-planted-mistakes.md), and the slower restart of 600 servers is not traced.
-- Nothing ran on two cores.
-- `tests/upgrade/samples` has no sample of format 7. Make it when the format is final.
-- The open ends in the entries of 2027-01-08 have no rows among the known issues.
+- [A tester's verdicts](2027-01-09-every-promise.md) cover 210 of 344 promises, at 228678b9. [The older promise check](2027-01-09-promise-check.md) still has a rule that is too lenient, and cannot judge durable groups.
+- About 50,000 fresh seeds ran, on several commits, and not hundreds of thousands. `--durable --cache` 95101197 fails `recovery` at dad2af4a, and is not traced.
+- The full models, the full outside check and all the planted mistakes have not run since these cures. Nothing ran on two cores.
+- `hot-churn`, `hot-silent`, `hiccups` and a starved fleet have not been compared with 0.2.0, so the cost of the new limit on lag is not measured.
+- `tests/upgrade/samples` has no sample of format 7. Make it when the format is final. Once unpacked it will count as a copy.
+- Of the cache's leads, a lost disk after a takeover and a late write during a large restart are untried. So are the limits of the peer port and the sidecar.
 
-**Leads.** At `"stable"` with syncs of 250 ms, requests stalled for up to 3 s, perhaps for the end mark. A sidecar's check for room asks for only 4 MiB. `auto_init` seems to ignore fences. Old and new servers may each defer to the other as founder. Release 0.2.0 takes no lock, so an upgrade that overlaps it is unguarded.
+**Leads.**
+
+- A write that was answered 50 ms after a SIGHUP that turns `durable` on was not served after a kill of all.
+- A copy that has no end mark, as just after a checkpoint, may still vote if `rsync --inplace --delete` puts it back.
+- A server of 0.2.0 that waits for a primary may have no log open, and so go unnoticed by the lock.
+- A founder of 0.2.0 also refuses `force` for three disks of five.
+- At `"stable"` with syncs of 250 ms, a request sometimes takes 2 s.
+- `an_owner_whose_application_is_far_behind_loses_its_keys` failed once on crowded cores.
