@@ -1,6 +1,6 @@
 # What the cures since 0.2.0 still owe
 
-[The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure but one has found bugs in it, and four cures were undone for that, so assume that an untested cure has some too.
+[The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and four cures were undone for that, so assume that an untested cure has some too.
 
 **The records of orders have grown rule by rule**: gaps, lifted fences, fellows, and what 0.2.0 leaves out. W100, W104, W105, P37, P38 and P105 to P107 all come from there. Model them in `spec/restarts`, which has none of these rules, and look for a simpler one before adding another.
 

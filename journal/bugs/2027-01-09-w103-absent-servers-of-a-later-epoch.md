@@ -13,3 +13,5 @@
 **Tests that changed.** A story and an operator's test demanded "nothing lost" with three answers of four, which is this bug. They demand the same with four of five, and `a_force_from_files_keeps_them_but_proves_nothing_unless_four_fifths_answer` keeps the old case and its sale. `an-absent-server-that-reaches-nobody-omits-a-group` now resumes its group.
 
 **Cost.** In a fleet of four or fewer, one silent server makes such a `force` halt a cache, although it keeps the data. A founder that runs 0.2.0 refuses that plan, as in P103.
+
+**What is left.** A model tester found those changed tests justified, and found a way round for groups that are not durable. The command counts servers that the members never ask, since their old file lacks them. A cure would also demand a quorum of each participant's own file.
