@@ -17,3 +17,4 @@
 A socket's timeout has no `errno` either, as a model tester showed with `python-replicas-that-time-out-at-different-steps-differ`. So the error must also come from a `raise` statement, outside any handler.
 
 **The short cut for errors that `apply` raises itself was deleted.** The standard library raises too, as at a future's timeout, and replicas then differed in silence: `tests/bugs/clients/python-replicas-whose-futures-time-out-differ`. Such errors now cost a pass over the state, as in H152.
+One assertion of `test_equal_states_have_one_fingerprint` demanded that short cut, and now demands that different states differ.

@@ -40,4 +40,4 @@ In each case the returning servers hear exactly what they hear in a run that mus
 | `the_gone_stay_out_although_they_are_four_fifths_of_their_fleet`: the rest are out of reach | A power cut, after which that fifth stays dead. Any other fraction only moves the line, and none helps if the whole fleet was replaced |
 | `cut-off-gone-servers-of-0.2.0-resume`: they reach nobody | No new code runs on their side, and 0.2.0 takes silence for consent |
 
-**A test that became flaky.** `a_server_stops_asking_after_a_group_with_no_majority_when_its_clients_do` failed in a full run, and in 1 of 16 more. It killed two servers of six before the new fleet had closed its gaps, so the rest went on asking. The idle tests now wait for that first, and demand the same. Nobody else has checked this change.
+**A test that became flaky.** `a_server_stops_asking_after_a_group_with_no_majority_when_its_clients_do` failed in a full run, and in 1 of 16 more. It killed two servers of six before the new fleet had closed its gaps, so the rest went on asking. The idle tests now wait for that first, and demand the same. The test then passed 96 runs. A model reviewer found its assertions as strict and its scope narrower: no test now shows that the asking backs off, and stops.
