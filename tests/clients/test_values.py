@@ -147,7 +147,6 @@ class Values(unittest.TestCase):
         first = after_a_failure({1: {frozenset([0, 8])}, 2: set()})
         self.assertEqual(first, after_a_failure({2: set(), 1: {frozenset([8, 0])}}))
         self.assertNotEqual(first, after_a_failure({1: {frozenset([0, 9])}, 2: set()}))
-        # The system would have given a number. Buyers can cause such errors in bursts, so they cost no pass over the state.
         self.assertNotEqual(after_a_failure({}, "too late"), after_a_failure({2: set()}, "too late"))
 
     def test_nan_and_infinity_come_back(self):
