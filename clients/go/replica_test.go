@@ -184,8 +184,10 @@ func TestAConfirmedCommandThatPanicsAtAReplayHaltsTheGroupAndStaysInItsLog(t *te
 		if isBroken.Store(!isCured); isCured {
 			restart(os.Kill)
 			// It goes on refusing until it has noticed that its sidecar ended.
-			for errors.Is(replica.Read(ctx, func([]string) {}), ErrHalted) && ctx.Err() == nil {
-				time.Sleep(time.Millisecond)
+			for hasNoticed := false; !hasNoticed && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				replica.lock.Lock()
+				hasNoticed = replica.loss == ""
+				replica.lock.Unlock()
 			}
 		} else {
 			expect(t, replica.Resume(ctx), nil)
