@@ -10,4 +10,4 @@
 
 **Cost.** For 50,000 records in a set, the member waits 0.23 s where it waited 0.05, as for a list. The check takes 0.5 s where it took 1.2. These are single runs.
 
-**W155 is open.** A model tester found that the lax pass in `codec.py` still stands 0 in for infinity, in an `int` or a union, which a record's own check can refuse.
+**[W155](2027-01-09-w155-a-check-refused-a-snapshot.md) was left.** A model tester found that the lax pass in `codec.py` still stands 0 in for infinity, in an `int` or a union, which a record's own check can refuse.

@@ -34,6 +34,20 @@ HASHABLE = "scalar", "frozenset", "tuple", "named", "frozen", "identity", "tagge
 OTHERS = "set", "list", "dict", "ordered", "typed", "optional"
 
 
+class Faults:
+    """A negative seed also puts None in any place, and gives records a check that they fail once they have been made."""
+
+    dice, is_making = None, False
+
+    @classmethod
+    def strike(cls, chance):
+        return cls.dice and cls.dice.random() < chance
+
+    @staticmethod
+    def check(record):
+        assert Faults.is_making
+
+
 def any_type(dice, depth, is_hashable=False):
     """An annotation, and a function that makes a value or picks an earlier one."""
     shape, made = dice.choice(HASHABLE + (() if is_hashable else OTHERS)) if depth else "scalar", []
@@ -41,7 +55,7 @@ def any_type(dice, depth, is_hashable=False):
 
     def make_or_pick():
         made.append(dice.choice(made) if made and dice.random() < 0.3 else make())
-        return made[-1]
+        return None if Faults.strike(0.02) else made[-1]
 
     return annotation, make_or_pick
 
@@ -52,6 +66,7 @@ def of_shape(dice, shape, depth, is_hashable):
         return annotation, lambda: dice.choice(values)
     (one, first), (other, second) = (any_type(dice, depth - 1, is_hashable) for _ in range(2))
     both = [("one", one), ("other_one", other)]
+    methods = {"__post_init__": Faults.check} if Faults.strike(0.1) else {}
 
     def some():
         return [first() for _ in range(dice.randrange(5))]
@@ -76,14 +91,14 @@ def of_shape(dice, shape, depth, is_hashable):
             return tuple[one, ...] | None, lambda: dice.choice([None, tuple(some())])
         case "tagged":
             settings = dict(frozen=True, tag=True, rename="camel", array_like=dice.random() < 0.5)
-            seat, parking = (msgspec.defstruct(name, both, **settings) for name in ("Seat", "Parking"))
+            seat, parking = (msgspec.defstruct(name, both, namespace=methods, **settings) for name in ("Seat", "Parking"))
             return seat | parking, lambda: dice.choice([seat, parking])(first(), second())
         case "typed":
             cls = TypedDict("Typed", dict(both))
         case "named":
             cls = NamedTuple("Named", both)
         case _:
-            cls = make_dataclass("Record", both, frozen=shape == "frozen", eq=shape == "frozen")
+            cls = make_dataclass("Record", both, namespace=methods, frozen=shape == "frozen", eq=shape == "frozen")
     return cls, lambda: cls(one=first(), other_one=second())
 
 
@@ -120,6 +135,7 @@ def machine(seed):
     def apply(state, command):
         return None
 
+    Faults.dice = random.Random(str(seed)) if seed < 0 else None
     annotation, make = any_type(random.Random(seed), 4)
     apply.__annotations__ = {"state": list[annotation], "command": int, "return": None}
     made = Machine([], apply)
@@ -137,9 +153,11 @@ if sys.argv[1] == "read":
         assert joiner._fingerprint() == fingerprint, seed
 else:
     lines = []
-    for seed in range(int(sys.argv[1])):
+    for seed in range(-int(sys.argv[1]), int(sys.argv[1])):
         donor, make = machine(seed)
+        Faults.is_making = True
         donor.state += [make() for _ in range(3)]
+        Faults.is_making = False
         try:
             lines.append(json.dumps([seed, donor.snapshot().decode(), described(donor.state), donor._fingerprint()]))
         except Exception as error:

@@ -9,7 +9,7 @@ from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from decimal import Decimal
 from enum import IntEnum, StrEnum
 from functools import cached_property
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -97,6 +97,22 @@ class Values(unittest.TestCase):
                 assert self.cents >= 0
 
         self.assertEqual(copy(Price, Price(5)), Price(5))
+
+    def test_a_records_own_check_refuses_nothing_that_apply_has_made(self):
+        def check(stock):
+            assert 0 < stock.left < 9, "sold out"
+
+        made = {"__annotations__": {"left": int}, "__post_init__": check}
+        for cls in dataclass(type("Stock", (), dict(made))), type(msgspec.Struct)("Stock", (msgspec.Struct,), dict(made)):
+            for left in 0, math.inf, 0.5, None:
+                with self.subTest((cls.__base__, left)):
+                    (stock := cls(1)).left = left
+                    self.assertEqual(copy(cls, stock), stock)
+        self.assertEqual(copy(Annotated[int, msgspec.Meta(gt=0)], 0), 0)
+
+    def test_none_stays_where_a_record_or_a_container_is_annotated(self):
+        value = None, None, None, None, [Seat(), None]
+        self.assertEqual(copy(tuple[Seat, Hold, list[str], dict[str, int], list[Seat]], value), value)
 
     def test_a_shared_object_stays_one_object(self):
         seat = Seat()

@@ -1,37 +1,23 @@
 """The application's types as JSON: which ones it can carry, and how to read what a Go replica wrote."""
 
 import dis
-import math
 import re
-from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from json import JSONEncoder
-from operator import attrgetter
 from typing import Any, get_origin
 
 from msgspec import Raw, ValidationError, json, to_builtins
 from msgspec import inspect as kinds
 
+from .assembly import NO_PATCH, Assembly
 from .patch import Patch
-from .schema import CLASSES, RECORDS, Schema
+from .schema import RECORDS, Schema, parts_of
 from .sets import Orders, sets_in
 
 NOT_KEYS = *RECORDS, kinds.CollectionType, kinds.TupleType, kinds.BoolType, kinds.NoneType, kinds.UnionType
 NANOSECONDS = re.compile(rb":\d\d\.\d{6}0{0,2}[1-9]")
 UNTYPED = json.Decoder(float_hook=Raw)
 SORTED = JSONEncoder(sort_keys=True)  # which tells infinity from null
-NEARLY_INFINITE = {math.inf: 10**308, -math.inf: -(10**308)}  # to pass the checks that infinity has passed
-STAND_INS = None, 0, "", False, "1970-01-01T00:00:00Z", "1970-01-01", "00:00:00", "P0D", "0" * 32
-
-Fitted = Callable[[Any, kinds.Type], Any]
-
-
-class Replaceable:
-    """A scalar of JSON that a patch will replace."""
-
-    def __init__(self, value: Any, number: str = "") -> None:
-        self.value, self.number = value, number
 
 
 class Codec:
@@ -41,37 +27,26 @@ class Codec:
             _check_part_of_state(part)
         self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
         self.decode_own = json.Decoder(annotation).decode
-        self._decode_laxly = json.Decoder(annotation, strict=False).decode
 
     def decode(self, data: bytes | Raw) -> Any:
         """Reads what a replica in either language wrote."""
-        return self._decode(data, None, lambda scalar, _: scalar)[0]
+        with suppress(ValidationError):
+            if not self._may_round(data):
+                return self.decode_own(data)
+        return self.decode_own(json.encode(_from_go(UNTYPED.decode(data), self._schema.whole)))
 
-    def decode_for_patch(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
-        """A scalar that is not of its annotated type gets a stand-in, if the patch will replace it, or may yet."""
-
-        def fitted(scalar: Any, kind: kinds.Type, is_exact: bool = False) -> Any:
-            if type(scalar) is Replaceable:
-                if is_exact and scalar.number:
-                    return scalar.number if self._fits(0.5, kind) and not self._fits("", kind) else 0
-                scalar = scalar.value
-            elif is_final:
-                return scalar
-            if self._fits(scalar, kind):
-                return scalar
-            choices = kind.values if isinstance(kind, kinds.LiteralType) else list(kind.cls) if isinstance(kind, kinds.EnumType) else STAND_INS
-            return next((it for it in choices if self._fits(it, kind)), scalar)
-
-        try:
-            value, adapted = self._decode(data, patch, fitted)
-        except Exception as error:
-            if isinstance(error, ValidationError) and not error.__cause__:
-                raise
-            # A record's own check has refused a stand-in. Only a lax decoder takes infinity itself, as text.
-            adapted = self._adapt(data, patch, partial(fitted, is_exact=True))
-            value = self._decode_laxly(adapted)
-        written = UNTYPED.decode(adapted) if self._schema.holders_of_sets else None
-        return value, Orders(sets_in(value, written, self._schema.whole, self._schema))
+    def decode_state(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
+        """Reads a state for its patch. Until that `is_final`, this process is the writer, and is finding out what JSON has lost."""
+        with suppress(Exception):
+            if is_final and not patch:
+                return self.decode(data), Orders(())
+            if not self._may_round(data):
+                value, written = self.decode_own(data), UNTYPED.decode(data) if self._schema.holders_of_sets else None
+                return value, Orders(sets_in(value, written, self._schema.whole, self._schema))
+        assembly, written = Assembly(self._schema, is_final=is_final), UNTYPED.decode(data)
+        if is_final:
+            written = _from_go(written, self._schema.whole)
+        return assembly.read(written, self._schema.whole, patch or NO_PATCH), assembly.orders
 
     def canonical(self, value: Any) -> tuple[str, str]:
         """Its types and its value, as text that is the same in every process, whatever the order of its sets and dicts."""
@@ -80,20 +55,8 @@ class Codec:
             members.sort(key=SORTED.encode)
         return self._schema.layout, SORTED.encode(written)
 
-    def _fits(self, scalar: Any, kind: kinds.Type) -> bool:
-        with suppress(ValidationError):
-            return type(scalar) is CLASSES.get(type(kind)) or bool(self._schema.read_each([scalar], kind))
-        return False
-
-    def _decode(self, data: bytes | Raw, patch: Patch | None, fitted: Fitted) -> tuple[Any, bytes | Raw]:
-        with suppress(ValidationError):
-            if not (self._has_times and NANOSECONDS.search(memoryview(data))):
-                return self.decode_own(data), data
-        adapted = self._adapt(data, patch, fitted)
-        return self.decode_own(adapted), adapted
-
-    def _adapt(self, data: bytes | Raw, patch: Patch | None, fitted: Fitted) -> bytes:
-        return json.encode(_adapted(_marked(UNTYPED.decode(data), patch), self._schema.whole, fitted), enc_hook=attrgetter("value"))
+    def _may_round(self, data: bytes | Raw) -> bool:
+        return self._has_times and bool(NANOSECONDS.search(memoryview(data)))
 
 
 def _check_part_of_state(kind: kinds.Type) -> None:
@@ -113,32 +76,18 @@ def _check_part_of_state(kind: kinds.Type) -> None:
                     )
 
 
-def _marked(written: Any, patch: Patch | None) -> Any:
-    if not patch:
-        return written
-    if isinstance(written, dict):  # A patch names a float key 0 as 0.0.
-        return {key: _marked(it, patch.parts.get(key if key in patch.parts or f"{key}.0" in written else f"{key}.0")) for key, it in written.items()}
-    if isinstance(written, list):
-        return [_marked(it, patch.parts.get(str(index))) for index, it in enumerate(written)]
-    if patch.number:
-        return Replaceable(NEARLY_INFINITE.get(float(patch.number), 0), repr(float(patch.number)))
-    return Replaceable(written) if patch.python else written
-
-
-def _adapted(value: Any, kind: kinds.Type, fitted: Fitted) -> Any:
-    value = _from_go(value, kind, fitted)
-    return value if isinstance(value, (list, dict)) else fitted(value, kind)
-
-
-def _from_go(value: Any, kind: kinds.Type, fitted: Fitted) -> Any:
+def _from_go(value: Any, kind: kinds.Type) -> Any:
     """Go writes null for an unset slice or map, and its times are finer than Python's."""
-    within = partial(_adapted, fitted=fitted)
+    if found := parts_of(value, kind):
+        if isinstance(value, dict):
+            return dict(zip(value, map(_from_go, value.values(), found[1]), strict=True))
+        return list(map(_from_go, value, found[1]))
     match value, kind:
         case _, kinds.Metadata():
-            return _from_go(value, kind.type, fitted)
+            return _from_go(value, kind.type)
         case _, kinds.UnionType() if value is not None or not kind.includes_none:
             for choice in kind.types:
-                value = _from_go(value, choice, fitted)
+                value = _from_go(value, choice)
         case None, kinds.CollectionType():
             return []
         case None, kinds.DictType():
@@ -147,20 +96,4 @@ def _from_go(value: Any, kind: kinds.Type, fitted: Fitted) -> Any:
             return ""
         case str(), kinds.DateTimeType() if NANOSECONDS.search(value.encode()):
             raise ValidationError(f"Python cannot hold the time {value}: truncate it to microseconds")
-        case list(), kinds.CollectionType():
-            return [within(item, kind.item_type) for item in value]
-        case list(), kinds.TupleType() if len(value) == len(kind.item_types):
-            return list(map(within, value, kind.item_types))
-        case list(), kinds.NamedTupleType() if len(value) <= len(kind.fields):
-            return list(map(within, value, (field.type for field in kind.fields)))
-        case list(), kinds.StructType(array_like=True) if kind.tag is None or value[:1] == [kind.tag]:
-            types = [kinds.AnyType()] * (kind.tag is not None) + [field.type for field in kind.fields]
-            return list(map(within, value, types)) + value[len(types) :]
-        case dict(), kinds.DictType():
-            return {key: within(item, kind.value_type) for key, item in value.items()}
-        case dict(), kinds.StructType() if kind.tag_field and value.get(kind.tag_field, kind.tag) != kind.tag:
-            pass
-        case dict(), kinds.DataclassType() | kinds.StructType() | kinds.TypedDictType():
-            fields = {field.encode_name: field.type for field in kind.fields}
-            return {key: within(item, fields.get(key, kinds.AnyType())) for key, item in value.items()}
     return value

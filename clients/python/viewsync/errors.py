@@ -23,3 +23,11 @@ class Halted(Error):
 
 class NotSaved(Error):
     """The replica has closed without giving its state to the sidecar."""
+
+
+class SharedSliceError(Exception):
+    """Go's `append` changes one holder of a slice and Python's changes all, so the outcome here could be wrong."""
+
+
+# These can come from the process or its machine, however deterministic `apply` is.
+MAY_BE_LOCAL = MemoryError, OSError, RecursionError, ImportError, SystemError, SystemExit, KeyboardInterrupt, SharedSliceError

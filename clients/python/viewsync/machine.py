@@ -10,10 +10,11 @@ from typing import Generic, TypeVar, cast, get_type_hints
 from msgspec import DecodeError, Raw, Struct, json, structs
 
 from .codec import Codec
+from .errors import MAY_BE_LOCAL
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
 from .ledger import DELIBERATE, STATE_LEFT, UNREADABLE, Answer, Ledger, Message, short_hash
 from .outline import Outline
-from .patch import Patch, SharedSliceError, patched
+from .patch import Patch, patched
 
 State = TypeVar("State")
 Command = TypeVar("Command")
@@ -21,9 +22,6 @@ Result = TypeVar("Result")
 
 # A snapshot has the first format, which a client of 0.2.0 reads, unless its JSON alone would mislead that client.
 FORMAT, SECOND_FORMAT = 1, 2
-
-# These can come from the process or its machine, however deterministic `apply` is.
-MAY_BE_LOCAL = MemoryError, OSError, RecursionError, ImportError, SystemError, SystemExit, KeyboardInterrupt, SharedSliceError
 
 log = logging.getLogger("viewsync")
 
@@ -122,8 +120,8 @@ class Machine(Generic[State, Command, Result]):
         ledger = Raw(json.encode(structs.replace(self.ledger, format=written)))
 
         def checked() -> bytes:
-            if patch := live.patch_for(*self._states.decode_for_patch(state, live.patch_of_numbers(), is_final=False)):
-                copy, orders = self._states.decode_for_patch(state, patch)  # afresh, as its reader will
+            if patch := live.patch_for(*self._states.decode_state(state, live.patch_of_numbers(), is_final=False)):
+                copy, orders = self._states.decode_state(state, patch)  # afresh, as its reader will
                 live.check_copy(patched(copy, patch, orders, {}), orders)
             return json.encode(Snapshot(ledger, state, patch))
 
@@ -155,9 +153,7 @@ class Machine(Generic[State, Command, Result]):
         self.repair_seen, self.source = self.repair_seen or ledger.repair, Source(data)
 
     def _read_state(self, data: Raw, patch: Patch | None) -> State:
-        if not patch:
-            return cast(State, self._states.decode(data))
-        copy, orders = self._states.decode_for_patch(data, patch)
+        copy, orders = self._states.decode_state(data, patch)
         return cast(State, patched(copy, patch, orders, {}))
 
     def enter(self, epoch: str, origin: str, *, has_lost_a_member: bool = False) -> None:

@@ -13,6 +13,7 @@ from zoneinfo import ZoneInfo
 
 from msgspec import Raw, Struct, json
 
+from .errors import SharedSliceError
 from .sets import Orders
 
 SCALARS = str, int, float, bytes, type(None), Enum, Decimal, UUID, date, time, timedelta, Raw
@@ -36,10 +37,6 @@ class Patch(Struct, omit_defaults=True):
     container: str = ""  # the same for a container
     order: list[int] = []  # an `OrderedDict`'s keys by their positions in JSON, which overlooks `move_to_end`
     text: bytes = b""  # a Go string that is not UTF-8
-
-
-class SharedSliceError(Exception):
-    """Go's `append` changes one holder of a slice and Python's changes all, so the outcome here could be wrong."""
 
 
 class SharedSlice(list[Any]):
