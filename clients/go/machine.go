@@ -322,7 +322,7 @@ func encodeText(root any) ([]byte, error) {
 			return nil, fmt.Errorf("viewsync: the string %.40q is not UTF-8: use a []byte", text)
 		}
 	}
-	return data, err
+	return data, cmp.Or(err, checkPortable(data))
 }
 
 func decode[T any](data []byte, lost *patch) (value T, err error) {

@@ -13,7 +13,7 @@ from typing import Annotated, Any, NamedTuple
 from zoneinfo import ZoneInfo
 
 import msgspec
-from viewsync.machine import MOST_SESSIONS, Machine
+from viewsync.machine import MOST_SESSIONS, Machine, encode
 
 
 @dataclass
@@ -243,6 +243,18 @@ class Values(unittest.TestCase):
         self.assertEqual(deliver(joiner, written).error, "")
         joiner.restore(b'{"ledger": {"format": 1, "sessions": {}}, "state": [%s]}' % written)
         self.assertEqual(joiner.state, [([], {"a": set()}, b"", None, 0.1, 2**64 - 1)])
+
+    def test_a_command_that_only_go_can_parse_is_not_passed_over(self):
+        for command in rb'{"note":"\ud83c","readable":true}', b"[" * 100_000 + b"]" * 100_000:
+            member = machine(list[int], [], msgspec.Raw)
+            member.deliver(b'{"client":"a","number":1,"oldest":1,"command":%s,"readable":true,"repair":"2-a"}' % command)
+            self.assertIn("cannot read a command", member.ledger.differs)
+            self.assertEqual(list(member.ledger.doubts), [1])
+
+    def test_a_command_that_a_members_stack_might_not_hold_is_refused(self):
+        encode("command", msgspec.Raw(b"[" * 500 + rb'"[\"["' + b"]" * 500))
+        encode("command", [[]] * 1000)
+        self.assertRaisesRegex(ValueError, "500 deep", encode, "command", msgspec.Raw(b"[" * 501 + b"]" * 501))
 
     def test_a_time_is_never_rounded(self):
         self.assertIn("microseconds", deliver(machine(list[int], [], datetime), b'"2027-01-01T00:00:00.1234567Z"').error)

@@ -5,9 +5,10 @@ that it lacks, so none of those may decide whether a command is applied.
 """
 
 import re
+from contextlib import suppress
 from hashlib import sha256
 
-from msgspec import Raw, Struct
+from msgspec import DecodeError, Raw, Struct, json
 
 MOST_SESSIONS = 1024
 MOST_FAILURES = 1024
@@ -16,6 +17,8 @@ DELIBERATE = "apply itself raised"
 STATE_LEFT = ", which left the state "  # and then digests of its types and of its value
 ADDRESS = re.compile("0x[0-9a-f]{6,}")
 NOTHING = Raw()
+UNPARSED = DecodeError, UnicodeError, RecursionError
+AROUND_COMMAND = re.compile(rb'(\{"client":.{0,200}?),"command":(.+?)((?:,"\w{1,20}":(?:true|"[^"]{0,200}")){0,5}\})', re.DOTALL)
 
 
 class Message(Struct, omit_defaults=True):
@@ -33,6 +36,18 @@ class Message(Struct, omit_defaults=True):
     failed: dict[int, str] = {}  # a note for the log: these commands failed at every member, with errors of these digests
     halts: bool = False  # they may have been answered by a member that has gone
     yields: str = ""  # this member is going to replace its copy, so its going hides nothing
+
+
+def read_message(payload: bytes) -> Message | None:
+    """None if it is not a replica's. msgspec cannot even skip some JSON that Go reads, so such a command is cut out."""
+    with suppress(*UNPARSED):
+        return json.decode(payload, type=Message)
+    with suppress(*UNPARSED):
+        if parts := AROUND_COMMAND.fullmatch(payload):
+            message = json.decode(parts[1] + parts[3], type=Message)
+            message.command = Raw(parts[2])
+            return message
+    return None
 
 
 class Answer(Struct, omit_defaults=True):

@@ -2,9 +2,11 @@
 
 import inspect
 import logging
+import re
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import accumulate
 from typing import Generic, TypeVar, cast, get_type_hints
 
 from msgspec import DecodeError, Raw, Struct, json, structs
@@ -12,7 +14,7 @@ from msgspec import DecodeError, Raw, Struct, json, structs
 from .codec import Codec
 from .errors import MAY_BE_LOCAL
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
-from .ledger import DELIBERATE, STATE_LEFT, UNREADABLE, Answer, Ledger, Message, short_hash
+from .ledger import DELIBERATE, STATE_LEFT, UNREADABLE, Answer, Ledger, Message, read_message, short_hash
 from .outline import Outline
 from .patch import Patch, patched
 
@@ -22,6 +24,10 @@ Result = TypeVar("Result")
 
 # A snapshot has the first format, which a client of 0.2.0 reads, unless its JSON alone would mislead that client.
 FORMAT, SECOND_FORMAT = 1, 2
+
+# Well within what every member's stack can decode.
+DEEPEST = 500
+NOT_BRACKETS = re.compile(rb'"(?:[^"\\]|\\.)*+"|[^"[\]{}]++')
 
 log = logging.getLogger("viewsync")
 
@@ -166,9 +172,7 @@ class Machine(Generic[State, Command, Result]):
             self.repair_seen = ""
 
     def deliver(self, payload: bytes) -> tuple[Message, Answer] | None:
-        try:
-            message = json.decode(payload, type=Message)
-        except (DecodeError, UnicodeError, RecursionError):
+        if not (message := read_message(payload)):
             log.warning("ignored a message that is not a replica's")
             return None
         if self.is_in_view and (message.command or not self.ledger.doubts):
@@ -222,6 +226,9 @@ def encode(name: str, value: object) -> Raw:
     if value is not None and b"null" in encoded and (numbers := Outline(name, value).numbers):
         (path, _), number = numbers[0]
         raise ValueError(f"JSON cannot carry the {number} in {path}")
+    if encoded.count(b"[") + encoded.count(b"{") > DEEPEST:
+        if DEEPEST + 1 in accumulate(1 if it in b"[{" else -1 for it in NOT_BRACKETS.sub(b"", encoded)):
+            raise ValueError(f"the {name} is nested more than {DEEPEST} deep")
     return Raw(encoded)
 
 
