@@ -4,6 +4,7 @@ local order, seats = KEYS[1], { unpack(KEYS, 2) }
 local answer = redis.call('HGET', order, 'state')
 if answer then return answer end
 
+redis.call('HDEL', order, 'spare', 'wants')
 for _, seat in ipairs(seats) do
   if redis.call('GET', seat) ~= 'held:' .. ARGV[1] then
     redis.call('HSET', order, 'state', 'lapsed')

@@ -16,6 +16,9 @@ redis.call('HSET', order, 'attempts', attempt + 1)
 redis.call('EXPIRE', order, 24 * 60 * 60)
 if own + free < #KEYS then return 'taken' end
 
+-- Room for what `buy` will write, so that it works in a full cache.
+redis.call('HSET', order, 'spare', 'bought', 'wants', cjson.encode(KEYS))
+
 -- With one deadline, the seats lapse together.
 local now = redis.call('TIME')
 local deadline = now[1] * 1000 + math.floor(now[2] / 1000) + ARGV[2]
