@@ -31,8 +31,13 @@ type reply struct {
 	isSilent bool
 }
 
+// It is empty until the first doubt has been described.
 func (l *ledger) question() question {
-	return question{slices.Sorted(maps.Keys(l.Doubts))[:min(len(l.Doubts), mostFailures)]}
+	positions := slices.Sorted(maps.Keys(l.Doubts))[:min(len(l.Doubts), mostFailures)]
+	if end := slices.IndexFunc(positions, l.isUndescribed); end >= 0 {
+		positions = positions[:end]
+	}
+	return question{positions}
 }
 
 // The reply is nil if the request is not a replica's.

@@ -40,6 +40,8 @@ type message struct {
 	Repair string `json:"repair,omitempty"`
 	// It asks whether this halt has been repaired.
 	Review bool `json:"review,omitempty"`
+	// Members that have yet to describe the state after this command's failure do so now.
+	Compare uint64 `json:"compare,omitempty"`
 	// A note for the log: these commands failed at every member, with errors of these digests.
 	Failed map[uint64]string `json:"failed,omitempty"`
 	// They may have been answered by a member that has gone.
@@ -77,6 +79,10 @@ type ledger struct {
 	Repair string `json:"repair"`
 	// Why commands failed here that may not have failed elsewhere, by position. It is nil only as 0.2.0 wrote it.
 	Doubts map[uint64]string `json:"doubts"`
+	// The doubts that await one digest of the state, which costs a pass over it.
+	Undescribed []uint64 `json:"undescribed,omitempty"`
+	// A digest of the results since the first of those.
+	Results string `json:"results,omitempty"`
 	// Digests of the latest doubts that the group turned out to share.
 	Failures map[uint64]string `json:"failures"`
 	// The doubts that a note has named.
@@ -200,8 +206,20 @@ func (l *ledger) noteOf(positions []uint64, halts bool) message {
 	return note
 }
 
+func (l *ledger) isUndescribed(position uint64) bool { return slices.Contains(l.Undescribed, position) }
+
+func (l *ledger) describe(fingerprint string) {
+	for _, position := range l.Undescribed {
+		l.Doubts[position] += stateLeft + fingerprint + l.Results
+	}
+	l.Undescribed, l.Results = nil, ""
+}
+
 func (l *ledger) takeNote(note message) {
 	for position, failure := range note.Failed {
+		if l.isUndescribed(position) {
+			continue
+		}
 		if l.Doubts[position] != "" && isNotedBy(l.failure(position), failure) && !slices.Contains(l.Noted, position) {
 			l.Noted = append(l.Noted, position)
 		} else if l.failure(position) == "" && l.forgotten() < position && position <= l.Commands {

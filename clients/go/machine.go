@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
-	"runtime"
 	"strings"
 )
 
@@ -181,7 +180,7 @@ func (m *machine[State, Command, Result]) replay(from *source) error {
 	if err == nil {
 		for _, it := range from.Steps {
 			if it.Epoch != "" {
-				m.Ledger.enter(it.Epoch, it.Origin)
+				m.enterEpoch(it.Epoch, it.Origin)
 			} else {
 				m.deliver(it.Message)
 			}
@@ -198,9 +197,17 @@ func (m *machine[State, Command, Result]) enter(epoch, origin string, hasLostAMe
 	if m.source != nil && epoch != m.Ledger.Epoch {
 		m.source.Steps = append(m.source.Steps, step{Epoch: epoch, Origin: origin})
 	}
-	if m.Ledger.enter(epoch, origin); !m.Ledger.Halted {
+	if m.enterEpoch(epoch, origin); !m.Ledger.Halted {
 		m.repairSeen = ""
 	}
+}
+
+func (m *machine[State, Command, Result]) enterEpoch(epoch, origin string) {
+	// A founder may be unable to send until it has given a snapshot.
+	if epoch != m.Ledger.Epoch && len(m.Ledger.Undescribed) > 0 {
+		m.Ledger.describe(fingerprint(&m.State))
+	}
+	m.Ledger.enter(epoch, origin)
 }
 
 // The answer is nil if nobody can be waiting for one.
@@ -213,8 +220,11 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 	if m.isInView && (sent.Command != nil || len(m.Ledger.Doubts) == 0) {
 		m.source = nil
 	}
-	if m.source != nil && (sent.Command != nil || sent.Resume != "" || sent.Review || sent.Failed != nil) {
+	if m.source != nil && (sent.Command != nil || sent.Resume != "" || sent.Review || sent.Compare != 0 || sent.Failed != nil) {
 		m.source.Steps = append(m.source.Steps, step{Message: payload})
+	}
+	if m.Ledger.isUndescribed(sent.Compare) {
+		m.Ledger.describe(fingerprint(&m.State))
 	}
 	m.Ledger.takeNote(sent)
 	isAdmitted := m.Ledger.admits(sent)
@@ -253,11 +263,11 @@ func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 	})
 	if failure != nil {
 		l.Doubts[l.Commands] = strings.ToValidUTF8(failure.Error(), "?")
-		// An index out of range follows from the data alone. Another panic can strike each member at another step.
-		if _, followsFromData := errors.AsType[runtime.Error](failure); !followsFromData {
-			l.Doubts[l.Commands] += stateLeft + fingerprint(&m.State)
-		}
+		l.Undescribed = append(l.Undescribed, l.Commands) // A panic can strike each member at another step.
 		return rejection(failure.Error())
+	}
+	if len(l.Undescribed) > 0 && told.Error == "" {
+		l.Results = shortHash(fmt.Appendf(nil, "%s %d %s", l.Results, l.Commands, told.Result))
 	}
 	return told
 }
@@ -294,11 +304,7 @@ func rejection(why string) *answer { return &answer{Error: cmp.Or(why, "an error
 // guarded turns a panic in the application's code into an error.
 func guarded(run func() error) (err error) {
 	defer func() {
-		switch reason := recover().(type) {
-		case nil:
-		case runtime.Error:
-			err = fmt.Errorf("panic: %w", reason)
-		default:
+		if reason := recover(); reason != nil {
 			err = fmt.Errorf("panic: %v", reason)
 		}
 	}()

@@ -253,12 +253,20 @@ func (r *Replica[State, Command, Result]) settleDoubts(ctx context.Context, m *m
 	for members := 0; ctx.Err() == nil; {
 		r.lock.Lock()
 		l, view, asked := r.machine.Ledger, r.view, r.machine.Ledger.question()
-		m.isSettling, members = len(asked.FailedAt) > 0, max(members, r.viewSize)
+		first, hasDoubts := l.trusted()+1, len(l.Doubts) > 0
+		m.isSettling, members = hasDoubts, max(members, r.viewSize)
 		r.lock.Unlock()
-		if len(asked.FailedAt) == 0 {
+		if !hasDoubts {
 			return
 		}
-		if !r.ask(ctx, m, l, asked, view, members) {
+		var wentOn bool
+		if len(asked.FailedAt) == 0 {
+			note, _ := encode(message{Client: "note", Compare: first})
+			wentOn = m.asking.Do(ctx, "SEND", r.group, note, "VIEW", view).Err() == nil
+		} else {
+			wentOn = r.ask(ctx, m, l, asked, view, members)
+		}
+		if !wentOn {
 			time.Sleep(retryAfter)
 		}
 	}

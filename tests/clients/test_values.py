@@ -15,6 +15,8 @@ from zoneinfo import ZoneInfo
 import msgspec
 from viewsync.machine import MOST_SESSIONS, Machine, encode
 
+COMPARE = b'{"client": "note", "number": 0, "oldest": 0, "compare": 1}'
+
 
 @dataclass
 class Seat:
@@ -158,12 +160,29 @@ class Values(unittest.TestCase):
                 raise OSError(*error or (28, "No space left on device"))
 
             deliver(failing := Machine({}, apply), b"1")
+            failing.deliver(COMPARE)
             return failing.ledger.failure(1)
 
         first = after_a_failure({1: {frozenset([0, 8])}, 2: set()})
         self.assertEqual(first, after_a_failure({2: set(), 1: {frozenset([8, 0])}}))
         self.assertNotEqual(first, after_a_failure({1: {frozenset([0, 9])}, 2: set()}))
         self.assertNotEqual(after_a_failure({}, "too late"), after_a_failure({2: set()}, "too late"))
+
+    def test_copies_that_answered_differently_are_not_alike_although_their_states_have_met(self):
+        def after_a_failure(left):
+            def apply(seats: list[str], command: int) -> list[str]:
+                if command == 1:
+                    seats += left
+                    raise MemoryError
+                return [seats.pop() for _ in list(seats)]
+
+            deliver(failing := Machine([], apply), b"1")
+            deliver(failing, b"2", b"b")
+            failing.deliver(COMPARE)
+            return failing.ledger.failure(1)
+
+        self.assertEqual(after_a_failure(["A1"]), after_a_failure(["A1"]))
+        self.assertNotEqual(after_a_failure(["A1"]), after_a_failure([]))
 
     def test_nan_and_infinity_come_back(self):
         seats = {"A1": Seat(price=math.inf), "A2": Seat(price=math.nan), "A3": Seat(price=1.5)}

@@ -5,6 +5,7 @@ or if all are, one that most share. A member that does not answer, or has forgot
 When all have failed, a note in the log says so, since after a crash nobody else could tell that from a lost command.
 """
 
+from itertools import takewhile
 from statistics import mode
 from typing import Any, NamedTuple
 
@@ -33,7 +34,8 @@ class Verdict(NamedTuple):
 
 
 def question(ledger: Ledger) -> Question:
-    return Question(sorted(ledger.doubts)[:MOST_FAILURES])
+    """It is empty until the first doubt has been described."""
+    return Question(list(takewhile(lambda at: at not in ledger.undescribed, sorted(ledger.doubts)[:MOST_FAILURES])))
 
 
 def reply(ledger: Ledger, request: bytes) -> bytes | None:

@@ -33,6 +33,7 @@ class Message(Struct, omit_defaults=True):
     readable: bool = False  # its sender could read the command
     repair: str = ""  # the history in which the repair began, as far as its sender knows
     review: bool = False  # asks whether this halt has been repaired
+    compare: int = 0  # members that have yet to describe the state after this command's failure do so now
     failed: dict[int, str] = {}  # a note for the log: these commands failed at every member, with errors of these digests
     halts: bool = False  # they may have been answered by a member that has gone
     yields: str = ""  # this member is going to replace its copy, so its going hides nothing
@@ -73,6 +74,8 @@ class Ledger(Struct):
     history: str = ""  # the epoch since which nothing has been lost
     repair: str = ""  # the history in which the repair of this halt began
     doubts: dict[int, str] = {}  # why commands failed here that may not have failed elsewhere, by position
+    undescribed: set[int] = set()  # the doubts that await one digest of the state, which costs a pass over it
+    results: str = ""  # a digest of the results since the first of those
     failures: dict[int, str] = {}  # digests of the latest doubts that the group turned out to share
     noted: set[int] = set()  # the doubts that a note has named
     inherited: int = 0  # how many commands this copy had when it last came into a view, or lost a member
@@ -139,8 +142,13 @@ class Ledger(Struct):
         return position <= self.inherited and position not in self.noted and not self.doubts[position].startswith(DELIBERATE)
 
     def failure(self, position: int) -> str | None:
-        """The same at two copies only if the command left both in the same state."""
+        """The same at two copies only if they were alike after the command, once that has been described."""
         return _digest(self.doubts[position]) if position in self.doubts else self.failures.get(position)
+
+    def describe(self, fingerprint: str) -> None:
+        for position in self.undescribed:
+            self.doubts[position] += f"{STATE_LEFT}{fingerprint}{self.results}"
+        self.undescribed, self.results = set(), ""
 
     def note_of(self, positions: list[int], *, halts: bool) -> Message:
         return Message("note", 0, 0, failed={at: _digest(self.doubts[at]) for at in positions}, halts=halts)
@@ -148,6 +156,8 @@ class Ledger(Struct):
     def take_note(self, message: Message) -> None:
         forgotten = min(self.failures) if len(self.failures) == MOST_FAILURES else 0
         for position, error in message.failed.items():
+            if position in self.undescribed:
+                continue
             if position in self.doubts and _is_noted_by(_digest(self.doubts[position]), error):
                 self.noted.add(position)
             elif forgotten < position <= self.commands and not self.failure(position):

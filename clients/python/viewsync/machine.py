@@ -14,7 +14,7 @@ from msgspec import DecodeError, Raw, Struct, json, structs
 from .codec import Codec
 from .errors import MAY_BE_LOCAL
 from .ledger import MOST_SESSIONS as MOST_SESSIONS
-from .ledger import DELIBERATE, STATE_LEFT, UNREADABLE, Answer, Ledger, Message, read_message, short_hash
+from .ledger import DELIBERATE, UNREADABLE, Answer, Ledger, Message, read_message, short_hash
 from .outline import Outline
 from .patch import Patch, patched
 
@@ -148,7 +148,7 @@ class Machine(Generic[State, Command, Result]):
                 self.restore(snapshot.source.snapshot)
             for step in snapshot.source.steps:
                 if step.epoch:
-                    self.ledger.enter(step.epoch, step.origin)
+                    self._enter_epoch(step.epoch, step.origin)
                 else:
                     self.deliver(step.message)
             self.source = snapshot.source
@@ -167,9 +167,14 @@ class Machine(Generic[State, Command, Result]):
             self.is_in_view, self.ledger.inherited = True, self.ledger.commands
         if self.source and epoch != self.ledger.epoch:
             self.source.steps.append(Step(epoch=epoch, origin=origin))
-        self.ledger.enter(epoch, origin)
+        self._enter_epoch(epoch, origin)
         if not self.ledger.halted:
             self.repair_seen = ""
+
+    def _enter_epoch(self, epoch: str, origin: str) -> None:
+        if epoch != self.ledger.epoch and self.ledger.undescribed:  # A founder may be unable to send until it has given a snapshot.
+            self.ledger.describe(self._fingerprint())
+        self.ledger.enter(epoch, origin)
 
     def deliver(self, payload: bytes) -> tuple[Message, Answer] | None:
         if not (message := read_message(payload)):
@@ -177,8 +182,10 @@ class Machine(Generic[State, Command, Result]):
             return None
         if self.is_in_view and (message.command or not self.ledger.doubts):
             self.source = None
-        if self.source and (message.command or message.resume or message.review or message.failed):
+        if self.source and (message.command or message.resume or message.review or message.compare or message.failed):
             self.source.steps.append(Step(payload))
+        if message.compare in self.ledger.undescribed:
+            self.ledger.describe(self._fingerprint())
         if message.failed:
             self.ledger.take_note(message)
         is_admitted = self.ledger.admits(message)
@@ -206,12 +213,16 @@ class Machine(Generic[State, Command, Result]):
         try:
             result = self._apply(self.state, command)
             stage = "the command was applied, but JSON cannot carry its result: "
-            return Answer(encode("result", result))
+            answer = Answer(encode("result", result))
+            if ledger.undescribed:
+                ledger.results = short_hash(f"{ledger.results} {ledger.commands} {self.results.canonical(result)[1]}")
+            return answer
         except BaseException as error:
             if isinstance(error, PermissionError) and error.errno is None:  # which the system would have set
                 ledger.doubts[ledger.commands] = f"{DELIBERATE} {describe(error)}"
             elif isinstance(error, MAY_BE_LOCAL):  # which can strike each member at another step
-                ledger.doubts[ledger.commands] = f"{describe(error)}{STATE_LEFT}{self._fingerprint()}"
+                ledger.doubts[ledger.commands] = describe(error)
+                ledger.undescribed.add(ledger.commands)
             return Answer(error=stage + describe(error))
 
     def _fingerprint(self) -> str:

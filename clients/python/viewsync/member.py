@@ -201,10 +201,13 @@ class Member:
                     self._settler, self.loss, self.accepts_loss = None, "", False
                     self.changed.notify_all()
                     return
-                asked, members = doubts.question(ledger), max(members, self.size)
+                first, asked, members = min(ledger.doubts), doubts.question(ledger), max(members, self.size)
             with suppress(redis.RedisError, DecodeError):
+                if not asked.failed_at:
+                    self._asking.call("SEND", self._group, json.encode(Message("note", 0, 0, compare=first)), "VIEW", view)
+                    continue
                 self._ask(ledger, asked, view, members)
-            if asked.failed_at[0] in ledger.doubts:
+            if first in ledger.doubts:
                 time.sleep(RETRY_AFTER_S)
 
     def _ask(self, ledger: Ledger, asked: doubts.Question, view: bytes, members: int) -> None:
