@@ -207,6 +207,7 @@ func TestACopyThatLacksACommandKnowsItAndGivesNoSnapshot(t *testing.T) {
 	var outcomes []any
 	for _, m := range []*machine[int, int, int]{wrong, right, right} {
 		m.deliver([]byte(`{"client": "a", "number": 1, "command": 1}`))
+		m.deliver([]byte(`{"client": "note", "compare": 1}`))
 		request, _ := json.Marshal(wrong.Ledger.question())
 		outcomes = append(outcomes, []any{"member", "reply", string(m.Ledger.reply(request))})
 	}
@@ -233,6 +234,18 @@ func TestACallIsNotSentAgainOnceItsRecordCouldBeDisplacedOrLost(t *testing.T) {
 		history := l.History
 		if l.enter(origin, origin); l.remembers(history, l.Commands, 1) != (origin == "nothing-lost") {
 			t.Fatal(origin)
+		}
+	}
+}
+
+func TestJSONThatPythonCannotParseIsRefused(t *testing.T) {
+	nested := func(depth int) string { return strings.Repeat("[", depth) + `"[\"["` + strings.Repeat("]", depth) }
+	for text, isSound := range map[string]bool{
+		`"\ud83c\udf89"`: true, `"\\ud83c"`: true, nested(500): true,
+		`"\ud83c"`: false, `"\udf89\ud83c"`: false, `"\ud83c\u0041"`: false, nested(501): false,
+	} {
+		if _, err := encodeText(new(json.RawMessage(text))); (err == nil) != isSound {
+			t.Errorf("%.20s: %v", text, err)
 		}
 	}
 }
