@@ -35,4 +35,19 @@ With no such order, the founder tells every server at its first view. A group th
 **Cost.** A command for every group now fails at a server with an old file whenever it would at one with the new. Between the reload that drops a group and its `remove`, every server asks one question a second, and not only those that had used it.
 If a removed group's servers have all been switched off, one old file that still has it fails such commands at up to eight other servers, until it is reloaded.
 
-**What is left.** A server that was absent at the start, and still has its old file, depends on the census. So these commands now fail unless half of the census answers, where a new group is possible at all (`operator/an-absent-server-that-reaches-nobody-omits-a-group`). If that half were absent too, and have old files, the group is still left out (`operator/absent-servers-agree-to-omit-a-group`). Only a census of a fifth of the fleet would rule that out. A listener at an absent server is told only once a census finds the group.
+## Servers that were absent
+
+**How it showed.** A server that was absent at the start, and still has its old file, depends on the census. If four of the eight that it asked had been absent too, `FLUSHDB` said `OK` and left the group's keys.
+
+**Cause.** Those who answered and those who had been told need not overlap.
+
+**Fix.** Where a new group is possible at all, a command for every group needs answers from a majority of the file. It asks eight more than it needs, and the rest after 200 ms. An answer to an earlier round no longer counts.
+Later pages of a `SCAN` make do with such a round from the last 3 s. The owner of a fleet's only group makes one every 3 s, for its scripts. A server with listeners makes one at once, and then every 3 s for each eight servers.
+
+**Considered and dropped.** One large census at each start misses a server that was only cut off. The four fifths that a restart needs would fail `KEYS` in a fleet of three with one dead server.
+
+**Tests.** `operator/absent-servers-agree-to-omit-a-group` failed before, also with `ALL=1`. `operator/an-absent-server-that-reaches-nobody-omits-a-group` covers too few answers.
+
+**Cost.** None in a fleet of up to nine, or with a group that has no prefix. In any other of 600, a round takes 308 small questions where it took eight.
+
+**What no census can do.** If most servers in a file were absent, their answers look just like those of a fleet with no new group and a dead minority. A listener whose eight were all absent is told only at the next large round.

@@ -21,7 +21,7 @@ The other design was to count from the last moment at which the backlog was seen
 **Cause.** Such a connection has the same bytes and the same age as a fresh refill, so no server can tell them apart unless the operator sends something that the restore has changed.
 
 **Fix.** Each `HALT` adds one to the nonce of the epoch that `REFILL`, `RESUME` and `HALT` must name. `status` shows that epoch while the group is halted, in its steps and in `view.epoch`, so a program that takes it from there keeps working.
-The connection that sent the `HALT` goes on with the epoch that it named. So may any connection through a router of 0.2.0, which does not say which that is. Only the owner reports the changed epoch, so `status` is right whichever release owns the group.
+The connection that sent the `HALT` goes on with the epoch that it named. Only the owner reports the changed epoch, so `status` is right whichever release owns the group.
 
 **A failed attempt.** The first form began with format 7. A model tester showed that a fleet which has lost every disk is forced in format 6.
 
@@ -30,4 +30,14 @@ The script above and the tests in `backups.rs` reused an epoch from before a res
 
 **Cost.** A refill file that was exported before a restore must be exported again. The `restore` of 0.2.0 cannot fill a group whose servers run this release. Logs and `/status` show the view's own epoch.
 
-**What is left.** A refill that goes through a server of 0.2.0, or to an owner that runs it, is judged as before.
+## Beside 0.2.0
+
+**How it showed.** A late refill through a server of 0.2.0 overwrote a sale, and its `RESUME` opened the group. So did a `RESUME` to an owner of 0.2.0.
+
+**Cause.** A router of 0.2.0 does not say which connection sent the `HALT`, so all of its connections were allowed the earlier epoch. An owner of 0.2.0 knows no other.
+
+**Fix.** The exception for such routers is deleted. Nothing can change an old owner, so `restore` refuses a running group that has a server of 0.2.0, before it changes anything. A group that it starts itself has an epoch that no earlier refill can name.
+
+**Tests.** `operator/a-refill-through-0.2.0-outlives-a-restore` and `operator/a-restore-beside-an-owner-of-0.2.0-lets-a-late-resume-in` both failed before. The first had its old server in the group, where `restore` now refuses it. It is now outside, and a late write is checked too.
+
+**Cost.** During an upgrade, a group's own servers must be upgraded before it is restored. The format stays, so they can roll back once it is open. One that rolls back sooner behaves as 0.2.0 does.

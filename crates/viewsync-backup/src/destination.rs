@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use viewsync::{Cause, Name, Order, Plan, app_table};
+use viewsync::{Cause, Format, Name, Order, Plan, app_table};
 use viewsync_engine::Loader;
 use viewsync_ops::{
-    Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, print_error, start_vetoes,
+    Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, few, print_error,
+    start_vetoes,
 };
 use viewsync_replica::{GroupSettings, OnLoss, Share};
 
@@ -97,7 +98,10 @@ fn check_groups(
     for (name, Held { app, format, .. }) in held {
         ensure!(fleet.group(name).is_some(), "the fleet file has no group {name}");
         let configuration = match survey.primaries(name)[..] {
-            [view] => view.configuration.clone(),
+            [view] => {
+                check_builds(survey, name, &view.configuration.roster)?;
+                view.configuration.clone()
+            }
             _ => {
                 let is_new =
                     survey.judge(name, fleet, None).is_err_and(|it| it.cause == Cause::NotStarted);
@@ -120,6 +124,19 @@ fn check_groups(
         );
     }
     Ok(new)
+}
+
+/// Any member may become the owner, and one of 0.2.0 goes on taking the epoch from before a `HALT`.
+fn check_builds(survey: &Survey, group: &Name, roster: &[Name]) -> anyhow::Result<()> {
+    let is_old =
+        |it: &&Name| survey.answers.get(*it).is_some_and(|it| it.newest_format < Format::SECOND);
+    let old = Vec::from_iter(roster.iter().filter(is_old));
+    ensure!(
+        old.is_empty(),
+        "first restart {} on this release: 0.2.0 would let a late refill or RESUME into {group}",
+        few(old, 8)
+    );
+    Ok(())
 }
 
 /// Unlike `init`, it claims nothing of a group's past, and so the group begins halted.

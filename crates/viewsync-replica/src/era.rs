@@ -33,9 +33,6 @@ pub struct Operator {
     /// The number of the `HALT` that the connection sent itself, if that is the halt that it refills.
     #[n(3)]
     pub(crate) own_halt: Option<u64>,
-    /// A router of release 0.2.0 does not.
-    #[n(4)]
-    pub(crate) tells_own_halt: Option<bool>,
 }
 
 impl Operator {
@@ -160,13 +157,7 @@ impl KnownEra {
     /// Describes an operator's connection, afresh for each new batch. `refill` is the epoch that it has named for
     /// this group. A connection that has itself resumed the group counts as opened then.
     pub fn operator(&self, opened: Time, refill: Option<Epoch>) -> Operator {
-        Operator {
-            refill,
-            era: self.id,
-            is_outdated: self.began_after(opened),
-            own_halt: None,
-            tells_own_halt: Some(true),
-        }
+        Operator { refill, era: self.id, is_outdated: self.began_after(opened), own_halt: None }
     }
 }
 

@@ -251,10 +251,8 @@ impl<'a> Execution<'a> {
 
     /// A connection that has sent the `HALT` itself goes on with the epoch from before.
     fn names_this_halt(&self, caller: &Caller, named: Epoch) -> bool {
-        let may_have_halted =
-            caller.operator.is_some_and(|it| it.own_halt.is_some() || it.tells_own_halt.is_none());
-        Some(named) == self.state.epoch_of_halt()
-            || may_have_halted && self.state.has_had_epoch(named)
+        let has_halted = caller.operator.is_some_and(|it| it.own_halt.is_some());
+        Some(named) == self.state.epoch_of_halt() || has_halted && self.state.has_had_epoch(named)
     }
 
     fn check_not_late(&self, operator: Operator, order: Order) -> Result<(), Bar> {

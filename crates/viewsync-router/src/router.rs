@@ -13,8 +13,8 @@ use crate::client::{self, Clients};
 use crate::feed::{Audience, Feeds, Origin, SWITCH_MASTER, Source, Topics};
 use crate::lane::Lane;
 use crate::limits::IN_HAND_BYTES;
-use crate::net::{Asker, GroupId, Membership, Net, Purpose, Reach};
-use crate::timing::TICK;
+use crate::net::{Asker, Extent, GroupId, Membership, Net, Purpose, Reach};
+use crate::timing::{CENSUS_EVERY, TICK};
 use crate::wire::{Question, Reply};
 use crate::{Action, AskFailure, ClientId, Config, Layout, Stats};
 
@@ -368,7 +368,7 @@ impl Router {
             Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply, &mut clients.sink()),
             Purpose::Test(_)
             | Purpose::Search(_)
-            | Purpose::Census
+            | Purpose::Census(_)
             | Purpose::Inquiry(_)
             | Purpose::Notice => {}
         }
@@ -408,7 +408,7 @@ impl Router {
 
     fn poll_parts(&mut self) {
         if self.owns_the_only_group_so_far() {
-            self.net.keep_census_fresh();
+            self.net.repeat_census(Extent::Fleet, CENSUS_EVERY);
         }
         while let Some((ticket, question)) = self.net.own_questions.pop_front() {
             self.answer(Asker::Local(ticket), question);

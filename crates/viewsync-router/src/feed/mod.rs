@@ -258,7 +258,7 @@ impl Feeds {
             self.revise(net, sink);
         }
         if self.needs_every_group {
-            net.keep_census_fresh();
+            net.watch_for_groups();
         }
         if self.applied_version != self.version && self.applying.is_open(&mut net.clock) {
             self.apply_interests(net);

@@ -1,34 +1,53 @@
 //! Finding the groups that this server's file lacks, for clients that mean every group.
 //!
-//! Every server is told as a group starts. It may have missed that, so a few servers across the fleet are also asked which
+//! Every server that is not absent is told as a group starts. This one may have been absent, so others are asked which
 //! groups they know, and there is an [inquiry](super::inquiry) after each that the file lacks. So an old file at
 //! another server brings back no removed group.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
 
 use viewsync_proto::{MAX_MEMBERS, Name, Origin, Time, View};
 
 use super::{Asked, GroupId, Net, Purpose, Way};
-use crate::timing::{BELIEVE_CUT_OFF, CENSUS_EVERY, LOOKUP_WAIT};
+use crate::limits::NEIGHBOURS;
+use crate::timing::{ASK_ANOTHER, BELIEVE_CUT_OFF, CENSUS_EVERY, LOOKUP_WAIT};
 use crate::wire::{Question, Reply};
+
+/// Whom a census is of. It needs answers from half of them, which makes a majority with this server.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    /// A few other servers, which may all have been absent.
+    Sample,
+    /// Every other server in the file. That finds any group whose start most of the fleet was told of.
+    Fleet,
+}
 
 #[derive(Default)]
 pub struct Census {
-    round: Option<Round>,
-    /// When the last whole round began, and when listeners need the next.
-    as_of: Option<Time>,
-    due: Time,
-    /// Too few answered that round.
-    has_failed: bool,
-    being_asked: BTreeSet<Name>,
+    by_extent: [Rounds; 2],
     /// The groups whose start the whole fleet has been told of.
     announced: BTreeSet<GroupId>,
 }
 
+#[derive(Default)]
+struct Rounds {
+    under_way: Option<Round>,
+    /// When the last whole round began, and when it ended.
+    as_of: Option<Time>,
+    ended: Option<Time>,
+    /// Too few answered that round.
+    has_failed: bool,
+    /// In this round or an earlier one.
+    being_asked: BTreeSet<Name>,
+}
+
+#[derive(Default)]
 struct Round {
     began: Time,
-    /// With this server, that many make a majority. So a slow one holds nothing up.
+    unasked: Vec<Name>,
+    awaited: BTreeSet<Name>,
     missing_answers: usize,
     declined: usize,
     inquiries: BTreeSet<GroupId>,
@@ -65,69 +84,103 @@ impl Net {
         }
     }
 
-    /// Call it again and again, for as long as a new group would matter.
-    pub fn keep_census_fresh(&mut self) {
-        if self.clock.has_reached(self.census.due) {
-            self.knows_every_group(self.clock.running);
+    /// Call it again and again, for as long as a client listens to every group. A round of the whole fleet is
+    /// rarer by as much as it is larger.
+    pub fn watch_for_groups(&mut self) {
+        self.repeat_census(Extent::Sample, CENSUS_EVERY);
+        let samples = self.paths.other_servers.div_ceil(NEIGHBOURS).max(1);
+        self.repeat_census(Extent::Fleet, CENSUS_EVERY * samples as u32);
+    }
+
+    /// Begins a round, if the last ended that long ago.
+    pub fn repeat_census(&mut self, extent: Extent, pause: Duration) {
+        if self.rounds(extent).ended.is_none_or(|it| self.clock.has_reached(it + pause)) {
+            self.has_census(extent, self.clock.running);
         }
     }
 
-    /// Whether other servers have been asked since then which groups there are. If not, that is seen to.
-    pub fn knows_every_group(&mut self, since: Time) -> bool {
-        if self.census.as_of >= Some(since) {
-            return true;
+    /// Whether those servers have been asked since then which groups there are. If not, that is seen to.
+    pub fn has_census(&mut self, extent: Extent, since: Time) -> bool {
+        if self.rounds(extent).as_of < Some(since) && self.rounds(extent).under_way.is_none() {
+            self.begin_census(self.enough_for(extent));
+            self.poll_census();
         }
-        if self.census.round.is_none() {
-            self.begin_census();
-        }
-        self.poll_census();
-        self.census.round.is_none()
+        self.rounds(extent).as_of >= Some(since)
     }
 
     /// Whether too few servers answered the last time, although some keys are left for a group that it does not know.
     pub fn may_lack_a_group(&self) -> bool {
-        self.census.has_failed && self.has_keys_left()
+        self.rounds(Extent::Fleet).has_failed && self.has_keys_left
     }
 
-    /// A group with no prefix leaves none for a later one.
-    fn has_keys_left(&self) -> bool {
-        let mut filed = self.groups.all().filter_map(|it| it.filed.as_ref());
-        !filed.any(|it| it.settings.share.prefix.is_empty())
+    fn rounds(&self, extent: Extent) -> &Rounds {
+        &self.census.by_extent[self.enough_for(extent) as usize]
     }
 
-    fn begin_census(&mut self) {
-        let (own, missing_answers) =
-            (digest(&self.known_groups()), self.paths.sample.len().div_ceil(2));
-        for server in self.paths.sample.clone() {
-            if self.census.being_asked.insert(server.clone()) {
-                self.ask(server, Way::Usual, Question::Groups(Some(own)), Purpose::Census);
-            }
-        }
+    fn enough_for(&self, extent: Extent) -> Extent {
+        let are_more_of_use = self.has_keys_left && self.paths.other_servers > NEIGHBOURS;
+        if are_more_of_use { extent } else { Extent::Sample }
+    }
+
+    fn begin_census(&mut self, extent: Extent) {
+        let mut unasked = match extent {
+            Extent::Sample => self.paths.sample.clone(),
+            Extent::Fleet => self.servers.names().into_iter().cloned().collect(),
+        };
+        unasked.retain(|it| *it != self.config.server);
         let inquiries = BTreeSet::from_iter(self.doubted_groups());
         inquiries.iter().for_each(|id| self.inquire(*id, None));
-        self.census.round =
-            Some(Round { began: self.clock.running, missing_answers, declined: 0, inquiries });
+        let (began, missing_answers) = (self.clock.running, unasked.len().div_ceil(2));
+        self.census.by_extent[extent as usize].under_way =
+            Some(Round { began, unasked, missing_answers, inquiries, ..Round::default() });
     }
 
     pub fn poll_census(&mut self) {
-        let Some(mut round) = self.census.round.take() else { return };
-        let wait = if self.has_keys_left() { BELIEVE_CUT_OFF } else { LOOKUP_WAIT };
-        let has_heard = round.missing_answers == 0
-            || self.census.being_asked.is_empty()
-            || self.clock.has_reached(round.began + self.clock.paced(wait));
-        round.inquiries.retain(|id| self.is_inquiring_after(*id));
-        if has_heard && round.inquiries.is_empty() {
-            (self.census.as_of, self.census.has_failed) =
-                (Some(round.began), round.missing_answers > round.declined);
-            self.census.due = self.clock.running + CENSUS_EVERY;
-            self.has_news = true;
-        } else {
-            self.census.round = Some(round);
+        for extent in [Extent::Sample, Extent::Fleet] {
+            let under_way = self.census.by_extent[extent as usize].under_way.take();
+            let Some(mut round) = under_way else { continue };
+            let is_over = self.poll_round(extent, &mut round);
+            let rounds = &mut self.census.by_extent[extent as usize];
+            if is_over {
+                (rounds.as_of, rounds.ended) = (Some(round.began), Some(self.clock.running));
+                (rounds.has_failed, self.has_news) = (round.missing_answers > round.declined, true);
+            } else {
+                rounds.under_way = Some(round);
+            }
         }
     }
 
-    pub(super) fn handle_census_reply(&mut self, asked: &Asked, reply: Reply) {
-        self.census.being_asked.remove(&asked.to);
+    /// Returns whether it is over.
+    fn poll_round(&mut self, extent: Extent, round: &mut Round) -> bool {
+        let would_fail = self.has_keys_left && round.missing_answers > round.declined;
+        let wait = if would_fail { BELIEVE_CUT_OFF } else { LOOKUP_WAIT };
+        let has_heard = round.missing_answers == 0
+            || round.unasked.is_empty() && round.awaited.is_empty()
+            || self.clock.has_reached(round.began + self.clock.paced(wait));
+        if !has_heard {
+            self.ask_for_groups(extent, round);
+        }
+        round.inquiries.retain(|id| self.is_inquiring_after(*id));
+        has_heard && round.inquiries.is_empty()
+    }
+
+    /// It asks a few more than it needs, so that a slow one holds nothing up, and all the rest if they are too few.
+    fn ask_for_groups(&mut self, extent: Extent, round: &mut Round) {
+        let room = match self.clock.has_reached(round.began + self.clock.paced(ASK_ANOTHER)) {
+            true => usize::MAX,
+            false => (round.missing_answers + NEIGHBOURS).saturating_sub(round.awaited.len()),
+        };
+        let being_asked = &mut self.census.by_extent[extent as usize].being_asked;
+        let next = round.unasked.extract_if(.., |it| being_asked.insert(it.clone())).take(room);
+        let mut own = None;
+        for server in Vec::from_iter(next) {
+            own = own.or_else(|| Some(digest(&self.known_groups())));
+            round.awaited.insert(server.clone());
+            self.ask(server, Way::Usual, Question::Groups(own), Purpose::Census(extent));
+        }
+    }
+
+    pub(super) fn handle_census_reply(&mut self, extent: Extent, asked: &Asked, reply: Reply) {
         // Release 0.2.0 declines, and is not held against the round, but nor does it end it early.
         let (is_answer, is_declined) =
             (matches!(reply, Reply::Groups(_)), matches!(reply, Reply::Declined));
@@ -136,10 +189,14 @@ impl Net {
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
         new.retain(|id| !self.groups[*id].may_hold_keys());
         new.iter().for_each(|id| self.inquire(*id, Some(asked.to.clone())));
-        if let Some(round) = &mut self.census.round {
+        let rounds = &mut self.census.by_extent[extent as usize];
+        rounds.being_asked.remove(&asked.to);
+        let Some(round) = &mut rounds.under_way else { return };
+        round.inquiries.append(&mut new);
+        // An answer to an earlier round may be older than the group.
+        if round.awaited.remove(&asked.to) {
             round.missing_answers = round.missing_answers.saturating_sub(usize::from(is_answer));
             round.declined += usize::from(is_declined);
-            round.inquiries.append(&mut new);
         }
     }
 

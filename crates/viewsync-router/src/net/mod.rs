@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use allowance::{Allowance, Expense};
 use census::Census;
+pub use census::Extent;
 pub use directory::{Directory, GroupId};
 pub use group::{Membership, Reach};
 use inquiry::Inquiries;
@@ -39,7 +40,7 @@ pub enum Purpose {
     Test(GroupId),
     Search(Goal),
     /// To hear of groups that the file lacks.
-    Census,
+    Census(Extent),
     /// To see whether this one exists.
     Inquiry(GroupId),
     /// Only to tell.
@@ -81,6 +82,8 @@ pub struct Net {
     /// When each lookup last ended, and whether for lack of time.
     looked_up: BTreeMap<Goal, (Time, bool)>,
     census: Census,
+    /// Every group in the file has a prefix. One with none leaves no keys for a later group.
+    has_keys_left: bool,
     inquiries: Inquiries,
     asked: BTreeMap<u64, Asked>,
     tickets: u64,
@@ -111,6 +114,7 @@ impl Net {
             searches,
             looked_up,
             census: Census::default(),
+            has_keys_left: true,
             inquiries: Inquiries::default(),
             asked,
             tickets,
@@ -123,6 +127,7 @@ impl Net {
 
     pub fn file(&mut self, layout: Layout) {
         self.paths.file(&self.config.server, &layout);
+        self.has_keys_left = layout.groups.values().all(|it| !it.settings.share.prefix.is_empty());
         self.groups.file(layout.groups);
         (self.servers, self.has_news) = (layout.servers, true);
         self.looked_up.clear();
@@ -293,8 +298,8 @@ impl Net {
         let id = match asked.purpose {
             Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,
             Purpose::Notice => return None,
-            Purpose::Census => {
-                self.handle_census_reply(&asked, reply);
+            Purpose::Census(extent) => {
+                self.handle_census_reply(extent, &asked, reply);
                 return None;
             }
             Purpose::Inquiry(id) => {

@@ -35,6 +35,8 @@ pub struct Paths {
     pub neighbours: Vec<Name>,
     /// As many, spread evenly over the fleet, since neighbours are apt to miss the same reload.
     pub sample: Vec<Name>,
+    /// How many the file has beside this one.
+    pub other_servers: usize,
     contacts: BTreeMap<Name, Contact>,
 }
 
@@ -62,6 +64,7 @@ impl Paths {
         });
         let around = servers.clone().skip(rank).chain(servers.take(rank));
         let around = Vec::from_iter(around.filter(|it| *it != me));
+        self.other_servers = around.len();
         let every = |step| around.iter().step_by(step).take(NEIGHBOURS).copied().cloned().collect();
         (self.neighbours, self.sample) =
             (every(1), every(around.len().div_ceil(NEIGHBOURS).max(1)));

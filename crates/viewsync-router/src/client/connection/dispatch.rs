@@ -6,9 +6,9 @@ use viewsync_replica::request;
 use viewsync_resp::Step;
 
 use super::backlog::Kind;
-use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
-use crate::net::GroupId;
-use crate::timing::TIMEOUT;
+use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
+use crate::net::{Extent, GroupId};
+use crate::timing::{CENSUS_EVERY, TIMEOUT};
 
 const NO_GROUP: &str = "ERR the fleet file has no group";
 const TOO_FEW_ANSWERS: &str = "CLUSTERDOWN too few servers answer to tell which groups there are";
@@ -88,7 +88,7 @@ impl Connection {
         words: &Words,
     ) -> Outcome {
         let span = match command.route {
-            Route::EveryGroup if !cx.net.knows_every_group(self.read_at) => {
+            Route::EveryGroup if !self.has_census_for(cx, command, words) => {
                 return Err(Halt::Later);
             }
             // A group that misses a script only says `NOSCRIPT`, and buyers need their scripts.
@@ -119,6 +119,18 @@ impl Connection {
                 }
                 Ok(())
             }
+        }
+    }
+
+    fn has_census_for(&self, cx: &mut Context, command: &Command, words: &Words) -> bool {
+        match command.name {
+            "script" => cx.net.has_census(Extent::Sample, self.read_at),
+            // It owes only the keys that were there at its first page, which another server may have answered.
+            "scan" if number::<u64>(words[1]).is_ok_and(|cursor| cursor > 0) => {
+                cx.net.has_census(Extent::Sample, self.read_at)
+                    && cx.net.has_census(Extent::Fleet, self.read_at - CENSUS_EVERY)
+            }
+            _ => cx.net.has_census(Extent::Fleet, self.read_at),
         }
     }
 
