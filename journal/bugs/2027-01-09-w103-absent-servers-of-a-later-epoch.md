@@ -14,4 +14,14 @@
 
 **Cost.** In a fleet of four or fewer, one silent server makes such a `force` halt a cache, although it keeps the data. A founder that runs 0.2.0 refuses that plan, as in P103.
 
-**What is left.** A model tester found those changed tests justified, and found a way round for groups that are not durable. The command counts servers that the members never ask, since their old file lacks them. A cure would also demand a quorum of each participant's own file.
+## Servers that the members never ask
+
+**Found by** a model tester, who found those changed tests justified. In a group that is not durable, `tests/bugs/operator/force-counts-servers-that-the-members-never-ask` still sold every seat again.
+
+**Cause.** The command counted servers that the members' old file lacks. Only the members ask for the records of orders, so those servers' records were never read.
+
+**Fix.** Every server that answers the command must have answered the holders of the files too. That was already demanded of one that is silent to them, and now is of one that their file lacks. It implies a quorum of each holder's own file, and also covers a record that lies wholly outside that file. The rule is in `recovery/attendance.rs`. The simulator had a copy of half of it, and now calls the same code.
+
+**Test.** `a_force_from_files_proves_nothing_if_their_holders_never_ask_a_server_that_answers`.
+
+**Cost.** After the fleet has grown, such a `force` halts a cache unless the members have the new file. It keeps the data.

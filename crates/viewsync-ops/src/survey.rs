@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use viewsync::{
-    Answers, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Phase, Plan,
-    Quorum, ServerStatus, Standing, View, Wait, Why,
+    Answers, Attendance, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order,
+    Phase, Plan, ServerStatus, Standing, View, Wait, Why,
 };
 
 use crate::statuses::Statuses;
@@ -132,11 +132,10 @@ impl Survey {
         }
         let participants = self.participants(group);
         let mut verdict = participants.judge(order);
-        if let (Ok(plan), Some(_)) = (&mut verdict, order)
-            && plan.rests_on_files
-            && (!self.is_of_a_quorum(group) || self.lacks_consent_of_the_living(group))
-        {
-            plan.origin = viewsync::Origin::MayHaveLost;
+        if let Ok(plan) = &mut verdict {
+            let lists =
+                |at: &Name, it: &Name| self.lacking.get(at).is_none_or(|all| !all.contains(it));
+            self.attendance(group).weigh(plan, group, self.statuses(group), lists);
         }
         let is_unheard_of = participants.iter().next().is_none();
         let mut obstacle = match &verdict {
@@ -181,20 +180,11 @@ impl Survey {
         known.filter(|it| !self.answers.contains_key(*it))
     }
 
-    /// Whether so many have answered that one of them would have the record of any earlier order.
-    fn is_of_a_quorum(&self, group: &Name) -> bool {
-        Quorum::new(group, BTreeSet::from_iter(self.answers.keys().chain(self.silent_about(group))))
-            .is_met_by(|server| self.answers.contains_key(server))
-    }
-
-    /// An order speaks only for the silent. One that answers here, and not to the members, may have a fence against them.
-    fn lacks_consent_of_the_living(&self, group: &Name) -> bool {
-        let participants = self.participants(group);
-        self.statuses(group).flat_map(|(_, it)| &it.waiting_for).any(|Wait { server, why }| {
-            *why == Why::Silent
-                && self.answers.contains_key(server)
-                && participants.of(server).is_none()
-        })
+    fn attendance(&self, group: &Name) -> Attendance<'_> {
+        Attendance {
+            answering: self.answers.keys().collect(),
+            silent: self.silent_about(group).collect(),
+        }
     }
 
     /// The servers whose answers the holders of saved states say that they lack.

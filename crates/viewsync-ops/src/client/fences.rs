@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hyper::Method;
-use viewsync::{Format, Name, Plan, Quorum};
+use viewsync::{Format, Name, Order, Plan, Quorum};
 
 use super::{Client, FORMING_TAKES, RequestError, to_body};
 use crate::survey::Survey;
@@ -18,7 +18,12 @@ impl Client {
     ) -> BTreeMap<Name, Result<(), RequestError>> {
         let mut plans = BTreeMap::from_iter(plans);
         let format_limit = survey.format_limit();
-        plans.values_mut().for_each(|it| it.format_limit = format_limit.or(it.format_limit));
+        // A group that is forced may have run before, in any format that the file allows.
+        let oldest = self.fleet.named_format().unwrap_or(Format::FIRST);
+        for plan in plans.values_mut() {
+            let is_forced = matches!(plan.order, Some(Order::Force { .. }));
+            plan.format_limit = format_limit.or(plan.format_limit).or(is_forced.then_some(oldest));
+        }
         let fences = Vec::from_iter(plans.iter_mut().map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
             let fence = plan.fence(group, fastrand::u64(..), silent);

@@ -37,3 +37,13 @@ fn no_order_starts_a_group_in_a_newer_format_than_the_fleet_uses() {
     let h = cluster.wait_for("h", |h| members(h) == "ab");
     assert_eq!(h.agreed.unwrap().format, Format::FIRST);
 }
+
+#[test]
+fn a_force_in_a_fleet_that_remembers_no_group_takes_the_oldest_format_unless_the_file_names_one() {
+    for (named, format) in [("", Format::FIRST), ("format = 7\n", Format::SECOND)] {
+        let mut cluster = Cluster::new("ab", &[named, TOLD_TO_START, &channel("g", "ab")]);
+        cluster.start_all("ab");
+        cluster.run_typing(cluster.advised("g", "force g"), "g\n").expect(0, &[]);
+        assert_eq!(cluster.wait_for("g", |g| members(g) == "ab").agreed.unwrap().format, format);
+    }
+}

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use viewsync_proto::{
-    Answers, AreRivals, Fences, Obstacle, Order, Origin, Plan, Quorum, SavedNote, Standing,
+    Answers, AreRivals, Attendance, Fences, Obstacle, Order, Origin, Plan, Quorum, SavedNote,
+    Standing,
 };
 
 use super::{Process, World, group_name};
@@ -26,12 +27,21 @@ impl World {
     /// What `status` would conclude, or a command with this order.
     pub fn judge(&mut self, group: usize, order: Option<&Order>) -> Result<Plan, Obstacle> {
         let mut plan = Answers::gather(&self.survey(group)).judge(order)?;
-        if order.is_some()
-            && plan.rests_on_files
-            && !self.is_quorum(group, |it| self.is_running(it))
-        {
-            plan.origin = Origin::MayHaveLost;
-        }
+        let (running, silent): (Vec<_>, Vec<_>) =
+            self.servers().partition(|it| self.is_running(*it));
+        let statuses = Vec::from_iter(running.iter().map(|it| self.status(*it, group)));
+        let (running, silent) = (self.names(&running), self.names(&silent));
+        let statuses =
+            running.iter().zip(&statuses).filter_map(|(at, it)| Some((at, it.as_ref()?)));
+        let lists = |at: &_, other: &_| {
+            self.servers[self.server_named(at)].process.iter().any(|it| it.node.is_in_fleet(other))
+        };
+        Attendance { answering: running.iter().collect(), silent: silent.iter().collect() }.weigh(
+            &mut plan,
+            &group_name(group),
+            statuses,
+            lists,
+        );
         Ok(plan)
     }
 

@@ -94,6 +94,27 @@ fn a_force_from_files_keeps_them_but_proves_nothing_unless_four_fifths_answer() 
     assert!(stage.has(c, sale) && stage.view().origin == Origin::MayHaveLost);
 }
 
+/// Those that their file lacks make up the four fifths, and have the only records of the first order.
+#[test]
+fn a_force_from_files_proves_nothing_if_their_holders_never_ask_a_server_that_answers() {
+    let (mut stage, old @ [a, _], [c, _, _]) = Stage::with_spares();
+    stage.shut_down_in_place(&old);
+    stage.set_roster(c, 0, &[c]);
+    stage.wait(SECOND);
+    assert!(stage.force(0, &old));
+    stage.until_view_of(&[c]);
+    let sale = stage.send_until_stable(c);
+    stage.crash(c);
+    for server in old {
+        stage.start(server, Disk::Kept);
+        stage.set_fleet(server, &[old[0], old[1], c]);
+    }
+    stage.wait(3 * SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&old);
+    assert!(!stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
 #[test]
 fn a_force_from_files_must_account_for_every_silent_server() {
     let (mut stage, everyone, [spare]) = Stage::with_spares::<3, 1>();
