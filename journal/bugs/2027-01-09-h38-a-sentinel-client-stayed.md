@@ -12,7 +12,7 @@
 
 **That was undone.** A server cannot tell a Sentinel client from any other, so this closed plain buyers too. `--cache` seeds 6, 8, 15 and 16 failed with "a buyer is disconnected", and that check is right: a program for 0.2.0 may count on its connection outlasting an outage.
 
-## The cure
+## The second cure
 
 A server that is asked `SENTINEL` for a group tells its owner so, once for each term. Only a server that has been told closes connections, as Redis closes every client of a master that Sentinel deposes. A fleet with no Sentinel clients keeps its connections.
 
@@ -24,4 +24,14 @@ Two narrower rules were rejected on paper. "Has used only one group" strands a S
 
 ## The second cure was undone too
 
-A model tester showed that the close still cut a plain client's pipeline to a healthy group half way, and redis-py resent it: 2,000 `INCR`s counted up to 3,168. It ignored requests in flight to other groups, and counted idle time. `tests/bugs/clients/a-stranded-close-cuts-a-pipeline-to-a-healthy-group` guards any third attempt. H38 is open.
+A model tester showed that the close still cut a plain client's pipeline to a healthy group half way, and redis-py resent it: 2,000 `INCR`s counted up to 3,168. It ignored requests in flight to other groups, and counted idle time. `tests/bugs/clients/a-stranded-close-cuts-a-pipeline-to-a-healthy-group` guards any third attempt.
+
+## The third cure
+
+It is the second, with one rule for the moment: a connection is closed only while nothing of it is under way, to any group, and long after anything that can have had an effect.
+So every request has been answered, no input waits in the server or the socket, and it has no subscription. A pause between two refusals counts as at most one of the five seconds, since a client can be paused in the middle of a pipeline.
+Whatever crosses the close is never started, so a resend runs it once.
+
+**Tests.** The script, and the guard above. `a_stranded_connection_is_not_closed_with_a_request_under_way` and `a_stranded_connection_is_closed_after_six_refusals_however_long_it_pauses` have the two faults of the second cure.
+
+**Cost.** That of the second. A client that asks less than once a second loses six requests before it moves. One that trickles a single pipeline for 5 s into the outage loses its connection, as it would at a crash.

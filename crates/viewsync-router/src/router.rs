@@ -290,6 +290,7 @@ impl Router {
                 self.net.hear_of(&group, roster);
                 Reply::Declined
             }
+            Question::Referred(group) => self.net.note_referral(joined(&group)),
             Question::Relay(server, question) => return self.relay(asker, server, question),
         };
         self.net.reply(asker, reply);
@@ -370,7 +371,8 @@ impl Router {
             | Purpose::Search(_)
             | Purpose::Census(_)
             | Purpose::Inquiry(_)
-            | Purpose::Notice => {}
+            | Purpose::Notice
+            | Purpose::Referral(_) => {}
         }
     }
 }

@@ -43,6 +43,9 @@ pub enum Question {
     /// This group has just started on these servers. The reply says nothing.
     #[n(6)]
     Started(#[n(0)] Name, #[n(1)] Vec<Name>),
+    /// Sentinel clients are being sent to you.
+    #[n(7)]
+    Referred(#[n(0)] Name),
 }
 
 #[derive(Encode, Decode)]
@@ -69,6 +72,8 @@ pub enum Reply {
     ShowPass(#[n(0)] u64),
     #[n(8)]
     Groups(#[n(0)] Option<Vec<Name>>),
+    #[n(9)]
+    Noted,
 }
 
 impl Reply {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use viewsync::owners::{Owners, Update};
 use viewsync::{Fleet, Server, View};
-use viewsync_replica::{Answer, Batch, EraAge, Output, Placement, Route};
+use viewsync_replica::{Answer, Batch, EraAge, GroupSettings, Output, Placement, Route, Share};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::wire::{Lead, Question, Reply, Sender, encode};
 use viewsync_router::{Action, AskFailure, Config, FiledGroup, Layout, Router, Time};
@@ -482,4 +482,51 @@ fn a_server_that_a_move_takes_out_holds_requests_while_it_finds_the_owner() {
     assert_eq!(it.heard(), "");
     it.serve();
     assert_eq!(it.heard(), "+OK\r\n");
+}
+
+/// A member with no majority, to which a sentinel has sent clients. Keys that begin with `h:` are a healthy group's.
+fn deposed_owner() -> Outsider {
+    let (mut it, name) = (Outsider::new(), |name: &str| name.parse().unwrap());
+    let shares = Share::of_all(&[(name("g"), "".into()), (name("h"), "h:".into())].into());
+    let filed = |share| FiledGroup {
+        roster: vec![name("a")],
+        settings: GroupSettings { share, ..GroupSettings::default() },
+    };
+    let groups = shares.into_iter().map(|(group, share)| (group, filed(share))).collect();
+    it.router.set_layout(Layout { groups, ..Layout::default() });
+    it.placement = None;
+    it.router.handle_replica(&name("g"), Output::Route(Route::Minority));
+    it.router.handle_question(it.now, 1, &encode(&Question::Referred(name("g"))));
+    it
+}
+
+#[test]
+fn a_stranded_connection_is_closed_after_six_refusals_however_long_it_pauses() {
+    for pause_ms in [1000, 6000] {
+        let mut it = deposed_owner();
+        let closes = |_: &u32| {
+            it.wait(pause_ms);
+            it.say("GET seat\n");
+            assert_eq!(it.heard(), "-CLUSTERDOWN\r\n");
+            it.router.flow(1) == Flow::Finish
+        };
+        assert_eq!((1..10).find(closes), Some(6));
+    }
+}
+
+#[test]
+fn a_stranded_connection_is_not_closed_with_a_request_under_way() {
+    for (input, is_behind) in
+        [("INCR h:n\nGET seat\n", false), ("GET seat\nINCR", false), ("GET seat\n", true)]
+    {
+        let mut it = deposed_owner();
+        for _ in 0..5 {
+            it.say("GET seat\n");
+            it.wait(1000);
+        }
+        it.router.handle_input(it.now, 1, input.as_bytes(), is_behind);
+        it.wait(600);
+        assert_eq!(it.router.stats().errors().find(|it| it.0 == "CLUSTERDOWN").unwrap().1, 6);
+        assert_eq!(it.router.flow(1), Flow::Read, "{input}");
+    }
 }

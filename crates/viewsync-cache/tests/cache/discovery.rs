@@ -40,3 +40,24 @@ fn every_server_names_the_owner_and_only_it_passes_the_health_check() {
     let second = others.into_iter().find(|it| told == switch_to(*it)).expect(&told);
     assert_owns(&fleet, second, &others);
 }
+
+#[test]
+fn an_owner_without_a_majority_closes_connections_only_if_a_sentinel_has_named_it() {
+    let groups = "groups.g.roster = ['s0', 's1', 's2']\n\
+                  groups.h = { roster = ['s0', 's1', 's2'], app.prefix = 'h:' }";
+    let mut fleet = Fleet::start(3, groups);
+    fleet.until(0..3, "members=3");
+    let owner = fleet.owner(0..3, "g");
+    let others = [(owner + 1) % 3, (owner + 2) % 3];
+    let mut sentinel = fleet.client(others[0]);
+    sentinel.transcript("SENTINEL GET-MASTER-ADDR-BY-NAME g => 127.0.0.1...\nSET seat ann => OK");
+    let (mut stranded, mut plain) = (fleet.client(owner), fleet.client(owner));
+    eventually("the other group to serve", || plain.say("GET h:seat") == "nil");
+    others.into_iter().for_each(|server| fleet.kill(server));
+    eventually("a refusal", || plain.say("GET h:seat").starts_with("CLUSTERDOWN"));
+    eventually("the connection to be closed", || {
+        let reply = redis::cmd("GET").arg("seat").exec(&mut stranded.0);
+        reply.is_err_and(|error| error.is_connection_dropped())
+    });
+    (0..2).for_each(|_| plain.transcript("GET h:seat => CLUSTERDOWN..."));
+}

@@ -101,6 +101,7 @@ pub struct Connection {
     pub transaction: Transaction,
     pub orders: Orders,
     pub listening: Listening,
+    refusals: Option<sentinel::Refusals>,
 
     /// What the server's totals include for it.
     pub counted: Usage,
@@ -138,6 +139,7 @@ impl Connection {
             transaction,
             orders: Orders::new(now),
             listening,
+            refusals: None,
             counted,
             is_woken,
             has_unread,

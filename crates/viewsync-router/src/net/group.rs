@@ -9,6 +9,7 @@ use viewsync_replica::{
 };
 
 use super::paths::Way;
+use super::referrals::Referrals;
 use crate::FiledGroup;
 use crate::timing::{CUT_OFF_WAIT, Clock, LOADING_WAIT, TIMEOUT};
 
@@ -51,6 +52,7 @@ pub struct Group {
     pub era: KnownEra,
     /// While an answer is being handed out: the changes that its requests are known to have seen.
     pub answer_is_after: Option<Position>,
+    pub referrals: Referrals,
     pub(super) approach: Approach,
 }
 
@@ -79,6 +81,7 @@ impl Group {
             lost_owner_at: None,
             era,
             answer_is_after: None,
+            referrals: Referrals::default(),
             approach,
         }
     }

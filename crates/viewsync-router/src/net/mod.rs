@@ -7,6 +7,7 @@ mod group;
 mod inquiry;
 mod passes;
 mod paths;
+mod referrals;
 mod search;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -45,6 +46,7 @@ pub enum Purpose {
     Inquiry(GroupId),
     /// Only to tell.
     Notice,
+    Referral(GroupId),
 }
 
 /// A question that is under way.
@@ -161,6 +163,7 @@ impl Net {
             let group = &mut self.groups[id];
             group.lost_owner_at = group.placement().map(|_| self.clock.running);
             (group.reach, group.approach, self.has_news) = (reach, Default::default(), true);
+            self.tell_of_referrals(id);
         }
     }
 
@@ -304,6 +307,10 @@ impl Net {
             }
             Purpose::Inquiry(id) => {
                 self.handle_inquiry_reply(id, ticket, asked, reply);
+                return None;
+            }
+            Purpose::Referral(id) => {
+                self.handle_referral_reply(id, &reply);
                 return None;
             }
             Purpose::Search(goal) => {

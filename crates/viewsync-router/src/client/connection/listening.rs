@@ -84,6 +84,10 @@ impl Listening {
         self.tracking.as_ref()?.author
     }
 
+    pub fn has_subscriptions(&self) -> bool {
+        self.counts != [0, 0]
+    }
+
     pub fn begin_request(&mut self) {
         (self.next_reads, self.next_has_script) = Default::default();
     }
@@ -136,7 +140,7 @@ fn bulk(word: &[u8]) -> Value {
 /// Subscriptions.
 impl Connection {
     fn only_listens(&self) -> bool {
-        self.listening.counts != [0, 0] && self.handshake.protocol == Protocol::Resp2
+        self.listening.has_subscriptions() && self.handshake.protocol == Protocol::Resp2
     }
 
     pub(super) fn check_allowed_while_subscribed(&self, name: &[u8]) -> Outcome {

@@ -1,16 +1,52 @@
 //! Sentinel's discovery, with which stock clients find a group's owner. Every server is a sentinel for every group.
 
-use viewsync_proto::Name;
+use std::time::Duration;
+
+use viewsync_proto::{Name, Time};
 use viewsync_resp::Value;
 
-use super::{Connection, Context, Halt, Outcome, Words, fail};
+use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
 use crate::net::{GroupId, Net};
-use crate::timing::LOOKUP_WAIT;
+use crate::timing::{LOOKUP_WAIT, STRANDED_AFTER};
 
 /// Some libraries connect to every sentinel that they are told of.
 const MOST_SENTINELS: usize = 4;
 
+/// An unbroken run of `CLUSTERDOWN`s.
+#[derive(Clone, Copy)]
+pub struct Refusals {
+    last_at: Time,
+    /// A pause between two counts only so far, since it may be in the middle of a pipeline.
+    lasted: Duration,
+}
+
 impl Connection {
+    /// Sentinel clients look for the owner again only when their connection ends. A library may then resend a whole
+    /// pipeline, so it is ended only while nothing is under way, and long after anything that can have had an effect.
+    pub(super) fn close_if_stranded(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
+        let now = net.clock.running;
+        let so_far = |it: Refusals| it.lasted + (now - it.last_at).min(STRANDED_AFTER / 5);
+        let lasted = self.refusals.map(so_far).unwrap_or_default();
+        self.refusals =
+            reply.starts_with(b"-CLUSTERDOWN").then_some(Refusals { last_at: now, lasted });
+        if self.refusals.is_some_and(|it| it.lasted >= STRANDED_AFTER)
+            && net.groups[id].referrals.are_received
+            && self.is_at_rest()
+        {
+            self.stage = Stage::Finishing;
+        }
+    }
+
+    fn is_at_rest(&self) -> bool {
+        self.stage == Stage::Open
+            && self.outbox.is_settled()
+            && self.held.is_none()
+            && self.input.is_empty()
+            && self.parser.is_between_commands()
+            && !self.lag.is_behind
+            && !self.listening.has_subscriptions()
+    }
+
     pub(super) fn sentinel(
         &mut self,
         cx: &mut Context,
@@ -54,6 +90,7 @@ impl Connection {
     fn confirm_owners(&self, cx: &mut Context, groups: &[GroupId]) -> Outcome {
         let mut is_known = true;
         for &id in groups {
+            cx.net.refer_a_client(id);
             if cx.net.groups[id].is_outside() && !cx.net.is_fresh(cx.net.groups[id].confirmed_at) {
                 cx.net.seek_owner(id);
                 is_known = false;

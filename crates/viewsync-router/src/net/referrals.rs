@@ -1,0 +1,45 @@
+//! Telling an owner that Sentinel clients are sent to it. It cannot tell them from others, since they may have asked any server.
+
+use viewsync_replica::Term;
+
+use super::{GroupId, Net, Purpose};
+use crate::wire::{Question, Reply};
+
+/// For one group.
+#[derive(Default)]
+pub struct Referrals {
+    /// Clients have asked this server for the owner, and may hear of each later one from it.
+    are_made: bool,
+    /// The term whose owner has been told so.
+    told: Option<Term>,
+    /// Clients have been sent to this server.
+    pub are_received: bool,
+}
+
+impl Net {
+    pub fn refer_a_client(&mut self, id: GroupId) {
+        self.groups[id].referrals.are_made = true;
+        self.tell_of_referrals(id);
+    }
+
+    pub(super) fn tell_of_referrals(&mut self, id: GroupId) {
+        let group = &mut self.groups[id];
+        if let Some(term) = group.term().filter(|_| group.referrals.are_made)
+            && group.referrals.told.replace(term) != Some(term)
+        {
+            let question = Question::Referred(group.name.clone());
+            self.ask_owner(id, question, Purpose::Referral(id));
+        }
+    }
+
+    /// After a failure, the next client's question has the owner told again.
+    pub(super) fn handle_referral_reply(&mut self, id: GroupId, reply: &Reply) {
+        self.groups[id].referrals.told.take_if(|_| matches!(reply, Reply::Failed(_)));
+    }
+
+    pub fn note_referral(&mut self, id: Option<GroupId>) -> Reply {
+        let Some(id) = id else { return Reply::Declined };
+        self.groups[id].referrals.are_received = true;
+        Reply::Noted
+    }
+}
