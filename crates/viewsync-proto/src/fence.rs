@@ -278,7 +278,8 @@ fn keep_mark(marks: &mut Vec<u64>, mark: u64) {
 pub struct Quorum(Vec<Name>);
 
 impl Quorum {
-    pub(crate) const SHORTEST_PREFIX: usize = 15;
+    /// If an order is fenced, one of so many of the first servers has recorded it.
+    pub const SHORTEST_PREFIX: usize = 15;
 
     /// The quorum of this group in a fleet of these servers, which include its own.
     pub fn new<'a>(group: &Name, fleet: impl IntoIterator<Item = &'a Name>) -> Quorum {

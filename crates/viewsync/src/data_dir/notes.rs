@@ -74,18 +74,8 @@ impl Notes {
     fn read_note(&self, group: &Name) -> io::Result<Option<Note>> {
         let Some(Stamped::<Note> { contents, born }) = self.read(group)? else { return Ok(None) };
         let birth = small_file::birth(&*self.dir, &file_name(group))?;
-        let is_copy = born.is_some_and(|it| it != birth);
-        Ok(Some(Note { is_restored: contents.is_restored.or(is_copy.then_some(true)), ..contents }))
-    }
-
-    /// Writes a note of 0.2.0 again, so that later copies of it can be told. Blocks on the disk.
-    pub(super) fn stamp(&self, group: &Name) -> io::Result<()> {
-        match self.read::<Stamped<Note>>(group)? {
-            Some(Stamped { contents, born: None }) => {
-                checked_json::replace_stamped(&*self.dir, &file_name(group), &contents)
-            }
-            _ => Ok(()),
-        }
+        let is_restored = contents.is_restored.or((born != Some(birth)).then_some(true));
+        Ok(Some(Note { is_restored, ..contents }))
     }
 
     fn recall(&self, group: &Name) -> io::Result<SavedNote> {

@@ -141,7 +141,7 @@ impl RollCall {
         let (mut last, mut sending) = (Roll::default(), JoinSet::new());
         loop {
             is_wanted.notified().await;
-            let mut roll = Roll::default().call(channel, &self.fleet()).await;
+            let mut roll = Roll::of(channel, &self.fleet()).await;
             if roll.put_off_newcomers(&last) {
                 is_wanted.notify_one();
             }
@@ -163,7 +163,13 @@ impl RollCall {
             if !ready.is_empty() {
                 let kept = latest.borrow_and_update().clone();
                 let roll = match kept.filter(|(at, _)| at.elapsed() < ROLL_LASTS) {
-                    Some((_, roll)) => roll.call(channel, &fleet).await,
+                    Some((_, mut roll)) => {
+                        let starts = |it: &&Candidate| matches!(it.question, Question::Start(..));
+                        let groups =
+                            Vec::from_iter(ready.iter().filter(starts).map(|it| &it.group));
+                        roll.fill_in(channel, &fleet, &groups).await;
+                        roll.call(channel, &fleet).await
+                    }
                     None => Roll::default(),
                 };
                 let stamp = self.stamp.of(&fleet, &ready, &roll.processes);
