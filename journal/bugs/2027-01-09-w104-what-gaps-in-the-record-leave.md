@@ -1,6 +1,6 @@
 # W104, W105, P105, P106, and what is left of W39, W50 and P37
 
-**Found by** model testers of [the cure for forgotten orders](2027-01-09-w19-forgotten-and-outdated-fences.md), and of backdated files. Each script showed twice, and passes with `CONTROL=1`. All are open, and no cure has been tried. The README names the scripts. The causes are by reading.
+**Found by** model testers of [the cure for forgotten orders](2027-01-09-w19-forgotten-and-outdated-fences.md), and of backdated files. Each script showed twice, and passes with `CONTROL=1`. Each bug has its own file for what was then tried. The causes are by reading.
 
 | bug | cause |
 | --- | --- |

@@ -31,3 +31,13 @@ Making every recovery with no witness wait for `force` was rejected on paper. It
 ## The outside check
 
 Its short form failed `mends` with seed 2763832546. Two servers of three crashed, and one came back on a recent copy of its disk, so the group waited for `force`, as this cure demands. The check allowed that only for its older copies, and now does for both kinds.
+
+## Beside 0.2.0
+
+A model tester showed it again with a backup that 0.2.0 had written, and with a sleeper that ran 0.2.0. A note with no stamp passed for an original, and that release ignores `is_restored`.
+
+**Fix.** A note with no stamp may be a copy, and counts as one until its server has seen the group running. So a start no longer stamps it. A server with such a note tells a founder of 0.2.0, in the first round, that the note is illegible, unless the answers prove without it that the group has not moved. To say so in every answer was rejected on paper: it would spoil the witnesses' proof in each upgrade of a group of two.
+
+**Test.** `a-sleeper-founds-beside-a-roster-restored-from-before-the-upgrade`, also with `CASE=sleeper` and `CASE=both`.
+
+**Cost.** If most of a group crashes on 0.2.0 and comes back on this release with no logs, the survivor waits for `force`.

@@ -401,6 +401,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [Two known issues that deleting a rule cured](2027-01-09-two-deleted-rules.md)
 - [W103. `force --absent` says that nothing is lost, beside the stopped servers of a later epoch](2027-01-09-w103-absent-servers-of-a-later-epoch.md)
 - [W104, W105, P105, P106, and what is left of W39, W50 and P37](2027-01-09-w104-what-gaps-in-the-record-leave.md)
+- [W105. Under `auto_init`, the gone started again beside a first server of 0.2.0](2027-01-09-w105-a-roll-of-0.2.0.md)
 - [W130: `CLIENT CACHING NO` outlasted the next command](2027-01-09-w130-client-caching-outlasted-its-command.md)
 - [W170. The advice of `force` gave a log that was set aside its vote back](2027-01-09-w170-advice-gives-a-set-aside-log-its-vote.md)
 - [W171. A second SIGTERM made `dev` kill its servers while they saved](2027-01-09-w171-a-second-sigterm-ends-the-saves-of-dev.md)
