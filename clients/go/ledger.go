@@ -77,6 +77,8 @@ type ledger struct {
 	History string `json:"history"`
 	// The history in which the repair of this halt began.
 	Repair string `json:"repair"`
+	// The epoch and position of the last note that halted the group. Each member sends a copy.
+	Loss string `json:"loss,omitempty"`
 	// Why commands failed here that may not have failed elsewhere, by position. It is nil only as 0.2.0 wrote it.
 	Doubts map[uint64]string `json:"doubts"`
 	// The doubts that await one digest of the state, which costs a pass over it.
@@ -227,6 +229,11 @@ func (l *ledger) takeNote(note message) {
 		}
 	}
 	if note.Halts {
+		if loss := fmt.Sprint(l.Epoch, " ", slices.Max(append(slices.Collect(maps.Keys(note.Failed)), 0))); loss != l.Loss {
+			if l.Loss = loss; l.Halted {
+				l.History = loss // A repair of the earlier halt does not count for this one.
+			}
+		}
 		l.halt()
 	}
 }

@@ -20,6 +20,8 @@ const (
 	secondFormat = 2
 )
 
+const uncarried = "the command was applied, but JSON cannot carry its result: "
+
 // A source is what a copy was made from. With no snapshot, that is the initial state.
 type source struct {
 	Snapshot []byte `json:"snapshot,omitempty"`
@@ -255,7 +257,7 @@ func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 		if result, err := m.apply(&m.State, command); err != nil {
 			told = rejection(err.Error())
 		} else if encoded, err := encodeText(&result); err != nil {
-			told = rejection("the command was applied, but JSON cannot carry its result: " + err.Error())
+			told = rejection(uncarried + err.Error())
 		} else {
 			told = &answer{Result: encoded}
 		}
@@ -336,6 +338,7 @@ func decode[T any](data []byte, lost *patch) (value T, err error) {
 		if err := json.Unmarshal(data, &value); err != nil {
 			return err
 		}
+		changeEach(reflect.ValueOf(&value).Elem(), keepOnlyOffset)
 		return lost.apply(&value)
 	})
 	return value, err

@@ -130,7 +130,10 @@ func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command C
 	} else if answer.Error != "" {
 		return result, fmt.Errorf("%w: %s", ErrRejected, answer.Error)
 	}
-	return decode[Result](answer.Result, nil)
+	if result, err = decode[Result](answer.Result, nil); err != nil {
+		err = fmt.Errorf("%w: %s%w", ErrRejected, uncarried, err)
+	}
+	return result, err
 }
 
 // Read looks at a state that has every command which was answered before this call, at any member.

@@ -14,13 +14,14 @@ from .sets import Orders
 # A program uses these as it would the value, but they differ from it, so the snapshot gets a patch there.
 MISFITS: dict[type, type] = {cls: type("Misfit", (cls,), {}) for cls in (int, float, str)}
 NO_PATCH = Patch()
+HOOKS = "__post_init__", "__attrs_post_init__"
 
 
 class Assembly:
     """A scalar that is not of its annotated type needs a patch. Until the patch `is_final`, it is marked as a misfit."""
 
-    def __init__(self, schema: Schema, *, is_final: bool) -> None:
-        self._schema, self._is_final, self.orders = schema, is_final, Orders(())
+    def __init__(self, schema: Schema, *, is_final: bool, runs_hooks: bool = True) -> None:
+        self._schema, self._is_final, self._runs_hooks, self.orders = schema, is_final, runs_hooks, Orders(())
 
     def read(self, written: Any, kind: kinds.Type, patch: Patch, path: str = "$") -> Any:
         if patch.number or patch.python:
@@ -36,7 +37,10 @@ class Assembly:
         if isinstance(kind, RECORDS):
             names = [it.encode_name for it in kind.fields] if isinstance(written, list) else list(written)
             has_tag_first = isinstance(written, list) and getattr(kind, "tag", None) is not None
-            return _record(kind, dict(zip(names, parts[has_tag_first:], strict=False)), path)
+            record = _record(kind, dict(zip(names, parts[has_tag_first:], strict=False)), path)
+            if self._runs_hooks:
+                _run_hook(record)
+            return record
         match kind:
             case kinds.DictType():
                 return dict(zip(self._schema.read_keys(written, kind), parts, strict=True))
@@ -80,14 +84,13 @@ def _record(kind: Any, written: dict[str, Any], path: str) -> Any:
         record = object.__new__(cls)
         for name, part in fields.items():
             object.__setattr__(record, name, part)
-    _run_hook(record)
     return record
 
 
 def _run_hook(record: Any) -> None:
     """It may work out an attribute from the fields."""
     try:
-        if hook := getattr(record, "__post_init__", None) or getattr(record, "__attrs_post_init__", None):
+        if hook := next((getattr(record, name) for name in HOOKS if hasattr(record, name)), None):
             hook()
     except Exception as error:
         if isinstance(error, MAY_BE_LOCAL):

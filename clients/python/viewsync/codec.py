@@ -9,7 +9,7 @@ from typing import Any, get_origin
 from msgspec import Raw, ValidationError, json, to_builtins
 from msgspec import inspect as kinds
 
-from .assembly import NO_PATCH, Assembly
+from .assembly import HOOKS, NO_PATCH, Assembly
 from .patch import Patch
 from .schema import RECORDS, Schema, parts_of
 from .sets import Orders, sets_in
@@ -17,6 +17,7 @@ from .sets import Orders, sets_in
 NOT_KEYS = *RECORDS, kinds.CollectionType, kinds.TupleType, kinds.BoolType, kinds.NoneType, kinds.UnionType
 NANOSECONDS = re.compile(rb":\d\d\.\d{6}0{0,2}[1-9]")
 UNTYPED = json.Decoder(float_hook=Raw)
+MOVE_ASSIGNMENTS = "move its assignments to a function that makes the object"
 SORTED = JSONEncoder(sort_keys=True)  # which tells infinity from null
 
 
@@ -26,6 +27,7 @@ class Codec:
         for part in self._schema.parts if is_state else ():
             _check_part_of_state(part)
         self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
+        self._has_hooks = any(hasattr(get_origin(it.cls) or it.cls, name) for it in self._schema.parts if isinstance(it, RECORDS) for name in HOOKS)
         self.decode_own = json.Decoder(annotation).decode
 
     def decode(self, data: bytes | Raw) -> Any:
@@ -34,6 +36,13 @@ class Codec:
             if not self._may_round(data):
                 return self.decode_own(data)
         return self.decode_own(json.encode(_from_go(UNTYPED.decode(data), self._schema.whole)))
+
+    def check_unchanged(self, decoded: Any, data: Raw) -> None:
+        """Decoding runs each record's hook a second time."""
+        if self._has_hooks:
+            whole, assembly = self._schema.whole, Assembly(self._schema, is_final=True, runs_hooks=False)
+            if self._as_builtins(decoded) != self._as_builtins(assembly.read(_from_go(UNTYPED.decode(data), whole), whole, NO_PATCH)):
+                raise TypeError(f"a __post_init__ changes the value again when it is read: {MOVE_ASSIGNMENTS}")
 
     def decode_state(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
         """Reads a state for its patch. Until that `is_final`, this process is the writer, and is finding out what JSON has lost."""
@@ -50,10 +59,13 @@ class Codec:
 
     def canonical(self, value: Any) -> tuple[str, str]:
         """Its types and its value, as text that is the same in every process, whatever the order of its sets and dicts."""
+        return self._schema.layout, SORTED.encode(self._as_builtins(value))
+
+    def _as_builtins(self, value: Any) -> Any:
         written = to_builtins(value, str_keys=True, enc_hook=lambda raw: bytes(raw).decode())
         for _, members, _ in sets_in(value, written, self._schema.whole, self._schema, is_live=True):
             members.sort(key=SORTED.encode)
-        return self._schema.layout, SORTED.encode(written)
+        return written
 
     def _may_round(self, data: bytes | Raw) -> bool:
         return self._has_times and bool(NANOSECONDS.search(memoryview(data)))
@@ -65,15 +77,17 @@ def _check_part_of_state(kind: kinds.Type) -> None:
     if isinstance(kind, kinds.DictType) and isinstance(kind.key_type, NOT_KEYS):
         keys = type(kind.key_type).__name__.removesuffix("Type").lower()
         raise TypeError(f"a snapshot cannot carry a dict with {keys} keys: use str or int")
-    if isinstance(kind, RECORDS):
-        for base in (get_origin(kind.cls) or kind.cls).__mro__:
-            for name in "__post_init__", "__attrs_post_init__":
-                hook = vars(base).get(name)
-                if hook and any(step.opname in ("STORE_ATTR", "STORE_SUBSCR") for step in dis.get_instructions(hook)):
-                    raise TypeError(
-                        f"{base.__name__}.{name} would change the state whenever a snapshot is read: "
-                        "move its assignments to a function that makes the object"
-                    )
+    if hook := _hook_that_assigns(kind):
+        raise TypeError(f"{hook} would change the state whenever a snapshot is read: {MOVE_ASSIGNMENTS}")
+
+
+def _hook_that_assigns(kind: kinds.Type) -> str:
+    for base in (get_origin(kind.cls) or kind.cls).__mro__ if isinstance(kind, RECORDS) else ():
+        for name in HOOKS:
+            hook = vars(base).get(name)
+            if hook and any(step.opname in ("STORE_ATTR", "STORE_SUBSCR") for step in dis.get_instructions(hook)):
+                return f"{base.__name__}.{name}"
+    return ""
 
 
 def _from_go(value: Any, kind: kinds.Type) -> Any:

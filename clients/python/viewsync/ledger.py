@@ -73,6 +73,7 @@ class Ledger(Struct):
     halted: bool = False
     history: str = ""  # the epoch since which nothing has been lost
     repair: str = ""  # the history in which the repair of this halt began
+    loss: str = ""  # the epoch and position of the last note that halted the group; each member sends a copy
     doubts: dict[int, str] = {}  # why commands failed here that may not have failed elsewhere, by position
     undescribed: set[int] = set()  # the doubts that await one digest of the state, which costs a pass over it
     results: str = ""  # a digest of the results since the first of those
@@ -163,6 +164,9 @@ class Ledger(Struct):
             elif forgotten < position <= self.commands and not self.failure(position):
                 self.doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
         if message.halts:
+            if (loss := f"{self.epoch} {max(message.failed, default=0)}") != self.loss and self.halted:
+                self.history = loss  # A repair of the earlier halt does not count for this one.
+            self.loss = loss
             self._halt()
 
     def distrust(self, why: str) -> None:

@@ -25,6 +25,7 @@ Result = TypeVar("Result")
 # A snapshot has the first format, which a client of 0.2.0 reads, unless its JSON alone would mislead that client.
 FORMAT, SECOND_FORMAT = 1, 2
 
+UNCARRIED = "the command was applied, but JSON cannot carry its result: "
 # Well within what every member's stack can decode.
 DEEPEST = 500
 NOT_BRACKETS = re.compile(rb'"(?:[^"\\]|\\.)*+"|[^"[\]{}]++')
@@ -212,7 +213,7 @@ class Machine(Generic[State, Command, Result]):
         stage = ""
         try:
             result = self._apply(self.state, command)
-            stage = "the command was applied, but JSON cannot carry its result: "
+            stage = UNCARRIED
             answer = Answer(encode("result", result))
             if ledger.undescribed:
                 ledger.results = short_hash(f"{ledger.results} {ledger.commands} {self.results.canonical(result)[1]}")

@@ -13,7 +13,7 @@ from msgspec import json
 
 from .errors import Halted, InDoubt, NotSaved, Rejected, Unavailable
 from .ledger import Answer, Ledger, Message
-from .machine import Command, Machine, Result, State, describe, encode, log
+from .machine import UNCARRIED, Command, Machine, Result, State, describe, encode, log
 from .member import HALTED, RETRY_AFTER_S, Member
 from .sidecar import MAX_PAYLOAD_BYTES, Sidecar
 
@@ -54,11 +54,16 @@ class Replica(Generic[State, Command, Result]):
     def execute(self, command: Command, timeout: float = TIMEOUT_S, *, despite_halt: bool = False) -> Result:
         """Has every member apply the command once, and returns its result when they all have."""
         deadline, encoded = self._begin(timeout), encode("command", command)
-        self._machine.commands.decode_own(encoded)  # A command of the wrong type fails here, and is not sent.
+        commands, results = self._machine.commands, self._machine.results
+        commands.check_unchanged(commands.decode_own(encoded), encoded)  # A command of the wrong type fails here, and is not sent.
         answer = self._submit(deadline, command=encoded, readable=True, despite_halt=despite_halt)
         if answer.error:
             raise Rejected(answer.error)
-        result: Result = self._machine.results.decode(answer.result)
+        try:
+            result: Result = results.decode(answer.result)
+            results.check_unchanged(result, answer.result)
+        except Exception as error:
+            raise Rejected(UNCARRIED + describe(error)) from error
         return result
 
     def read(

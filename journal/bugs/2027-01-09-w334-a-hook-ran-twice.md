@@ -1,0 +1,11 @@
+# W334 and P331. A Python command or result changed when it was read
+
+**How it showed.** A model tester's `__post_init__` added a fee. `apply` got 1,300 where 1,150 was sent, and so for a result (W334). A float result for `-> int` raised the same error as a command that was never sent, although the seat was sold (P331).
+
+**Cause.** Decoding runs the hook again. And the caller's decoding of a result was outside the client's errors.
+
+**Fix.** For a type with hooks, the caller compares the decoded value with one that is built without them. A command that differs is not sent. A result that differs or cannot be read gives `Rejected`, with the words that it was applied. Refusing every hook that assigns would have refused harmless ones, which only normalise.
+
+**Test.** `clients/python-post-init-runs-again-on-commands-and-results` and `clients/python-applied-command-fails-like-one-that-was-not-sent`, which showed it before. The first now accepts those refusals.
+
+**Cost.** Such a command or result is decoded twice at its caller.
