@@ -35,6 +35,9 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 			history, position = l.History, l.Commands
 		}
 		isForgotten := failure == ErrInDoubt && !l.remembers(history, position, r.viewSize)
+		if sent.Command != nil {
+			sent.Initial = l.Initial
+		}
 		if sent.Review {
 			sent.Repair = l.earliest(r.machine.repairSeen, r.repair)
 		} else if sent.DespiteHalt {
@@ -86,6 +89,9 @@ func (r *Replica[State, Command, Result]) begin(sent *message) {
 		r.oldest++
 	}
 	sent.Client, sent.Number, sent.Oldest = r.client, r.last, r.oldest
+	if sent.Command != nil {
+		sent.Initial = r.machine.Ledger.Initial // so that it counts in the message's size
+	}
 }
 
 func (r *Replica[State, Command, Result]) obstacle(sent message) error {
@@ -105,7 +111,7 @@ func (r *Replica[State, Command, Result]) send(ctx context.Context, sent message
 	payload, _ := encode(sent)
 	// go-redis heeds a context's deadline, but not its cancellation.
 	done := make(chan error, 1)
-	go func() { done <- r.pool.Do(ctx, "SEND", r.group, payload, "VIEW", view).Err() }()
+	go func() { done <- r.pool.do(ctx, "SEND", r.group, payload, "VIEW", view) }()
 	select {
 	case err := <-done:
 		return err

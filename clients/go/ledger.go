@@ -20,6 +20,7 @@ const (
 	mostSessions = 1024
 	mostFailures = 1024
 	unreadable   = "it cannot read a command that another replica sent"
+	unlike       = "its initial state is not that of the replica which sent the first command"
 	deliberate   = "apply itself raised"
 	// Digests of its types and of its value follow.
 	stateLeft = ", which left the state "
@@ -36,6 +37,8 @@ type message struct {
 	DespiteHalt bool            `json:"despite_halt,omitempty"`
 	// Its sender could read the command.
 	Readable bool `json:"readable,omitempty"`
+	// Its sender's, if this may be the first command.
+	Initial string `json:"initial,omitempty"`
 	// The history in which the repair began, as far as its sender knows.
 	Repair string `json:"repair,omitempty"`
 	// It asks whether this halt has been repaired.
@@ -73,6 +76,8 @@ type ledger struct {
 	Commands uint64 `json:"commands"`
 	Epoch    string `json:"epoch"`
 	Halted   bool   `json:"halted"`
+	// Digests of the state's types and value, until the first command.
+	Initial string `json:"initial,omitempty"`
 	// The epoch since which nothing has been lost.
 	History string `json:"history"`
 	// The history in which the repair of this halt began.
@@ -210,6 +215,14 @@ func (l *ledger) noteOf(positions []uint64, halts bool) message {
 
 func (l *ledger) isUndescribed(position uint64) bool { return slices.Contains(l.Undescribed, position) }
 
+// States of other types cannot be compared.
+func (l *ledger) checkInitial(first message) {
+	if l.Initial != first.Initial && strings.Split(l.Initial, " ")[0] == strings.Split(first.Initial, " ")[0] {
+		l.Doubts[l.Commands], l.Undescribed = unlike, []uint64{l.Commands}
+	}
+	l.Initial = ""
+}
+
 func (l *ledger) describe(fingerprint string) {
 	for _, position := range l.Undescribed {
 		l.Doubts[position] += stateLeft + fingerprint + l.Results
@@ -230,7 +243,7 @@ func (l *ledger) takeNote(note message) {
 	}
 	if note.Halts {
 		if loss := fmt.Sprint(l.Epoch, " ", slices.Max(append(slices.Collect(maps.Keys(note.Failed)), 0))); loss != l.Loss {
-			if l.Loss = loss; l.Halted {
+			if l.Loss = loss; l.Halted && (l.Repair != "" || l.History != l.Epoch) {
 				l.History = loss // A repair of the earlier halt does not count for this one.
 			}
 		}

@@ -49,8 +49,9 @@ type machine[State, Command, Result any] struct {
 	initial snapshot
 	apply   func(*State, Command) (Result, error)
 	// The ledger's Repair, which this remembers for it through a loss.
-	repairSeen string
-	isInView   bool
+	repairSeen    string
+	isInView      bool
+	initialDigest string
 	// It is kept until the group goes on.
 	source *source
 }
@@ -79,6 +80,10 @@ func plainCopy(root any) (plain snapshot, err error) {
 func (m *machine[State, Command, Result]) reset() (err error) {
 	m.Ledger, m.isInView, m.source = newLedger(format), false, &source{}
 	m.State, err = decode[State](m.initial.State, m.initial.Patch)
+	if m.initialDigest == "" {
+		m.initialDigest = fingerprint(&m.State)
+	}
+	m.Ledger.Initial = m.initialDigest
 	return err
 }
 
@@ -240,6 +245,7 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 	own := m.Ledger.sessionOf(sent)
 	if sent.Number >= own.Oldest && own.Answers[sent.Number] == nil {
 		own.Answers[sent.Number] = m.execute(sent)
+		m.Ledger.checkInitial(sent)
 	}
 	return sent, own.Answers[sent.Number]
 }

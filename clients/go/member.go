@@ -94,6 +94,7 @@ func (r *Replica[State, Command, Result]) takePart() error {
 		default:
 			// This acknowledges the events before.
 			var events []any
+			r.pool.closeSpare()
 			if events, err = m.joined.Do(ctx, "NEXT", r.group, "TIMEOUT", pollMillis).Slice(); err == nil {
 				r.change(func() { err = r.handleAll(ctx, m, events) })
 				r.collectSnapshots(ctx, m, err == errLeft)

@@ -80,7 +80,7 @@ func (p *patch) apply(root any) error {
 	}
 	r := restorer{map[int]reflect.Value{}, map[string]*time.Location{}, map[int]int{}, map[*patch]bool{}}
 	r.survey(p)
-	clip(reflect.ValueOf(root).Elem())
+	changeEach(reflect.ValueOf(root).Elem(), clip)
 	return editor(r.putBack).edit(reflect.ValueOf(root).Elem(), p, 0)
 }
 

@@ -42,7 +42,7 @@ const (
 // Any goroutine may call it.
 type Replica[State, Command, Result any] struct {
 	options       redis.Options
-	pool          *redis.Client
+	pool          *pool
 	group, client string
 	closing       context.Context
 	close         context.CancelFunc
@@ -103,7 +103,7 @@ func Join[State, Command, Result any](
 	if err = r.machine.start(initial); err != nil {
 		return nil, err
 	}
-	r.pool = r.connect()
+	r.pool, r.options.PoolSize = newPool(options.PoolSize, r.connect), min(options.PoolSize, alwaysKept)
 	r.closing, r.close = context.WithCancel(context.Background())
 	go r.run()
 	return r, nil
@@ -173,7 +173,7 @@ func (r *Replica[State, Command, Result]) Resume(ctx context.Context) error {
 // Close leaves the group. A sidecar with a data directory saves the state. It returns [ErrNotSaved] if it was not given it.
 func (r *Replica[State, Command, Result]) Close(ctx context.Context) error {
 	r.close()
-	defer r.pool.Close()
+	defer r.pool.close()
 	var err error
 	select {
 	case <-r.left:

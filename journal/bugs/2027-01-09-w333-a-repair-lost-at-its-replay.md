@@ -4,7 +4,7 @@
 
 **Cause.** Only a new epoch's loss began a new history. A note that halts did not.
 
-**Fix.** Such a note begins one if the group is already halted. Its copies from other members do not. For a first halt the history stays, since the read that counts as its repair may come before the note.
+**Fix.** Such a note begins one if the group is halted, and that halt is from an earlier epoch or is being repaired. Its copies from other members do not. For a first halt the history stays, since the read that counts as its repair may come before the note.
 
 **Test.** `clients/resume-opens-after-a-replay-has-lost-the-repair`, which showed it before. Go has the same change, and no script.
 

@@ -13,6 +13,7 @@ from msgspec import DecodeError, Raw, Struct, json
 MOST_SESSIONS = 1024
 MOST_FAILURES = 1024
 UNREADABLE = "it cannot read a command that another replica sent"
+UNLIKE = "its initial state is not that of the replica which sent the first command"
 DELIBERATE = "apply itself raised"
 STATE_LEFT = ", which left the state "  # and then digests of its types and of its value
 ADDRESS = re.compile("0x[0-9a-f]{6,}")
@@ -31,6 +32,7 @@ class Message(Struct, omit_defaults=True):
     resume: str = ""
     despite_halt: bool = False
     readable: bool = False  # its sender could read the command
+    initial: str = ""  # its sender's, if this may be the first command
     repair: str = ""  # the history in which the repair began, as far as its sender knows
     review: bool = False  # asks whether this halt has been repaired
     compare: int = 0  # members that have yet to describe the state after this command's failure do so now
@@ -71,6 +73,7 @@ class Ledger(Struct):
     commands: int = 0  # a command's position is this count, once it includes that command
     epoch: str = ""
     halted: bool = False
+    initial: str = ""  # digests of the state's types and value, until the first command
     history: str = ""  # the epoch since which nothing has been lost
     repair: str = ""  # the history in which the repair of this halt began
     loss: str = ""  # the epoch and position of the last note that halted the group; each member sends a copy
@@ -146,6 +149,13 @@ class Ledger(Struct):
         """The same at two copies only if they were alike after the command, once that has been described."""
         return _digest(self.doubts[position]) if position in self.doubts else self.failures.get(position)
 
+    def check_initial(self, first: Message) -> None:
+        """States of other types cannot be compared."""
+        if self.initial != first.initial and self.initial.split(" ")[0] == first.initial.split(" ")[0]:
+            self.doubts[self.commands] = UNLIKE
+            self.undescribed.add(self.commands)
+        self.initial = ""
+
     def describe(self, fingerprint: str) -> None:
         for position in self.undescribed:
             self.doubts[position] += f"{STATE_LEFT}{fingerprint}{self.results}"
@@ -164,7 +174,8 @@ class Ledger(Struct):
             elif forgotten < position <= self.commands and not self.failure(position):
                 self.doubts[position] = "a command that was rejected when it was sent did not fail at its replay"
         if message.halts:
-            if (loss := f"{self.epoch} {max(message.failed, default=0)}") != self.loss and self.halted:
+            loss = f"{self.epoch} {max(message.failed, default=0)}"
+            if loss != self.loss and self.halted and (self.repair or self.history != self.epoch):
                 self.history = loss  # A repair of the earlier halt does not count for this one.
             self.loss = loss
             self._halt()

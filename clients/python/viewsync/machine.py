@@ -63,6 +63,7 @@ class Machine(Generic[State, Command, Result]):
         self._states, self.commands, self.results = (Codec(hints[it], is_state=it == names[0]) for it in names)
         # The initial state is what its JSON says, so `[[""] * 2] * 3` is three rows.
         self._initial = self._plain(initial)
+        self._initial_digest = ""
         self._apply, self.is_in_view = apply, False
         self.repair_seen = ""  # the ledger's `repair`, which this remembers for it through a loss
         self.reset()
@@ -71,6 +72,7 @@ class Machine(Generic[State, Command, Result]):
     def reset(self) -> None:
         self.state = self._read_state(*self._initial)
         self.ledger, self.is_in_view = Ledger(FORMAT, {}), False
+        self.ledger.initial = self._initial_digest = self._initial_digest or self._fingerprint()
         self.source: Source | None = Source()  # kept until the group goes on
 
     def capture(self) -> Callable[[], bytes]:
@@ -199,6 +201,7 @@ class Machine(Generic[State, Command, Result]):
             return None
         if message.number not in session.answers:
             session.answers[message.number] = self._execute(message)
+            self.ledger.check_initial(message)
         return message, session.answers[message.number]
 
     def _execute(self, message: Message) -> Answer:

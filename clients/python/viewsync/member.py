@@ -29,10 +29,11 @@ class Member:
         group: str,
         machine: Machine[Any, Any, Any],
         on_answer: Callable[[Message, Answer], None],
+        on_poll: Callable[[], None],
     ) -> None:
         # Connections that calls cannot use up. They stay open, since the token may change.
         self._sidecar, self._asking = Sidecar(url), Sidecar(url)
-        self._group, self._machine, self._on_answer = group, machine, on_answer
+        self._group, self._machine, self._on_answer, self._on_poll = group, machine, on_answer, on_poll
         self.changed = threading.Condition()  # guards the machine, and the next three
         self.view = b""
         self.size = 0  # of the view
@@ -83,6 +84,7 @@ class Member:
             if self.closing.is_set() and not is_leaving:
                 is_leaving = True
                 call(connection, "LEAVE", self._group)
+            self._on_poll()
             # This acknowledges the events before.
             events = call(connection, "NEXT", self._group, "TIMEOUT", POLL_MS)
             has_left = any(kind == b"left" for kind, *_ in events[-1:])

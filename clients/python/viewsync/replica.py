@@ -21,7 +21,7 @@ Found = TypeVar("Found")
 
 TIMEOUT_S = 10.0
 LONGEST_TIMEOUT_S = 2e6  # what a socket can wait
-REPAIR_BYTES = 50  # what naming its repair can add to a message
+REPAIR_BYTES = 50  # what naming its repair, or the initial state, can add to a message
 NOT_SENT = ("REFUSED", "FULL", "NOGROUP")
 UNREPAIRED = "no repair has begun since the latest loss: repair from the start with despite_halt=True, and call resume"
 FORGOTTEN = "the group may have lost its record of this call"
@@ -48,7 +48,7 @@ class Replica(Generic[State, Command, Result]):
         self._process = os.getpid()
         self._open: dict[int, tuple[Answer, Ledger] | None] = {}  # oldest first
         self._repair = ""  # the history in which this replica's own calls began to inspect or repair a halt
-        self._member = Member(url, group, self._machine, self._hear)
+        self._member = Member(url, group, self._machine, self._hear, self._sidecar.close_spare)
         self._member.thread.start()
 
     def execute(self, command: Command, timeout: float = TIMEOUT_S, *, despite_halt: bool = False) -> Result:
@@ -158,7 +158,7 @@ class Replica(Generic[State, Command, Result]):
 
     def _send(self, message: Message, deadline: float) -> Answer:
         member, problem = self._member, "there was no time to send it"
-        if len(json.encode(message)) + REPAIR_BYTES * message.despite_halt > MAX_PAYLOAD_BYTES:
+        if len(json.encode(message)) + REPAIR_BYTES * (message.despite_halt + bool(self._machine.ledger.initial)) > MAX_PAYLOAD_BYTES:
             raise ValueError(f"a command and its header must fit in {MAX_PAYLOAD_BYTES} bytes")
         has_effect, is_in_doubt = bool(message.command or message.resume), False
         while True:
@@ -200,6 +200,7 @@ class Replica(Generic[State, Command, Result]):
         return ledger.differs or (UNCONFIRMED if ledger.has_old_doubts() else "")
 
     def _encode(self, message: Message) -> bytes:
+        message.initial = self._machine.ledger.initial if message.command else ""
         if message.despite_halt or message.review:
             message.repair = self._machine.ledger.earliest(self._machine.repair_seen, self._repair if message.review else "")
         return json.encode(message)

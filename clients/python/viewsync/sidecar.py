@@ -16,6 +16,7 @@ from redis.retry import Retry
 MAX_PAYLOAD_BYTES = 256 << 10
 CONNECT_WITHIN_S = 5.0
 MOST_IDLE = 256  # of a sidecar's 2,048 places
+ALWAYS_KEPT, SPARE_AFTER_S = 4, 1.0
 # A machine that has rebooted resets a waiting connection only when it is probed. A silent one gets half a minute.
 PROBES = {"TCP_KEEPIDLE": 1, "TCP_KEEPALIVE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 30}
 KEEPALIVE = {getattr(socket, name): value for name, value in PROBES.items() if hasattr(socket, name)}
@@ -46,7 +47,7 @@ class Sidecar:
         # The application may share its URL with a client of its own, but events are bytes.
         self._settings.connection_kwargs.update(decode_responses=False, encoding="utf-8")
         # In place of redis-py's pool, which connects without regard to a call's time.
-        self._idle: deque[Any] = deque()
+        self._idle: deque[tuple[Any, float]] = deque()  # and since when, the longest idle first
 
     def connection(self) -> Any:
         connection = self._settings.connection_class(**self._settings.connection_kwargs)
@@ -69,13 +70,13 @@ class Sidecar:
 
     def _put_back(self, connection: Any) -> None:
         if len(self._idle) < MOST_IDLE:
-            self._idle.append(connection)
+            self._idle.append((connection, time.monotonic()))
         else:
             connection.disconnect()
 
     def _take(self) -> Any:
         with suppress(IndexError):
-            while connection := self._idle.pop():
+            while connection := self._idle.pop()[0]:
                 with suppress(redis.RedisError):
                     if not connection.can_read(0):  # or else the sidecar has closed it
                         return connection
@@ -85,7 +86,12 @@ class Sidecar:
     def close_idle(self) -> None:
         with suppress(IndexError):
             while True:
-                self._idle.pop().disconnect()
+                self._idle.pop()[0].disconnect()
+
+    def close_spare(self) -> None:
+        with suppress(IndexError):
+            while len(self._idle) > ALWAYS_KEPT and time.monotonic() - self._idle[0][1] > SPARE_AFTER_S:
+                self._idle.popleft()[0].disconnect()
 
 
 def call(connection: Any, *command: str | int | bytes, timeout: float | None = None) -> Any:
