@@ -24,9 +24,32 @@ pub(crate) const OUTDATED: &str = "outdated";
 const SUFFIX: &[u8] = b"was born";
 const STAMP_BYTES: usize = size_of::<u64>() + size_of::<u32>() + SUFFIX.len();
 
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Stamp {
+    Own,
+    /// The file is a copy.
+    Foreign,
+    /// The file is of 0.2.0.
+    Missing,
+    /// The file system keeps no birth times.
+    Unknown,
+}
+
+impl Stamp {
+    /// Either may be empty.
+    pub fn compare(own: &[u8], found: &[u8]) -> Stamp {
+        match (own, found) {
+            ([], _) => Stamp::Unknown,
+            (_, []) => Stamp::Missing,
+            _ if own == found => Stamp::Own,
+            _ => Stamp::Foreign,
+        }
+    }
+}
+
 /// Has the group's saved file and log count as copies do. Once this has succeeded, no power cut undoes it.
 pub fn mark_outdated(dir: Arc<dyn Dir>, group: &str) -> io::Result<()> {
-    Files { dir, group: group.into() }.mark(OUTDATED)
+    Files::new(dir, group).mark(OUTDATED)
 }
 
 pub(crate) fn birth_of(file: &dyn File) -> io::Result<Option<[u8; 8]>> {
@@ -52,23 +75,20 @@ pub(crate) fn stamp(file: &mut dyn File, end: u64) -> io::Result<()> {
     stamp_of(file)?.map_or(Ok(()), |stamp| file.write_at(&stamp, end))
 }
 
-/// Takes any stamp off the end of a saved file's head. Returns whether it shows the file to be a copy.
-pub(crate) fn unstamp(head: &mut Vec<u8>, file: &dyn File) -> io::Result<bool> {
+/// Takes any stamp off the end of a saved file's head.
+pub(crate) fn unstamp(head: &mut Vec<u8>, file: &dyn File) -> io::Result<Stamp> {
     let at = head.len().saturating_sub(STAMP_BYTES);
-    if head[at..].first_chunk().is_none_or(|&birth| stamp_for(birth) != head[at..]) {
-        return Ok(false);
-    }
-    let found = head.split_off(at);
-    Ok(stamp_of(file)?.is_some_and(|own| own != found))
+    let is_stamped = head[at..].first_chunk().is_some_and(|&birth| stamp_for(birth) == head[at..]);
+    let found = if is_stamped { head.split_off(at) } else { Vec::new() };
+    Ok(Stamp::compare(&stamp_of(file)?.unwrap_or_default(), &found))
 }
 
-/// For a segment.
-pub(crate) fn is_copy(files: &Files, kind: &str) -> io::Result<bool> {
+pub(crate) fn segment_stamp(files: &Files, kind: &str) -> io::Result<Stamp> {
     let file = files.dir.open(&files.name(kind))?;
-    let Some(own) = stamp_of(&*file)? else { return Ok(false) };
+    let own = stamp_of(&*file)?.unwrap_or_default();
     let (offset, mut found) = (file.size()?.saturating_sub(own.len() as u64), Vec::new());
     Cursor { file, offset }.read_to_end(&mut found)?;
-    Ok(found.ends_with(SUFFIX) && found != own)
+    Ok(Stamp::compare(&own, if found.ends_with(SUFFIX) { &found } else { &[] }))
 }
 
 /// For an empty file's name. It may be empty.

@@ -39,11 +39,6 @@ pub trait Dir: Debug + Send + Sync {
 
     /// The room that is left on its disk.
     fn free_bytes(&self) -> io::Result<u64>;
-
-    /// Whether its file system never takes away a [sealed](File::seal) file's room by itself.
-    fn takes_seals(&self) -> bool {
-        false
-    }
 }
 
 /// An open file.
@@ -80,21 +75,6 @@ pub trait File: Debug + Send {
     /// When it was made, if its file system says.
     fn birth(&self) -> io::Result<Option<SystemTime>> {
         Ok(None)
-    }
-
-    /// When it was last written, if its file system says.
-    fn modified(&self) -> io::Result<Option<SystemTime>> {
-        Ok(None)
-    }
-
-    /// Has an empty file take room that it loses if anything is copied over it, and syncs that.
-    fn seal(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-
-    /// Whether it has that room.
-    fn is_sealed(&self) -> io::Result<bool> {
-        Ok(false)
     }
 
     /// Fails if it is known that the name by which it was opened no longer leads to it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::dir::Dir;
 
-const ASIDE: &str = "-aside-";
+pub(crate) const ASIDE: &str = "-aside-";
 
 /// For each group, the saved files and checkpoints that have been set aside, by name.
 pub fn states_set_aside(dir: &dyn Dir) -> io::Result<BTreeMap<String, Vec<String>>> {
@@ -26,9 +26,15 @@ pub fn states_set_aside(dir: &dyn Dir) -> io::Result<BTreeMap<String, Vec<String
 pub(crate) struct Files {
     pub dir: Arc<dyn Dir>,
     pub group: Arc<str>,
+    /// Whether the server has long since left 0.2.0, so that files as that release left them must be copies.
+    pub is_past_upgrade: bool,
 }
 
 impl Files {
+    pub fn new(dir: Arc<dyn Dir>, group: &str) -> Files {
+        Files { dir, group: group.into(), is_past_upgrade: false }
+    }
+
     /// The groups that have a file of such a kind.
     pub fn groups(dir: &dyn Dir, counts: impl Fn(&str) -> bool) -> io::Result<BTreeSet<String>> {
         let names = dir.list()?;

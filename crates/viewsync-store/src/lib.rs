@@ -8,7 +8,6 @@
 //!
 //! Every file is called `GROUP.KIND`. A group's name may have dots, so a kind has none.
 
-mod backdated;
 mod copies;
 mod dir;
 mod files;
@@ -21,7 +20,6 @@ mod record_file;
 mod saved;
 pub mod small_file;
 
-pub use backdated::is_backdated;
 pub use copies::mark_outdated;
 pub use dir::{Dir, File, is_full};
 pub use files::states_set_aside;

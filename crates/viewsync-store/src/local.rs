@@ -19,11 +19,6 @@ fn is_on(file: &File, kinds: &[u32]) -> bool {
     fstatfs(file).is_ok_and(|it| kinds.contains(&(it.f_type as _)))
 }
 
-/// Whether room beyond a file's end outlasts a power cut. On btrfs it does not, and an overlay may lie on that.
-pub(crate) fn keeps_spare_room(file: &File) -> bool {
-    is_on(file, &[EXT4, XFS, TMPFS])
-}
-
 /// Network file systems refuse a lease for other reasons than a writer.
 fn has_leases(file: &File) -> bool {
     is_on(file, &[EXT4, XFS, TMPFS, BTRFS, OVERLAY])

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -11,9 +11,6 @@ use rustix::io::Errno;
 
 use crate::dir::{Dir, File, PAGE_BYTES};
 use crate::local;
-
-/// More than a file's attributes take.
-const SEAL_BYTES: u64 = 16 << 10;
 
 /// A directory on a real disk. It is made along with its first file, and is empty until then.
 /// The files hold users' data, so only their owner can read them.
@@ -106,10 +103,6 @@ impl Dir for RealDir {
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(rustix::fs::statvfs(&self.0).map(|it| it.f_bavail.saturating_mul(it.f_frsize))?)
     }
-
-    fn takes_seals(&self) -> bool {
-        fs::File::open(&self.0).is_ok_and(|it| local::keeps_spare_room(&it))
-    }
 }
 
 fn lengthen_with_zeros(file: &fs::File, size: u64) -> io::Result<()> {
@@ -161,18 +154,5 @@ impl File for fs::File {
 
     fn birth(&self) -> io::Result<Option<SystemTime>> {
         Ok(self.metadata()?.created().ok().filter(|&it| it != SystemTime::UNIX_EPOCH))
-    }
-
-    fn modified(&self) -> io::Result<Option<SystemTime>> {
-        Ok(self.metadata()?.modified().ok())
-    }
-
-    fn seal(&mut self) -> io::Result<()> {
-        fallocate(&*self, FallocateFlags::KEEP_SIZE, 0, SEAL_BYTES)?;
-        self.sync_all()
-    }
-
-    fn is_sealed(&self) -> io::Result<bool> {
-        Ok(self.metadata()?.blocks() * 512 >= SEAL_BYTES)
     }
 }

@@ -4,7 +4,7 @@
 
 use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
 
-use crate::copies;
+use crate::copies::{self, Stamp};
 use crate::dir::{Cursor, File};
 use crate::files::Files;
 use crate::record::{Run, damage};
@@ -110,12 +110,12 @@ impl Records {
         }
     }
 
-    /// Opens a file that was [stamped](Draft::stamped), and says whether it is a copy.
-    pub(crate) fn open_stamped(files: &Files, kind: &str) -> io::Result<(Records, bool)> {
+    /// Opens a file that was [stamped](Draft::stamped).
+    pub(crate) fn open_stamped(files: &Files, kind: &str) -> io::Result<(Records, Stamp)> {
         let mut records = Records::open(files, kind)?;
         let mut head = records.require()?;
-        let is_copy = copies::unstamp(&mut head, &*records.reader.get_ref().file)?;
-        Ok((Records { head: Some(head), ..records }, is_copy))
+        let stamp = copies::unstamp(&mut head, &*records.reader.get_ref().file)?;
+        Ok((Records { head: Some(head), ..records }, stamp))
     }
 
     /// The size of the whole file.

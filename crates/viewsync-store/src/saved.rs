@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use crate::copies::OUTDATED;
+use crate::copies::{OUTDATED, Stamp};
 use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::is_damage;
@@ -47,7 +47,12 @@ pub enum Found {
 impl SavedFile {
     /// It does not touch the disk.
     pub fn new(dir: Arc<dyn Dir>, group: &str) -> SavedFile {
-        SavedFile(Files { dir, group: group.into() })
+        SavedFile(Files::new(dir, group))
+    }
+
+    /// Says whether the upgrade from 0.2.0 is over. A file of that release then counts as a copy.
+    pub fn past_upgrade(self, is_past_upgrade: bool) -> SavedFile {
+        SavedFile(Files { is_past_upgrade, ..self.0 })
     }
 
     /// The groups that have such a file in a directory, or the draft of one.
@@ -68,8 +73,10 @@ impl SavedFile {
             self.spend()?;
         }
         let Some(kind) = self.newest()? else { return Ok(Found::Nothing) };
-        let checked = Records::open_stamped(&self.0, kind).and_then(|(mut records, is_copy)| {
+        let checked = Records::open_stamped(&self.0, kind).and_then(|(mut records, stamp)| {
             let head = records.require()?;
+            let is_copy =
+                stamp == Stamp::Foreign || stamp == Stamp::Missing && self.0.is_past_upgrade;
             let is_spent = kind == SPENT || is_copy;
             records.verify().map(|()| Found::Whole { head, is_spent })
         });

@@ -21,6 +21,10 @@ fn number(name: &str) -> Option<u64> {
     name.strip_prefix("g.log-")?.parse().ok()
 }
 
+fn is_end_mark(name: &str) -> bool {
+    name.starts_with("g.end-")
+}
+
 fn record(number: usize) -> Vec<u8> {
     vec![number as u8; [30, 5_000, 0, 900, 7_000, 100, 4_000][number % 7]]
 }
@@ -41,6 +45,8 @@ struct App {
 struct Promised {
     may_be_absent: bool,
     may_be_present: bool,
+    /// No crash, failure or power cut may leave a doubt.
+    may_be_in_doubt: bool,
     checkpointed: RangeInclusive<usize>,
     count: RangeInclusive<usize>,
     record: fn(usize) -> Vec<u8>,
@@ -53,6 +59,7 @@ impl Promised {
         Promised {
             may_be_absent: found.is_none(),
             may_be_present: found.is_some(),
+            may_be_in_doubt: false,
             checkpointed: checkpointed..=checkpointed,
             count: count..=count,
             record,
@@ -69,6 +76,9 @@ impl Promised {
             }
             other => return Err(format!("{other:?}, against {self:?}")),
         };
+        if upkeep.doubt().is_some() && !self.may_be_in_doubt {
+            return Err(format!("{:?}, against {self:?}", upkeep.doubt()));
+        }
         let (mut checkpoint, replay) = upkeep.read().unwrap();
         let checkpointed = checkpoint.next().map_or(0, |it| it.unwrap()[0].into());
         let mut count = checkpointed;
@@ -210,8 +220,13 @@ fn a_power_cut_at_any_step_loses_no_commit_and_is_not_taken_for_damage() {
 #[test]
 fn leaving_out_any_one_sync_is_caught() {
     let dir = rehearsal();
-    running(&log(&dir), 1).0.start(&log(&dir)).unwrap();
-    assert_eq!(dir.syncs().len(), 12);
+    let (mut promised, mut app) = running(&log(&dir), 1);
+    app.upkeep.make_room(ROOM).unwrap();
+    dir.kill_at(1);
+    promised.commit(&mut app, 1).unwrap_err();
+    dir.fail_steps(0..0);
+    promised.start(&log(&dir)).unwrap();
+    assert_eq!(dir.syncs().len(), 13);
     for sync in dir.syncs() {
         assert!(interrupt_every_step(Some(sync)).is_err(), "the sync at {sync} is not needed");
     }
@@ -257,7 +272,6 @@ fn damage_to_a_batch_that_has_grown_is_reported_or_harmless() {
     promised.sync_each(&mut app, 40).unwrap();
     app.writer.commit().unwrap();
     promised.sync_each(&mut app, 1).unwrap();
-    promised.count = app.count - 1..=app.count;
     let (image, mut reported) = (dir.image(), 0);
     for name in image.keys().filter(|it| number(it).is_some()) {
         for at in (0..SEGMENT).step_by(PAGE) {
@@ -319,15 +333,15 @@ fn a_lost_last_batch_leaves_a_doubt_that_only_a_checkpoint_ends() {
         Promised::exactly(None).commit(&mut app, 1).unwrap();
         // An end mark shows the loss even of a batch that has left no trace.
         let lost = if doubt == Doubt::Torn { 20..30 } else { 0..PAGE };
-        if doubt == Doubt::Outdated {
-            app.upkeep.mark_end().unwrap();
-        }
         let mut image = dir.image();
+        // Release 0.2.0 makes none.
+        image.retain(|name, _| doubt == Doubt::Outdated || !is_end_mark(name));
         image.get_mut("g.log-0").unwrap()[lost].fill(0);
         dir.restore(image);
 
         let mut promised = Promised::exactly(Some((0, 0)));
         for _start in 0..2 {
+            promised.may_be_in_doubt = true;
             app = promised.start(&log(&dir)).unwrap().unwrap();
             assert_eq!(app.upkeep.doubt(), Some(doubt));
             promised.commit(&mut app, 1).unwrap();
@@ -338,14 +352,14 @@ fn a_lost_last_batch_leaves_a_doubt_that_only_a_checkpoint_ends() {
 }
 
 #[test]
-fn many_records_share_one_write_and_one_sync() {
+fn many_records_share_one_write_one_move_of_the_end_mark_and_their_syncs() {
     let dir = MemoryDir::default();
     let (_, mut app) = running(&log(&dir), 0);
     app.upkeep.make_room(ROOM).unwrap();
     let steps = dir.steps();
     (0..100).for_each(|_| app.writer.append(&[1; 100]).unwrap());
     let end = app.writer.commit().unwrap();
-    assert_eq!((app.writer.commit().unwrap(), dir.steps()), (end, steps + 2));
+    assert_eq!((app.writer.commit().unwrap(), dir.steps()), (end, steps + 4));
     assert_eq!(app.upkeep.replay_bytes(), 3 * PAGE as u64);
 }
 
@@ -360,26 +374,25 @@ fn the_largest_record_fills_a_segment_and_a_larger_one_is_refused() {
     assert_eq!(batches, [[[1; SEGMENT - 32]]]);
 }
 
-/// A log with reused segments, and the same just before its last batch.
-fn used_log() -> (Promised, Image, Image) {
+/// A log with reused segments.
+fn used_log() -> (Promised, Image) {
     let dir = MemoryDir::default();
     let (mut promised, mut app) = running(&log(&dir), 3);
     for _ in 0..4 {
         promised.commit(&mut app, 2).unwrap();
     }
-    app.upkeep.make_room(ROOM).unwrap();
-    let before = dir.image();
     promised.commit(&mut app, 1).unwrap();
-    (promised, dir.image(), before)
+    (promised, dir.image())
 }
 
 /// Says whether damage was reported. If not, nothing may be lost.
 fn is_reported(promised: &Promised, image: Image) -> bool {
     let dir = MemoryDir::default();
     dir.restore(image.clone());
-    let Opened::Damaged { kept_as, .. } = log(&dir).open().unwrap() else {
-        promised.clone().start(&log(&dir)).unwrap();
-        return false;
+    let kept_as = match log(&dir).open().unwrap() {
+        Opened::Damaged { kept_as, .. } => kept_as,
+        Opened::Whole(halves) if halves.1.doubt() == Some(Doubt::Outdated) => return true,
+        _ => return promised.clone().start(&log(&dir)).map(|_| false).unwrap(),
     };
     assert!(matches!(log(&dir).open().unwrap(), Opened::Nothing));
     log(&dir).delete().unwrap();
@@ -391,7 +404,7 @@ fn is_reported(promised: &Promised, image: Image) -> bool {
 
 #[test]
 fn a_scan_sees_the_records_of_a_replay_and_one_that_stops_early_hides_no_damage_to_them() {
-    let (dir, (_, mut image, _)) = (MemoryDir::default(), used_log());
+    let (dir, (_, mut image)) = (MemoryDir::default(), used_log());
     dir.restore(image.clone());
     let mut seen = Vec::new();
     let opened = log(&dir).open_scanning(|_, appended| {
@@ -411,7 +424,7 @@ fn a_scan_sees_the_records_of_a_replay_and_one_that_stops_early_hides_no_damage_
 
 #[test]
 fn a_later_format_is_an_error_and_is_left_where_it_is() {
-    let (dir, (_, mut image, _)) = (MemoryDir::default(), used_log());
+    let (dir, (_, mut image)) = (MemoryDir::default(), used_log());
     let checkpoint = image.get_mut("g.checkpoint").unwrap();
     let mut run = viewsync_store::Run::new(u32::from_le_bytes(*b"view"));
     run.write(&mut checkpoint.as_mut_slice(), b"viewsync 2 g").unwrap();
@@ -421,18 +434,14 @@ fn a_later_format_is_an_error_and_is_left_where_it_is() {
 }
 
 #[test]
-fn a_flipped_bit_before_the_last_batch_is_reported_or_harmless() {
-    let (promised, image, before_last_batch) = used_log();
+fn a_flipped_bit_is_reported_or_harmless() {
+    let (promised, image) = used_log();
     let mut reported = 0;
     for (name, bytes) in &image {
-        let page =
-            |image: &Image, at: usize| image[name].chunks(PAGE).nth(at / PAGE).map(Vec::from);
         for at in (0..bytes.len()).filter(|at| at % PAGE < 40 || at % 61 == 0) {
-            if page(&image, at) == page(&before_last_batch, at) {
-                let mut damaged = image.clone();
-                damaged.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
-                reported += usize::from(is_reported(&promised, damaged));
-            }
+            let mut damaged = image.clone();
+            damaged.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
+            reported += usize::from(is_reported(&promised, damaged));
         }
     }
     assert!(reported > 500, "{reported}");
@@ -440,7 +449,7 @@ fn a_flipped_bit_before_the_last_batch_is_reported_or_harmless() {
 
 #[test]
 fn short_and_missing_files_are_reported_or_harmless() {
-    let (promised, image, _) = used_log();
+    let (promised, image) = used_log();
     let last = image.keys().filter_map(|name| number(name)).max();
     for name in image.keys() {
         let (mut missing, mut short, mut no_end) = (image.clone(), image.clone(), image.clone());
@@ -548,7 +557,7 @@ fn a_log_opens_while_writes_fail_and_is_of_no_use_until_its_last_batch_is_synced
 
         dir.fail_steps(1..u64::MAX);
         let Opened::Whole(mut halves) = log(&dir).open().unwrap() else { panic!("it is gone") };
-        assert!(halves.1.read().is_err() && halves.1.mark_end().is_err());
+        assert!(halves.1.read().is_err() && halves.1.make_room(ROOM).is_err());
         dir.fail_steps(0..0);
         halves.1.read().unwrap();
         dir.cut_power(seed);
@@ -562,20 +571,41 @@ fn a_copy_that_is_put_back_over_the_same_files_is_in_doubt_until_a_checkpoint() 
     let dir = RealDir::new(temp.path());
     let log = Log::new(Arc::new(dir.clone()), "g");
     let (mut promised, mut app) = running(&log, 1);
-    for _time in 0..2 {
+    // A copy of a busy log may lack its end mark, and `rsync --delete` takes the later one away.
+    for (has_mark, deletes) in [(true, false), (true, true), (false, false), (false, true)] {
         app.upkeep.make_room(ROOM).unwrap();
-        app.upkeep.mark_end().unwrap();
-        let paths = dir.list().unwrap().into_iter().map(|it| temp.path().join(it));
+        let names = dir.list().unwrap().into_iter().filter(|it| has_mark || !is_end_mark(it));
+        let paths = names.map(|it| temp.path().join(it));
         let copy = Vec::from_iter(paths.map(|it| (std::fs::read(&it).unwrap(), it)));
         promised.clone().commit(&mut app, 1).unwrap();
+        let later_marks = dir.list().unwrap().into_iter().filter(|it| deletes && is_end_mark(it));
+        later_marks.for_each(|it| dir.remove(&it).unwrap());
+        // A file's birth is known only to the kernel's tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
         copy.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
 
+        promised.may_be_in_doubt = true;
         app = promised.start(&log).unwrap().unwrap();
         assert_eq!(app.upkeep.doubt(), Some(Doubt::Outdated));
         promised.round(&mut app).unwrap();
         app = promised.start(&log).unwrap().unwrap();
         assert_eq!(app.upkeep.doubt(), None);
     }
+}
+
+#[test]
+fn a_log_that_only_the_last_release_has_had_is_in_doubt_just_if_the_upgrade_is_over() {
+    let dir = MemoryDir::default();
+    let (_, mut image) = used_log();
+    image.retain(|name, _| !is_end_mark(name));
+    let doubt = |is_past_upgrade| match log(&dir).past_upgrade(is_past_upgrade).open().unwrap() {
+        Opened::Whole(halves) => halves.1.doubt(),
+        other => panic!("{other:?}"),
+    };
+    dir.restore(image.clone());
+    assert_eq!([false, true].map(doubt), [None; 2]);
+    dir.restore(image);
+    assert_eq!([true, false].map(doubt), [Some(Doubt::Outdated); 2]);
 }
 
 #[test]

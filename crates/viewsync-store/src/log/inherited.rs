@@ -4,10 +4,11 @@
 
 use std::io;
 
-use super::doubt::{self, Doubt};
+use super::doubt::Doubt;
+use super::end_mark::{EndMark, Reach};
 use super::last_batch::LastBatch;
 use super::layout::{Start, segment_kind};
-use super::{seal, upkeep};
+use super::upkeep;
 use crate::files::Files;
 
 #[derive(Debug)]
@@ -15,18 +16,19 @@ pub(super) struct Inherited {
     pub start: Start,
     /// The next write may destroy the evidence for it.
     pub doubt: Option<Doubt>,
+    /// Where the end mark belongs.
+    pub reach: Reach,
     /// Unless it is known to be synced.
     pub last_batch: Option<LastBatch>,
 }
 
 impl Inherited {
-    pub fn secure(&mut self, files: &Files) -> io::Result<()> {
+    pub fn secure(&mut self, files: &Files, mark: &mut EndMark) -> io::Result<()> {
         let Start { layout, from, .. } = self.start;
-        self.doubt.map_or(Ok(()), |it| doubt::record(files, it))?;
+        mark.set_doubt(self.doubt)?;
         // This one lasts as long as the checkpoint, which cannot safely be added to.
         upkeep::prepare_segment(files, &segment_kind(layout.segment_of(from)), layout)?;
         self.last_batch.iter_mut().try_for_each(|it| it.write_again(files, layout))?;
-        seal::make(files);
-        Ok(())
+        mark.set_reach(self.reach)
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 
-use crate::copies;
+use crate::copies::{self, Stamp};
 use crate::dir::{File, PAGE_BYTES};
 use crate::files::Files;
 use crate::record::{FRAME_BYTES, Run, damage};
@@ -107,11 +107,11 @@ impl Layout {
     }
 }
 
-pub(super) fn is_checkpoint_a_copy(files: &Files) -> io::Result<bool> {
+pub(super) fn checkpoint_stamp(files: &Files) -> io::Result<Stamp> {
     let own = copies::short_stamp_of(&*files.dir.open(&files.name(CHECKPOINT))?)?;
     let first = Records::open(files, CHECKPOINT)?.require()?;
     let (_, found) = first.as_chunks::<{ size_of::<u64>() }>();
-    Ok(!own.is_empty() && !found.is_empty() && own != found)
+    Ok(Stamp::compare(&own, found))
 }
 
 /// A checkpoint's first record, but for the stamp at its end.

@@ -6,27 +6,26 @@
 //! | `GROUP.checkpointing` | the room for the next checkpoint, and then its draft |
 //! | `GROUP.log-N` | a segment. All have one size, and are written over, since that halves the time of a sync |
 //! | `GROUP.log-new` | a segment that is being filled with zeros |
-//! | `GROUP.end-LOG-N-STAMP` | says that the log was synced up to byte N |
-//! | `GROUP.torn`, `GROUP.outdated` | say that the log is in [`Doubt`] |
-//! | `GROUP.seal` | shows whether a copy has been put back over the log |
+//! | `GROUP.end-…` | the end mark, which says how far the log is synced, and whether it is in [`Doubt`] |
+//! | `GROUP.outdated` | says that the log must count as a copy |
 //! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
 //!
 //! An open log has two halves, for two threads: a [`Writer`], whose commits answers wait for, and an
 //! [`Upkeep`], which does all that is slow.
 
 mod doubt;
+mod end_mark;
 mod inherited;
 mod last_batch;
 mod layout;
 mod replay;
-mod seal;
 mod upkeep;
 mod writer;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub use doubt::Doubt;
 pub use layout::Position;
@@ -34,14 +33,15 @@ pub use replay::{Batch, Replay};
 pub use upkeep::{Room, Upkeep};
 pub use writer::Writer;
 
+use crate::copies::OUTDATED;
 use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::{damage, is_damage};
 use crate::record_file::Records;
+use end_mark::{EndMark, Reach, is_end_mark};
 use inherited::Inherited;
 use last_batch::LastBatch;
 use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number};
-use seal::{NEW_SEAL, SEAL};
 
 /// A group's log, which need not exist. Call nothing here while it is open.
 #[derive(Debug, Clone)]
@@ -79,13 +79,21 @@ struct Shared {
     has_room_for_checkpoint: AtomicBool,
     has_failed: AtomicBool,
     inherited: Mutex<Option<Inherited>>,
+    end_mark: Mutex<EndMark>,
 }
 
 impl Shared {
-    /// Call it before records are handed out or written, and before the end is marked.
+    fn end_mark(&self) -> MutexGuard<'_, EndMark> {
+        self.end_mark.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Call it before records are handed out, and before anything is written.
     fn secure(&self) -> io::Result<()> {
         let mut inherited = self.inherited.lock().unwrap_or_else(PoisonError::into_inner);
-        inherited.iter_mut().try_for_each(|it| it.secure(&self.files)).map(|()| *inherited = None)
+        inherited
+            .iter_mut()
+            .try_for_each(|it| it.secure(&self.files, &mut self.end_mark()))
+            .map(|()| *inherited = None)
     }
 
     /// For a step after whose failure nobody knows what the disk holds. No such step is ever tried again.
@@ -114,7 +122,12 @@ impl Shared {
 impl Log {
     /// It does not touch the disk.
     pub fn new(dir: Arc<dyn Dir>, group: &str) -> Log {
-        Log(Files { dir, group: group.into() })
+        Log(Files::new(dir, group))
+    }
+
+    /// Says whether the upgrade from 0.2.0 is over. A log that no later build has opened then counts as a copy.
+    pub fn past_upgrade(self, is_past_upgrade: bool) -> Log {
+        Log(Files { is_past_upgrade, ..self.0 })
     }
 
     /// The groups that have any file of a log in a directory.
@@ -128,27 +141,32 @@ impl Log {
     /// up to 4 KiB, and a record must be 32 bytes smaller.
     pub fn create(&self, salt: u64, segment_bytes: u32) -> io::Result<(Writer, Upkeep)> {
         let start = Start::of_new_log(Layout::new(salt, segment_bytes));
-        self.replace(|| {
+        let mark = self.replace(|| {
             upkeep::fill_segment(&self.0, start.layout)?;
             self.0.dir.rename(&self.0.name(NEW_SEGMENT), &self.0.name(&layout::segment_kind(0)))?;
             start
                 .begin_checkpoint(self.0.dir.create(&self.0.name(DRAFT))?, &self.0)?
-                .finish_as(CHECKPOINT)
+                .finish_as(CHECKPOINT)?;
+            let mut mark = EndMark::find(&self.0, start.layout)?;
+            mark.set_reach(Reach::to(start.from)).map(|()| mark)
         })?;
-        seal::make(&self.0);
-        self.halves(start, start.from, None)
+        self.halves(start, start.from, mark, None)
     }
 
     /// Deletes the log, if there is one. Once this has succeeded, no power cut undoes it.
     pub fn delete(&self) -> io::Result<()> {
-        self.replace(|| Ok(()))
+        self.replace(|| self.0.dir.sync())
     }
 
     /// Keeps the log, if there is one, under names that nothing reads or deletes. Returns those.
     pub fn set_aside(&self) -> io::Result<Vec<String>> {
         // The checkpoint sorts first, so a log that is half set aside is still damaged.
         let kinds = self.0.kinds()?;
-        kinds.iter().filter(|it| holds_records(it)).map(|it| self.0.set_aside(it)).collect()
+        kinds
+            .iter()
+            .filter(|it| holds_records(it) || is_end_mark(it))
+            .map(|it| self.0.set_aside(it))
+            .collect()
     }
 
     /// Reads and checks the whole log. A torn last batch is dropped.
@@ -175,16 +193,18 @@ impl Log {
             return Ok(Opened::Nothing);
         }
         match self.verify(scan) {
-            Ok((start, replay)) => {
-                let (end, layout) = (replay.end(), start.layout);
-                let marked_end = doubt::marked_end(&self.0, layout)?;
-                let doubt = doubt::establish(&self.0, replay.doubt())?;
-                let last_batch = (end > start.committed && end != marked_end)
-                    .then(|| LastBatch::read(&self.0, layout, replay.last_copy(), end))
+            Ok((start, replay, mark)) => {
+                let (end, marked) = (replay.end(), replay.mark_at_end());
+                let is_outdated = doubt::is_outdated(&self.0, mark.reach().is_some())?;
+                let doubt =
+                    is_outdated.then_some(Doubt::Outdated).max(mark.doubt()).max(replay.doubt());
+                let last_batch = (end > start.committed && marked.is_none())
+                    .then(|| LastBatch::read(&self.0, start.layout, replay.last_copy(), end))
                     .transpose()?;
-                let inherited = Inherited { start, doubt, last_batch };
-                let (writer, mut upkeep) = self.halves(start, end, Some(inherited))?;
-                (upkeep.marked_end, upkeep.doubt) = (marked_end, doubt);
+                let reach = marked.unwrap_or(Reach::to(end));
+                let inherited = Inherited { start, doubt, reach, last_batch };
+                let (writer, mut upkeep) = self.halves(start, end, mark, Some(inherited))?;
+                upkeep.doubt = doubt;
                 Ok(Opened::Whole(Box::new((writer, upkeep))))
             }
             Err(error) if is_damage(&error) => {
@@ -194,19 +214,20 @@ impl Log {
         }
     }
 
-    /// Returns where the log starts, and a replay that has reached its end.
+    /// Returns where the log starts, a replay that has reached its end, and its end mark.
     fn verify(
         &self,
         scan: impl FnOnce(Records, Appended) -> io::Result<()>,
-    ) -> io::Result<(Start, Replay)> {
+    ) -> io::Result<(Start, Replay, EndMark)> {
         if !self.0.has(CHECKPOINT)? {
             return Err(damage("its checkpoint is missing"));
         }
         let (start, checkpoint) = Start::read(&self.0)?;
         LastBatch::mend(&self.0, start.layout)?;
         let segments_end = layout::first_gap(&layout::segments(&self.0)?, start);
+        let mark = EndMark::find(&self.0, start.layout)?;
         let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end))
-            .expecting(doubt::marked_end(&self.0, start.layout)?);
+            .expecting(mark.reach());
         let mut replayed = Ok(());
         let batches = replay.by_ref().map_while(|it| it.map_err(|it| replayed = Err(it)).ok());
         scan(checkpoint, &mut batches.flat_map(|batch| batch.records))?;
@@ -217,13 +238,14 @@ impl Log {
         if *start.layout.segments_around(end).end() >= segments_end {
             return Err(damage("its end is missing"));
         }
-        Ok((start, replay))
+        Ok((start, replay, mark))
     }
 
     fn halves(
         &self,
         start: Start,
         end: Position,
+        end_mark: EndMark,
         inherited: Option<Inherited>,
     ) -> io::Result<(Writer, Upkeep)> {
         let segments = layout::segments(&self.0)?;
@@ -235,6 +257,7 @@ impl Log {
             has_room_for_checkpoint: false.into(),
             has_failed: false.into(),
             inherited: inherited.into(),
+            end_mark: end_mark.into(),
         });
         // The first use of the log reports a failure, if that lasts.
         _ = shared.secure();
@@ -242,7 +265,8 @@ impl Log {
     }
 
     /// Removes every file of the log, and makes others. A power cut on the way leaves the old log, or none.
-    fn replace(&self, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    /// `make` must end by syncing the directory.
+    fn replace<T>(&self, make: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let Log(files @ Files { dir, .. }) = self;
         // On a full XFS disk, not even an empty file can be made.
         match files.kinds()?.iter().find(|it| is_ours(it)) {
@@ -256,19 +280,16 @@ impl Log {
             .iter()
             .filter(|it| is_ours(it))
             .try_for_each(|it| dir.remove(&files.name(it)))?;
-        make()?;
-        dir.sync()?;
+        let made = make()?;
         dir.remove(&files.name(VOID))?;
-        dir.sync()
+        dir.sync().map(|()| made)
     }
 }
 
 pub(crate) fn is_ours(kind: &str) -> bool {
-    holds_records(kind)
-        || [DRAFT, NEW_SEGMENT, SEAL, NEW_SEAL].contains(&kind)
-        || doubt::is_mark(kind)
+    holds_records(kind) || [DRAFT, NEW_SEGMENT, OUTDATED].contains(&kind) || is_end_mark(kind)
 }
 
-pub(crate) fn holds_records(kind: &str) -> bool {
+fn holds_records(kind: &str) -> bool {
     kind == CHECKPOINT || segment_number(kind).is_some()
 }

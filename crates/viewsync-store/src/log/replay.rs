@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 
 use super::doubt::Doubt;
+use super::end_mark::Reach;
 use super::layout::{Layout, Position, Start, segment_kind};
 use crate::dir::{Cursor, PAGE_BYTES};
 use crate::files::Files;
@@ -39,8 +40,12 @@ pub struct Replay {
     last_copy: Position,
     /// Whether something was written after that copy, and cannot be read.
     is_torn: bool,
-    /// Where a batch is known to have ended, until one does.
-    awaited_end: Option<Position>,
+    /// How far the last good batch had grown.
+    reach: Reach,
+    /// What the end mark says.
+    marked: Option<Reach>,
+    /// Whether the log has yet to come by there.
+    is_short: bool,
 }
 
 impl Replay {
@@ -56,12 +61,19 @@ impl Replay {
             segment: None,
             last_copy: from,
             is_torn: false,
-            awaited_end: None,
+            reach: Reach::to(from),
+            marked: None,
+            is_short: false,
         }
     }
 
-    pub(super) fn expecting(self, marked_end: Position) -> Replay {
-        Replay { awaited_end: Some(marked_end).filter(|&it| it > self.end), ..self }
+    pub(super) fn expecting(self, marked: Option<Reach>) -> Replay {
+        Replay { marked, is_short: marked > Some(self.reach), ..self }
+    }
+
+    /// What the end mark says, if it stands at the last good batch. Nothing after that was committed.
+    pub(super) fn mark_at_end(&self) -> Option<Reach> {
+        self.marked.filter(|it| [self.reach, Reach::to(self.end)].contains(it))
     }
 
     pub(super) fn last_copy(&self) -> Position {
@@ -70,7 +82,8 @@ impl Replay {
 
     /// Call it at the end.
     pub(super) fn doubt(&self) -> Option<Doubt> {
-        self.awaited_end.map(|_| Doubt::Outdated).or(self.is_torn.then_some(Doubt::Torn))
+        let may_have_counted = self.is_torn && self.mark_at_end().is_none();
+        self.is_short.then_some(Doubt::Outdated).or(may_have_counted.then_some(Doubt::Torn))
     }
 
     pub(super) fn end(&self) -> Position {
@@ -97,7 +110,10 @@ impl Replay {
             }
             (self.last_copy, self.end) = (at.after(bytes.start), at.after(bytes.end));
             self.is_torn = has_bad_copy;
-            self.awaited_end.take_if(|it| *it == self.end);
+            self.reach = Reach::within(at, batch.records.len());
+            let grown = Reach::within(at, 1)..=self.reach;
+            self.is_short &=
+                !self.marked.is_some_and(|it| grown.contains(&it) || it == Reach::to(self.end));
             self.at = self.end;
             return Ok(Some(batch));
         }

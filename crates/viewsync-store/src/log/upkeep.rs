@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::doubt::{self, Doubt};
 use super::layout::{self, CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Start, segment_kind};
 use super::writer::SPARED_BY_SENDS;
-use super::{Replay, Shared, seal};
+use super::{Replay, Shared};
 use crate::copies;
 use crate::dir::{File, is_full};
 use crate::files::Files;
@@ -33,31 +33,17 @@ pub struct Upkeep {
     /// Those before the start's are spare.
     segments: BTreeSet<u64>,
     checkpoint: Option<(Start, Draft)>,
-    pub(super) marked_end: Position,
     pub(super) doubt: Option<Doubt>,
 }
 
 impl Upkeep {
     pub(super) fn new(shared: Arc<Shared>, start: Start, segments: BTreeSet<u64>) -> Upkeep {
-        Upkeep { shared, start, segments, checkpoint: None, marked_end: Position(0), doubt: None }
+        Upkeep { shared, start, segments, checkpoint: None, doubt: None }
     }
 
     /// Why the log may lack records whose commit succeeded, if it may.
     pub fn doubt(&self) -> Option<Doubt> {
         self.doubt
-    }
-
-    /// Records how far the log is [committed](super::Writer::commit), so that damage to its last batch cannot pass
-    /// for a torn write. Call it when the log is idle, and at a stop.
-    pub fn mark_end(&mut self) -> io::Result<()> {
-        self.shared.check()?;
-        let end = self.shared.committed();
-        if end != self.marked_end {
-            self.shared.secure()?;
-            doubt::mark_end(&self.shared.files, self.shared.layout, end)?;
-            self.marked_end = end;
-        }
-        Ok(())
     }
 
     /// The checkpoint's records, and the batches that have been committed from its position on.
@@ -97,12 +83,15 @@ impl Upkeep {
         self.shared.check().is_err()
     }
 
-    /// Fails the log if a start would no longer find its checkpoint or one of its segments.
+    /// Fails the log if a start would no longer find its checkpoint, its end mark or one of its segments.
     pub fn check_files(&self) -> io::Result<()> {
         let found = BTreeSet::from_iter(self.shared.files.kinds()?);
         let first = self.shared.layout.segment_of(self.start.from);
         let segments = (first..self.shared.segments_end.load(SeqCst)).map(segment_kind);
-        match segments.chain([CHECKPOINT.to_owned()]).find(|it| !found.contains(it)) {
+        let missing = segments.chain([CHECKPOINT.to_owned()]).find(|it| !found.contains(it));
+        // A commit that is moving the mark will find out by itself.
+        let mark = self.shared.end_mark.try_lock().map_or(Ok(None), |it| it.missing_kind())?;
+        match missing.or(mark) {
             None => Ok(()),
             Some(kind) => self.shared.or_fail(|| {
                 Err(io::Error::other(format!("{} has gone", self.shared.files.name(&kind))))
@@ -114,6 +103,7 @@ impl Upkeep {
     /// After [`ErrorKind::StorageFull`], a checkpoint or a later call may cure that.
     pub fn make_room(&mut self, room: Room) -> io::Result<()> {
         self.shared.check()?;
+        self.shared.secure()?;
         let reserved = self.reserve(room.checkpoint_bytes).or_else(|_| {
             self.remove_spares(u64::MAX)?;
             self.reserve(room.checkpoint_bytes)
@@ -199,10 +189,12 @@ impl Upkeep {
         // After a failure, closing it frees the rest.
         let _ = old.map(|file| free_by_steps(file?));
         if self.doubt.is_some() {
-            self.shared.or_fail(|| doubt::dispel(&self.shared.files, self.shared.layout))?;
-            (self.doubt, self.marked_end) = (None, Position(0));
+            self.shared.or_fail(|| {
+                doubt::dispel(&self.shared.files, self.shared.layout)?;
+                self.shared.end_mark().set_doubt(None)
+            })?;
+            self.doubt = None;
         }
-        seal::make(&self.shared.files);
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::Shared;
+use super::end_mark::Reach;
 use super::layout::{BATCH_OVERHEAD_BYTES, Position, segment_kind};
 use crate::dir::{File, PAGE_BYTES};
 use crate::record::{FRAME_BYTES, MAX_RECORD_BYTES, Run, too_large};
@@ -14,7 +15,7 @@ const SPARED_BY_VOTES: u64 = 1;
 /// The one before it is kept for votes.
 pub(super) const SPARED_BY_SENDS: u64 = 2;
 
-/// The half of a log that commits. Append all that is waiting, and then commit it with one sync.
+/// The half of a log that commits. Append all that is waiting, and then commit it at one go.
 #[derive(Debug)]
 pub struct Writer {
     shared: Arc<Shared>,
@@ -32,9 +33,14 @@ struct Unwritten {
     at: Position,
     run: Run,
     bytes: Vec<u8>,
+    records: usize,
 }
 
 impl Unwritten {
+    fn add(&mut self, record: &[u8]) -> io::Result<()> {
+        self.run.write(&mut self.bytes, record).map(|()| self.records += 1)
+    }
+
     fn fits_a_page_with(&self, records: &[impl AsRef<[u8]>]) -> bool {
         let more: usize = records.iter().map(|it| FRAME_BYTES + it.as_ref().len()).sum();
         self.bytes.len() + more + FRAME_BYTES <= PAGE_BYTES
@@ -52,7 +58,7 @@ impl Writer {
         if let Some((mut batch, last)) =
             self.growing.take_if(|(it, _)| !records.is_empty() && it.fits_a_page_with(records))
         {
-            records.iter().try_for_each(|it| batch.run.write(&mut batch.bytes, it.as_ref()))?;
+            records.iter().try_for_each(|it| batch.add(it.as_ref()))?;
             let to = if last == batch.at { batch.at.after(PAGE_BYTES) } else { batch.at };
             return self.write_growing(batch, to).map(|()| records.len());
         }
@@ -121,10 +127,9 @@ impl Writer {
         if self.waiting.last().is_none_or(|last| last.at != at) {
             let (mut run, mut bytes) = (layout.run_at(at), Vec::with_capacity(PAGE_BYTES));
             run.write(&mut bytes, &end.0.to_le_bytes())?;
-            self.waiting.push(Unwritten { at, run, bytes });
+            self.waiting.push(Unwritten { at, run, bytes, records: 0 });
         }
-        let Unwritten { run, bytes, .. } = self.waiting.last_mut().expect("one was just added");
-        run.write(bytes, record)
+        self.waiting.last_mut().expect("one was just added").add(record)
     }
 
     /// Writes and syncs all that has been appended, and returns the log's end. Once this has succeeded,
@@ -135,13 +140,24 @@ impl Writer {
         for mut batch in std::mem::take(&mut self.waiting) {
             let at = batch.at;
             let end = self.write(&mut batch, at)?;
+            self.mark(Reach::to(end))?;
             self.shared.committed.store(end.0, SeqCst);
         }
-        Ok(self.shared.committed())
+        let end = self.shared.committed();
+        // A checkpoint may begin here, and the batch before is then no longer read.
+        self.mark(Reach::to(end)).map(|()| end)
+    }
+
+    fn mark(&self, reach: Reach) -> io::Result<()> {
+        self.shared.or_fail(|| {
+            self.shared.secure()?;
+            self.shared.end_mark().set_reach(reach)
+        })
     }
 
     fn write_growing(&mut self, mut batch: Unwritten, to: Position) -> io::Result<()> {
-        self.write(&mut batch, to).map(|_| self.growing = Some((batch, to)))
+        self.write(&mut batch, to)?;
+        self.mark(Reach::within(batch.at, batch.records)).map(|()| self.growing = Some((batch, to)))
     }
 
     fn stop_growing(&mut self) {

@@ -172,10 +172,6 @@ impl Dir for HeldDir {
     fn free_bytes(&self) -> io::Result<u64> {
         self.real.free_bytes()
     }
-
-    fn takes_seals(&self) -> bool {
-        self.real.takes_seals()
-    }
 }
 
 #[derive(Debug)]
@@ -228,18 +224,6 @@ impl File for HeldFile {
 
     fn birth(&self) -> io::Result<Option<SystemTime>> {
         self.file.birth()
-    }
-
-    fn modified(&self) -> io::Result<Option<SystemTime>> {
-        self.file.modified()
-    }
-
-    fn seal(&mut self) -> io::Result<()> {
-        self.change(|it| it.seal())
-    }
-
-    fn is_sealed(&self) -> io::Result<bool> {
-        self.file.is_sealed()
     }
 
     fn check_name(&self) -> io::Result<()> {

@@ -60,9 +60,9 @@ pub(super) struct Appended {
 }
 
 impl GroupLog {
-    pub fn new(dir: Arc<dyn Dir>, group: &Name) -> GroupLog {
+    pub fn new(dir: Arc<dyn Dir>, group: &Name, is_past_upgrade: bool) -> GroupLog {
         let (writer, upkeep, accounting, meter) = Default::default();
-        let log = Log::new(dir.clone(), group);
+        let log = Log::new(dir.clone(), group).past_upgrade(is_past_upgrade);
         GroupLog { group: group.clone(), dir, log, writer, upkeep, accounting, meter }
     }
 
@@ -177,14 +177,6 @@ impl GroupLog {
         }
         accounting.mark = mark.map(|it| (it, accounting.sizes.appended_bytes)).or(accounting.mark);
         Ok(Appended { only, needs_tending: writer.room_bytes() < accounting.sizes.ahead_bytes() })
-    }
-
-    /// Records how far the log is synced. It holds up no append. After a failure, the next call tries again.
-    pub fn mark_end(&self) {
-        let Some(Ok(_)) = lock(&self.writer).as_mut().map(Writer::commit) else { return };
-        if let Err(error) = self.with_upkeep(Upkeep::mark_end) {
-            debug!(group = %self.group, %error, "cannot mark the end of the log");
-        }
     }
 
     /// Takes the room that the log will soon need.
@@ -345,7 +337,7 @@ mod tests {
     #[test]
     fn records_that_were_on_their_way_as_the_disk_filled_take_the_next_checkpoints_room() {
         let disk = MemoryDir::default();
-        let log = GroupLog::new(Arc::new(disk.clone()), &"g".parse().unwrap());
+        let log = GroupLog::new(Arc::new(disk.clone()), &"g".parse().unwrap(), false);
         let records = vec![Bytes::from(vec![1; 100_000]); 200];
         assert_eq!(log.append(&records, false).unwrap().only, None);
         log.tend();

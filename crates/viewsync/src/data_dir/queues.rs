@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 use viewsync_proto::{FileError, FileRequest, Name};
 
 use super::log::GroupLog;
@@ -20,10 +20,6 @@ use crate::state::{DiskJob, Shared, State, Store};
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 /// So that an idle group's figures are fresh.
 const TEND_EVERY: Duration = Duration::from_secs(5);
-/// A log that has had no append for this long has its end marked, which costs one sync.
-const IDLE_AFTER: Duration = Duration::from_millis(200);
-/// A busy one has that done so often, or older files could be copied over it unnoticed.
-const MARK_EVERY: Duration = Duration::from_secs(1);
 
 /// With whoever waits for it, if that is not the node.
 type Request = (Store, FileRequest, Option<oneshot::Sender<Outcome>>);
@@ -33,7 +29,6 @@ pub(super) struct Queues {
     requests: mpsc::UnboundedSender<Request>,
     appends: mpsc::UnboundedSender<(Vec<Bytes>, bool)>,
     tasks: [JoinHandle<Option<()>>; 2],
-    log: Arc<GroupLog>,
 }
 
 struct Lines {
@@ -41,23 +36,16 @@ struct Lines {
     group: Name,
     log: Arc<GroupLog>,
     needs_tending: Notify,
-    needs_end_mark: Notify,
 }
 
 impl Queues {
     pub fn start(shared: Arc<Shared>, group: Name, worker: Worker, log: Arc<GroupLog>) -> Queues {
-        let lines = Arc::new(Lines {
-            shared,
-            group,
-            log: log.clone(),
-            needs_tending: Notify::new(),
-            needs_end_mark: Notify::new(),
-        });
+        let lines = Arc::new(Lines { shared, group, log, needs_tending: Notify::new() });
         lines.needs_tending.notify_one();
         let (requests, requested) = mpsc::unbounded_channel();
         let (appends, to_append) = mpsc::unbounded_channel();
         let slow = tokio::spawn(lines.clone().carry_out(worker, requested));
-        Queues { requests, appends, tasks: [slow, tokio::spawn(lines.append(to_append))], log }
+        Queues { requests, appends, tasks: [slow, tokio::spawn(lines.append(to_append))] }
     }
 
     /// A send fails only if the runtime is shutting down.
@@ -81,7 +69,6 @@ impl Queues {
         for task in self.tasks {
             let _ = task.await;
         }
-        let _ = spawn_blocking(move || self.log.mark_end()).await;
     }
 }
 
@@ -97,11 +84,7 @@ impl Lines {
                 biased;
                 () = self.needs_tending.notified(), if self.log.has_room() => None,
                 next = requests.recv() => Some(next?),
-                _ = timeout(rest, self.needs_end_mark.notified()) => {
-                    let log = self.log.clone();
-                    spawn_blocking(move || log.mark_end()).await.ok()?;
-                    None
-                }
+                () = sleep(rest) => None,
             };
             let Some((store, request, waiter)) = next else {
                 let log = self.log.clone();
@@ -132,21 +115,10 @@ impl Lines {
         self: Arc<Self>,
         mut appends: mpsc::UnboundedReceiver<(Vec<Bytes>, bool)>,
     ) -> Option<()> {
-        let mut mark_at = Instant::now() + MARK_EVERY;
         loop {
-            let (records, is_marked) = match timeout(IDLE_AFTER, appends.recv()).await {
-                Ok(next) => next?,
-                Err(_) => {
-                    self.needs_end_mark.notify_one();
-                    appends.recv().await?
-                }
-            };
+            let (records, is_marked) = appends.recv().await?;
             let outcome = self.append_whole(records, is_marked).await?.map_err(|it| it.to_string());
             self.tell_node(|it| it.node.handle_append(self.shared.now(), &self.group, outcome));
-            if Instant::now() >= mark_at {
-                mark_at = Instant::now() + MARK_EVERY;
-                self.needs_end_mark.notify_one();
-            }
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
@@ -35,12 +36,18 @@ pub(crate) struct Stores {
     queues: Mutex<BTreeMap<Name, Queues>>,
     /// The groups that would become durable if there were room.
     without_room: Mutex<Vec<Name>>,
+    is_past_upgrade: AtomicBool,
 }
 
 impl Stores {
     pub(super) fn new(path: Arc<Path>, dir: Arc<dyn Dir>, notes: Arc<Notes>) -> Stores {
-        let (logs, queues, without_room) = Default::default();
-        Stores { path, dir, notes, logs, queues, without_room }
+        let (logs, queues, without_room, is_past_upgrade) = Default::default();
+        Stores { path, dir, notes, logs, queues, without_room, is_past_upgrade }
+    }
+
+    /// Files as 0.2.0 left them have no stamps. Once the upgrade is over, they can only be copies or long outdated.
+    pub fn set_past_upgrade(&self, is_past_upgrade: bool) {
+        self.is_past_upgrade.store(is_past_upgrade, SeqCst);
     }
 
     /// Checks every file whole, and tells the node of it. Those of groups that are not `noted` are set aside.
@@ -80,7 +87,8 @@ impl Stores {
     }
 
     fn find_saved(&self, shared: &Shared, group: &Name, is_noted: bool) -> io::Result<()> {
-        let file = SavedFile::new(self.dir.clone(), group);
+        let file =
+            SavedFile::new(self.dir.clone(), group).past_upgrade(self.is_past_upgrade.load(SeqCst));
         let why = match file.find()? {
             Found::Nothing => None,
             Found::Damaged { why, kept_as } => {
@@ -120,7 +128,8 @@ impl Stores {
     }
 
     fn log(&self, group: &Name) -> Arc<GroupLog> {
-        let new = || Arc::new(GroupLog::new(self.dir.clone(), group));
+        let new =
+            || Arc::new(GroupLog::new(self.dir.clone(), group, self.is_past_upgrade.load(SeqCst)));
         lock(&self.logs).entry(group.clone()).or_insert_with(new).clone()
     }
 

@@ -107,10 +107,6 @@ impl ServerBuilder {
                 .map(|dir| dir.open(fleet.cluster(), &name))
                 .transpose()?
                 .unwrap_or_default();
-            // Until the upgrade's last step, a directory that was moved under 0.2.0 keeps the vote that it had there.
-            if fleet.named_format() >= Some(Format::SECOND) {
-                data_dir.iter().try_for_each(DataDir::distrust_unstamped_copies)?;
-            }
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
             let moves = Arc::new(moves.transpose()?.unwrap_or_default());
             let fences = FenceFile::open(data_dir.as_ref(), are_rivals.clone())?;
@@ -147,6 +143,7 @@ impl ServerBuilder {
         fences.brief(&mut shared.lock().ok_or(Error::Stopped)?.node);
         if let Some(dir) = &data_dir {
             let noted = notes.keys().cloned().collect();
+            dir.stores.set_past_upgrade(fleet.named_format() >= Some(Format::SECOND));
             dir.stores.clone().find_all(shared.clone(), name.clone(), noted).await?;
             dir.look(&name).await;
         }

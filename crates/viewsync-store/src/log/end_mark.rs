@@ -1,0 +1,148 @@
+//! The **end mark**: an empty file whose name says how far the log is synced.
+//!
+//! Batches alone cannot show that the last of them has been damaged, or undone by a copy. So no write counts until
+//! the mark has followed it. A name changes whole or not at all, takes no room, and outlasts whatever is written over
+//! the log's files. It has a stamp, in case an older mark takes its place.
+//!
+//! ```text
+//! GROUP.end-LOG-REACH-STAMP[-torn|-outdated]
+//! ```
+//!
+//! It names its log, since 0.2.0 knows of no marks, and may have made another log beside it.
+
+use std::io;
+
+use super::doubt::Doubt;
+use super::layout::{DRAFT, Layout, Position};
+use crate::copies;
+use crate::dir::is_full;
+use crate::files::{ASIDE, Files};
+
+const PREFIX: &str = "end-";
+const DOUBTS: [(Doubt, &str); 2] = [(Doubt::Torn, "-torn"), (Doubt::Outdated, "-outdated")];
+
+/// How far a log has come: to the end of a batch, or some way into one that may grow.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Reach(u64);
+
+impl Reach {
+    pub fn to(end: Position) -> Reach {
+        Reach(end.0)
+    }
+
+    /// A record takes several bytes, so this lies before the batch's end.
+    pub fn within(batch: Position, records: usize) -> Reach {
+        Reach(batch.0 + records as u64)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct EndMark {
+    files: Files,
+    log_prefix: String,
+    /// `None` in a log that only 0.2.0 has had.
+    file: Option<MarkFile>,
+    reach: Reach,
+    doubt: Option<Doubt>,
+}
+
+#[derive(Debug)]
+struct MarkFile {
+    kind: String,
+    stamp: String,
+    /// Whether a power cut would leave it that name.
+    is_synced: bool,
+}
+
+impl MarkFile {
+    fn open(files: &Files, kind: &str) -> io::Result<MarkFile> {
+        let stamp = copies::stamp_in_words(&*files.dir.open(&files.name(kind))?)?;
+        Ok(MarkFile { kind: kind.to_owned(), stamp, is_synced: true })
+    }
+
+    fn make(files: &Files) -> io::Result<MarkFile> {
+        match files.dir.create(&files.name(PREFIX)) {
+            // On a full XFS disk, not even an empty file can be made.
+            Err(error) if is_full(&error) && files.has(DRAFT)? => {
+                files.dir.rename(&files.name(DRAFT), &files.name(PREFIX))?;
+                files.dir.edit(&files.name(PREFIX))?.truncate(0)?;
+            }
+            made => drop(made?),
+        }
+        MarkFile::open(files, PREFIX)
+    }
+}
+
+pub(super) fn is_end_mark(kind: &str) -> bool {
+    kind.starts_with(PREFIX) && !kind.contains(ASIDE)
+}
+
+impl EndMark {
+    /// A mark that is a copy puts the log in doubt.
+    pub fn find(files: &Files, layout: Layout) -> io::Result<EndMark> {
+        let log_prefix = format!("{PREFIX}{:08x}-", layout.tag());
+        let (file, reach, doubt) = Default::default();
+        let mut mark = EndMark { files: files.clone(), log_prefix, file, reach, doubt };
+        for kind in files.kinds()? {
+            let mut fields = kind.strip_prefix(&mark.log_prefix).unwrap_or_default().split('-');
+            let Some(Ok(reach)) = fields.next().map(|it| it.parse().map(Reach)) else { continue };
+            let (stamp, file) = (fields.next().unwrap_or_default(), MarkFile::open(files, &kind)?);
+            let is_copy = !stamp.is_empty() && !file.stamp.is_empty() && stamp != file.stamp;
+            let named = DOUBTS.iter().find(|(_, word)| kind.ends_with(word)).map(|&(it, _)| it);
+            mark.doubt = mark.doubt.max(named).max(is_copy.then_some(Doubt::Outdated));
+            if reach >= mark.reach {
+                (mark.file, mark.reach) = (Some(file), reach);
+            }
+        }
+        Ok(mark)
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        self.file.as_ref().map(|_| self.reach)
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    /// The kind of its file, if that has gone.
+    pub fn missing_kind(&self) -> io::Result<Option<String>> {
+        let Some(MarkFile { kind, .. }) = &self.file else { return Ok(None) };
+        match self.files.dir.open(&self.files.name(kind)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(kind.clone())),
+            opened => opened.map(|_| None),
+        }
+    }
+
+    /// Call it once the log is synced so far. Once this has succeeded, no power cut undoes it.
+    pub fn set_reach(&mut self, reach: Reach) -> io::Result<()> {
+        self.set(reach, self.doubt)
+    }
+
+    /// Likewise. It makes the mark if there is none, and removes any other.
+    pub fn set_doubt(&mut self, doubt: Option<Doubt>) -> io::Result<()> {
+        self.set(self.reach, doubt)?;
+        let (files, own) = (&self.files, self.file.as_ref().map(|it| &it.kind));
+        let mut others = files.kinds()?.into_iter().filter(|it| is_end_mark(it) && Some(it) != own);
+        others.try_for_each(|it| files.dir.remove(&files.name(&it)))
+    }
+
+    fn set(&mut self, reach: Reach, doubt: Option<Doubt>) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(MarkFile::make(&self.files)?),
+        };
+        let word = DOUBTS.iter().find(|(it, _)| Some(*it) == doubt).map_or("", |(_, word)| word);
+        // Of one length, so that each name fits where an earlier one was, even on a full disk.
+        let kind = format!("{}{:020}-{}{word}", self.log_prefix, reach.0, file.stamp);
+        if kind != file.kind {
+            self.files.dir.rename(&self.files.name(&file.kind), &self.files.name(&kind))?;
+            (file.kind, file.is_synced) = (kind, false);
+        }
+        if !file.is_synced {
+            self.files.dir.sync()?;
+        }
+        (file.is_synced, self.reach, self.doubt) = (true, reach, doubt);
+        Ok(())
+    }
+}
