@@ -181,9 +181,10 @@ fn running(log: &Log, rounds: usize) -> (Promised, App) {
 
 /// Stops the story at each step: by a power cut, a kill, or one failure. The log then starts again, and
 /// loses power some way into its next round. With the later seeds, it loses power during a start too.
+/// With the last ones it has no end mark, as 0.2.0 leaves it.
 fn interrupt_every_step(skipped_sync: Option<&'static Location>) -> Result<(), String> {
     let steps = rehearsal().steps();
-    for (seed, step) in (0..480).flat_map(|seed| (0..=steps).map(move |step| (seed, step))) {
+    for (seed, step) in (0..720).flat_map(|seed| (0..=steps).map(move |step| (seed, step))) {
         let (dir, fault, steps_between) = (MemoryDir::default(), seed % 3, seed / 3 % 40_u64);
         let located = |why| format!("step {step}, seed {seed}: {why}");
         skipped_sync.inspect(|place| dir.skip_sync(place));
@@ -194,6 +195,12 @@ fn interrupt_every_step(skipped_sync: Option<&'static Location>) -> Result<(), S
         let mut promised = play(&dir);
         if fault == 1 {
             dir.cut_power(seed);
+        }
+        if seed >= 480 {
+            dir.fail_steps(0..0);
+            let marks = dir.list().unwrap().into_iter().filter(|it| is_end_mark(it));
+            marks.for_each(|it| dir.remove(&it).unwrap());
+            promised.may_be_in_doubt = true;
         }
         if seed >= 240 {
             dir.kill_at(steps_between % 8);
@@ -207,6 +214,7 @@ fn interrupt_every_step(skipped_sync: Option<&'static Location>) -> Result<(), S
         let app = app.map_or_else(|| promised.create(&log(&dir)), Ok);
         let _ = app.and_then(|mut app| promised.round(&mut app));
         dir.cut_power(seed + step);
+        promised.may_be_in_doubt = seed >= 480;
         promised.start(&log(&dir)).map_err(located)?;
     }
     Ok(())

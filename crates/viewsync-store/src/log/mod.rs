@@ -135,6 +135,29 @@ impl Log {
         Files::groups(dir, |kind| kind == VOID || is_ours(kind))
     }
 
+    /// Whether there is a log, and no later build than 0.2.0 has opened it.
+    pub fn is_of_last_release(&self) -> io::Result<bool> {
+        Ok(self.0.has(CHECKPOINT)? && !self.0.kinds()?.iter().any(|it| is_end_mark(it)))
+    }
+
+    /// Whether another process tends it during `wait`. That would replace the room for the next checkpoint, which
+    /// is hidden meanwhile.
+    pub fn is_tended_during(&self, wait: impl FnOnce()) -> io::Result<bool> {
+        let Log(files @ Files { dir, .. }) = self;
+        let (draft, hidden, had_draft) =
+            (files.name(DRAFT), files.name(NEW_SEGMENT), files.has(DRAFT)?);
+        if had_draft {
+            dir.rename(&draft, &hidden)?;
+        }
+        wait();
+        match (had_draft, files.has(DRAFT)?) {
+            (true, true) => _ = dir.remove(&hidden),
+            (true, false) => return dir.rename(&hidden, &draft).map(|()| false),
+            (false, is_made) => return Ok(is_made),
+        }
+        Ok(true)
+    }
+
     /// Makes a log with an empty checkpoint, in place of any other. It has no [room](Upkeep::make_room) yet.
     ///
     /// The salt must be random, so that no user's bytes can pass for a batch. A segment's size is rounded

@@ -4,9 +4,16 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::{FlockOperation, flock};
-use viewsync_store::RealDir;
+use viewsync_proto::Name;
+use viewsync_store::log::Log;
+use viewsync_store::{Dir, RealDir};
+
+/// Release 0.2.0 tends an idle log every five seconds.
+const LAST_RELEASE_TENDS_WITHIN: Duration = Duration::from_millis(5500);
 
 /// It is on the directory itself, so it needs no room, and no deletion of a file undoes it.
 #[derive(Debug)]
@@ -34,6 +41,19 @@ impl Lock {
     pub fn is_deleted(&self) -> io::Result<bool> {
         Ok(self.dir.metadata()?.nlink() == 0)
     }
+}
+
+/// Whether a server of 0.2.0, which takes no lock, is waiting to resume one of these groups. It has no file open
+/// meanwhile, so this blocks for seconds if that release was the last to have their logs.
+pub(super) fn has_waiting_server<'a>(
+    dir: &Arc<dyn Dir>,
+    groups: impl Iterator<Item = &'a Name>,
+) -> bool {
+    let mut logs = groups.map(|it| Log::new(dir.clone(), it));
+    let wait = || std::thread::sleep(LAST_RELEASE_TENDS_WITHIN);
+    // A disk that fails is reported when the log is used.
+    logs.find(|it| it.is_of_last_release().unwrap_or(false))
+        .is_some_and(|it| it.is_tended_during(wait).unwrap_or(false))
 }
 
 /// Tells a file from all others, for as long as it is open.

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use tracing::{debug, error, info, warn};
+use tracing::{error, info, warn};
 use viewsync_proto::{BadRecord, LogSummary, Name};
 use viewsync_store::log::{Doubt, Log, Opened, Position, Replay, Room, Upkeep, Writer};
 use viewsync_store::{Dir, is_full};

@@ -4,9 +4,13 @@
 //! disk would set that state aside. Another cluster's group of the same name would pass for a second history.
 
 use std::io::{self, ErrorKind};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use viewsync_proto::Name;
 use viewsync_store::{Dir, small_file};
+
+use super::lock;
 
 const FILE: &str = "owner";
 const CLUSTER_FILE: &str = "cluster";
@@ -26,18 +30,42 @@ fn read_name(dir: &dyn Dir, file: &str) -> io::Result<Option<Name>> {
 
 /// Takes the directory for this server, unless it is another's. Returns whose it is.
 pub(super) fn claim(dir: &dyn Dir, server: &Name) -> io::Result<Name> {
-    claim_in(dir, FILE, server)
-}
-
-/// Likewise, for its cluster.
-pub(super) fn claim_for_cluster(dir: &dyn Dir, cluster: &Name) -> io::Result<Name> {
-    claim_in(dir, CLUSTER_FILE, cluster)
-}
-
-fn claim_in(dir: &dyn Dir, file: &str, name: &Name) -> io::Result<Name> {
-    Ok(read_name(dir, file)?.unwrap_or_else(|| {
+    Ok(read(dir)?.unwrap_or_else(|| {
         // A disk that takes no writes is reported with the first note.
-        _ = small_file::replace(dir, file, format!("{name}\n").as_bytes());
-        name.clone()
+        _ = write_name(dir, FILE, server);
+        server.clone()
     }))
+}
+
+fn write_name(dir: &dyn Dir, file: &str, name: &Name) -> io::Result<()> {
+    small_file::replace(dir, file, format!("{name}\n").as_bytes())
+}
+
+/// A fleet file may name the wrong cluster, so a directory is claimed only once its server has been part of that one.
+#[derive(Debug, Default)]
+pub(super) struct ClusterClaim {
+    /// `None` if the directory has a cluster.
+    unwritten: Mutex<Option<Name>>,
+    is_confirmed: AtomicBool,
+}
+
+impl ClusterClaim {
+    /// Returns the directory's cluster, which is to be this one if it has none.
+    pub fn open(&self, dir: &dyn Dir, cluster: &Name) -> io::Result<Name> {
+        let found = read_name(dir, CLUSTER_FILE)?;
+        Ok(found.unwrap_or_else(|| lock(&self.unwritten).insert(cluster.clone()).clone()))
+    }
+
+    pub fn confirm(&self) {
+        self.is_confirmed.store(true, SeqCst);
+    }
+
+    /// It does nothing unless the claim is confirmed, and not yet on the disk.
+    pub fn write(&self, dir: &dyn Dir) -> io::Result<()> {
+        let mut unwritten = lock(&self.unwritten);
+        let Some(cluster) = unwritten.as_ref().filter(|_| self.is_confirmed.load(SeqCst)) else {
+            return Ok(());
+        };
+        write_name(dir, CLUSTER_FILE, cluster).map(|()| *unwritten = None)
+    }
 }

@@ -43,7 +43,7 @@ impl DataDir {
             let set_aside =
                 found.filter_map(|(it, files)| Some((it.parse().ok()?, files))).collect();
             *lock(&self.seen) = Seen { set_aside, ..Seen::default() };
-            return Ok(());
+            return self.cluster.write(&*self.files);
         }
         if !std::mem::replace(&mut lock(&self.seen).is_replaced, true) {
             error!("{}", self.held.replaced());

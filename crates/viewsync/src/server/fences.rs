@@ -84,6 +84,7 @@ impl FenceFile {
             return Ok(());
         }
         self.brief(&mut hold.lock().ok_or(Error::Stopped)?.node);
+        hold.lock().ok_or(Error::Stopped)?.confirm_cluster();
         self.news.notify_one();
         let kept = self.kept.clone();
         let saved = tokio::task::spawn_blocking(move || kept.save_now());

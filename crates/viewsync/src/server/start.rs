@@ -104,7 +104,7 @@ impl ServerBuilder {
             let credentials = own.transpose()?;
             let mut notes = data_dir
                 .as_ref()
-                .map(|dir| dir.open(fleet.cluster(), &name))
+                .map(|dir| dir.open(&fleet, &name))
                 .transpose()?
                 .unwrap_or_default();
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));

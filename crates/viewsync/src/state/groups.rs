@@ -230,6 +230,7 @@ impl State {
         if is_view {
             // The request to write its note may still be among the actions.
             self.dispatch();
+            self.confirm_cluster();
         }
         let slot = self.groups.get_mut(&id).expect("dispatching removes no group");
         if is_view && slot.in_view {
