@@ -25,6 +25,8 @@ use crate::wire::{Ballot, Extent, HeldState, StateMark};
 const CLOCK_STEP_MS: u64 = 1000;
 /// The most that one wait adds to what is usual for a disk, so that a hang does not excuse the next.
 const USUAL_WAIT_STEP: Duration = Duration::from_millis(250);
+/// A record may wait for the append before its own, and both may be slower than usual.
+const USUAL_WAITS_ALLOWED: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Logging {
@@ -187,7 +189,7 @@ impl Group {
 
     pub fn disk_lag(&self, now: Time) -> Duration {
         let wait = self.app.inbox.disk_busy_since.map_or(Duration::ZERO, |since| now - since);
-        wait.saturating_sub(2 * self.logging.usual_wait)
+        wait.saturating_sub(USUAL_WAITS_ALLOWED * self.logging.usual_wait)
     }
 
     /// Whether only its own disk can be giving it a state.
