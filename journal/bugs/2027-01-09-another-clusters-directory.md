@@ -15,3 +15,5 @@
 **Failed attempt.** A start first claimed a directory of 0.2.0 too. A model tester showed that one wrong fleet file then locked its server out: `one-wrong-file-takes-a-directory-for-another-cluster`. Only a directory with no note is now claimed.
 
 **Leaving directories of 0.2.0 unclaimed was undone.** They were then never claimed, and staging's directories sold 100 seats again in production: `tests/bugs/recovery/an-upgraded-directory-never-gets-its-cluster`. The refusal after a wrong first file, P108, loses nothing, and is open again. Claiming at the first view would cure both.
+
+**P108 is cured so.** A directory is claimed when its server first has a view, or records an order. Its script now has a server in no group too. A wrong name under which a group really runs, as in a fleet of one, is still taken for the right one.

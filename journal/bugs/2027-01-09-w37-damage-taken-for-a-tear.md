@@ -14,4 +14,4 @@
 
 **A hole in the cure.** A model tester damaged the last sale on one disk and emptied the other, and the seat was sold twice under `nothing-lost` (`tests/bugs/recovery/a-checkpoint-forgets-that-the-log-was-torn`). The torn log resumed its place and at once wrote a checkpoint of the same doubtful state, which ended the doubt. A member that has resumed from such a log now writes none until it is in a view that was decided since its start.
 
-Its `CASE=both` damages the same last write on both disks that have it, and still sells the seat again. That cannot be told from a power cut that tears both, after which a group must resume by itself. It is open, as W110.
+Its `CASE=both` damages the same last write on both disks that have it, and still sells the seat again. That was [W110](2027-01-09-w110-one-write-damaged-on-two-disks.md), whose cure leaves only the logs of 0.2.0 with a torn last write.

@@ -37,3 +37,10 @@ So on other file systems a copy from the last second still passes. A tool that w
 | `operator/a-copy-from-before-the-upgrade-still-votes` | The files of 0.2.0 have no stamps | Once the fleet file says `format = 7`, they are a copy if each was last written before it was born, as after `cp -a`, `tar` or `rsync -a` |
 
 A plain `cp -r` of the files of 0.2.0 leaves no such trace, and the originals must keep their votes. The rule at first held in any format, but a directory of 0.2.0 that is unpacked from an archive must still resume, as `tests/stored-formats.sh` demands.
+
+**The last three scripts** needed two simpler rules.
+
+- The end mark now [follows every write](2027-01-09-w110-one-write-damaged-on-two-disks.md), so a copy from the last second falls short of it on any file system. The seal is gone.
+- Once the fleet file says `format = 7`, every log with no mark and every saved file with no stamp is a copy, whatever its times. A server that slept through the upgrade rejoins without its vote. A fleet that is stopped on 0.2.0 and started with `format = 7`, against the manual's order, needs `force`.
+
+Until then a copy of 0.2.0's files still votes, in `operator/a-copy-of-0.2.0-votes-until-format-7`. It has the bytes of a server that is being upgraded, which must keep its vote even if it was unpacked from an archive.
