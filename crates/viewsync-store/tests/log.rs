@@ -203,7 +203,7 @@ fn interrupt_every_step(skipped_sync: Option<&'static Location>) -> Result<(), S
             promised.may_be_in_doubt = true;
         }
         if seed >= 240 {
-            dir.kill_at(steps_between % 8);
+            dir.kill_at(steps_between % if seed >= 480 { 16 } else { 8 });
             let _ = log(&dir).open();
             dir.cut_power(seed + step);
         }
