@@ -14,4 +14,12 @@ A model tester found it.
 
 **Cost.** After a cut, the server that is called takes up the new connection one round trip later. Beside 0.2.0 no dial is withdrawn, so the reply is still lost.
 
-**P26 is only partly cured.** In a full run of the tests its script lost one reply of four. That was not traced.
+## What that fix left
+
+The script still failed in 2 of 12 runs on crowded cores. Two causes were found by reading.
+
+**The hello could overtake the pong.** A server that wakes answers on both connections at once. If the asker read the hello first, it closed the old connection. A caller now gives the pong a moment, as it does after an offer to relay: half as long as its dial has waited, and at most 100 ms. After a cut that puts the new connection off by as much.
+
+**`ASK` stopped listening before its timeout.** It gave up on a server that had been silent for half a second, or for `evict_after_ms`, although the group may bear more. A view of two bears any pause. It now listens for as long as the connection lasts.
+
+**Tests.** The unit test above now has both orders. The first script passed 40 runs of 40 on two cores. `core/an-asker-gives-up-before-its-timeout` failed 12 runs of 12 before, and passed 12 of 12 after.

@@ -228,6 +228,11 @@ impl Timing {
         (owed / 2).min(5 * self.tick).min(SLOWEST_REDIAL)
     }
 
+    /// The same for a new connection, whose hello has `waited` so long (up to 100 ms).
+    pub fn dial_settles_after(self, waited: Duration) -> Duration {
+        (waited / 2).min(QUICKEST_RETURN)
+    }
+
     /// When a seek that came to nothing is repeated, for a pong that is so long `owed` (50 to 500 ms).
     pub fn seek_again_after(self, owed: Duration) -> Duration {
         (owed / 4).max(self.tick / 2).min(SLOWEST_REDIAL)

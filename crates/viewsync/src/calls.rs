@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use viewsync_proto::{Member, View};
 
-use crate::channel::{Channel, Inbox, Request};
+use crate::channel::{Channel, Inbox, Patience, Request};
 use crate::error::AskError;
 use crate::group::{Group, Seen};
 
@@ -113,7 +113,7 @@ impl Group {
 async fn insist(channel: &Channel, member: &Member, request: Bytes) -> Result<Bytes, CallError> {
     let mut rest = FIRST_RETRY;
     loop {
-        match channel.ask(&member.server, request.clone()).await {
+        match channel.ask_with(&member.server, request.clone(), Patience::WhileConnected).await {
             Ok(reply) => return Ok(reply),
             Err(AskError::TooLarge) => return Err(CallError::TooLarge),
             Err(AskError::NotDelivered) => sleep(rest).await,

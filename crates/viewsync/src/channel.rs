@@ -51,6 +51,14 @@ pub struct Request {
     reply_to: Option<(Option<ConnectionId>, u64)>,
 }
 
+/// For how long a request that has been sent waits for its reply.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Patience {
+    WhileHeard,
+    /// For an asker that has a deadline of its own, and nobody else to ask.
+    WhileConnected,
+}
+
 impl Channel {
     pub(crate) fn open(server: Hold, me: Name, name: &str) -> (Channel, Inbox) {
         let channel = Channel::new(server, me, name);
@@ -73,19 +81,32 @@ impl Channel {
     /// has been silent for half a second, or for `evict_after_ms` if that is more, is given up on.
     /// While the [lateness](Channel::lateness) is high, it is given up to four seconds.
     pub async fn ask(&self, to: &Name, payload: impl Into<Bytes>) -> Result<Bytes, AskError> {
-        let payload = payload.into();
+        self.ask_with(to, payload.into(), Patience::WhileHeard).await
+    }
+
+    pub(crate) async fn ask_with(
+        &self,
+        to: &Name,
+        payload: Bytes,
+        patience: Patience,
+    ) -> Result<Bytes, AskError> {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(AskError::TooLarge);
         }
         loop {
-            if let Some(reply) = self.ask_once(to, &payload).await.transpose() {
+            if let Some(reply) = self.ask_once(to, &payload, patience).await.transpose() {
                 return reply;
             }
         }
     }
 
     /// `None` if the other server has put the request off, unseen by its application.
-    async fn ask_once(&self, to: &Name, payload: &Bytes) -> Result<Option<Bytes>, AskError> {
+    async fn ask_once(
+        &self,
+        to: &Name,
+        payload: &Bytes,
+        patience: Patience,
+    ) -> Result<Option<Bytes>, AskError> {
         let (on, mut reply) = loop {
             let placed = self
                 .server
@@ -105,6 +126,7 @@ impl Channel {
             match timeout(self.paced(std::mem::replace(&mut wait, CHECK_EVERY)), &mut reply).await {
                 Ok(reply) => return reply.map_err(|_| AskError::NoReply)?.transpose(),
                 Err(_) if on.is_none_or(|id| self.reach(to) == Reach::Open(id)) => {}
+                Err(_) if patience == Patience::WhileConnected => {}
                 Err(_) => return Err(AskError::NoReply),
             }
         }

@@ -26,7 +26,7 @@ const FRAMES_PER_LANE: usize = 2;
 pub(super) enum Stage {
     Dialling,
     AwaitingHello,
-    /// Accepted, and open once the caller shows that our hello has reached it.
+    /// Hellos have crossed, but the connection that it would replace may still work.
     Unproven,
     Open,
     /// Turned away, but kept for a moment so that our hello reaches the peer and tells it why.

@@ -213,8 +213,9 @@ mod tests {
         assert!(!callee.is_open(back));
     }
 
-    #[test]
-    fn a_member_that_wakes_keeps_the_connection_that_its_requests_are_on() {
+    /// A member wakes a second after it was dialled afresh. Returns whether the old connection is kept,
+    /// once these of its answers have come: 0 is its pong, and 1 its hello.
+    fn is_kept_after(answers: &[usize]) -> bool {
         let ((mut asker, out), (mut callee, back)) = (with_guest("x", "a"), with_guest("a", "x"));
         let (mut now, name) = (Uptime::default(), callee.me.server.clone());
         asker.set_peers(now, vec![[name.clone()].into()]);
@@ -225,13 +226,21 @@ mod tests {
         }
         let (dial, call) = (asker.peers[&name].dial.unwrap(), callee.handle_accepted(now, None));
         asker.handle_connected(now, dial);
+        now = now + Duration::from_secs(1);
         for (from, to) in [(dial, call), (out, back)] {
             callee.handle_bytes(now, to, &output(&mut asker, from), |_, _, _, _, _| Ok(()));
         }
-        for (from, to) in [(back, out), (call, dial)] {
+        for (from, to) in answers.iter().map(|&it| [(back, out), (call, dial)][it]) {
             asker.handle_bytes(now, to, &output(&mut callee, from), |_, _, _, _, _| Ok(()));
         }
-        assert!(asker.is_open(out) && callee.is_open(back) && !asker.is_open(dial));
+        asker.poll(now + Duration::from_millis(100));
+        assert!(callee.is_open(back) && asker.is_open(out) != asker.is_open(dial));
+        asker.is_open(out)
+    }
+
+    #[test]
+    fn a_member_that_wakes_keeps_the_connection_that_its_requests_are_on() {
+        assert!(is_kept_after(&[0, 1]) && is_kept_after(&[1, 0]) && !is_kept_after(&[1]));
     }
 
     #[test]

@@ -184,11 +184,7 @@ impl Links {
             self.say_hello(now, id, known.map_or(0, |peer| peer.generation));
         }
         match checked {
-            Ok(hello) if !dialled && self.may_keep_connection_to(&hello) => {
-                self.connections
-                    .entry(id)
-                    .and_modify(|it| (it.stage, it.hello) = (Stage::Unproven, Some(hello)));
-            }
+            Ok(hello) if self.may_keep_connection_to(&hello, id) => self.hold(now, id, hello),
             Ok(hello) => self.open(now, id, hello),
             Err(problem) => self.turn_away(now, id, expected.or(claimed), problem),
         }
@@ -196,13 +192,27 @@ impl Links {
 
     /// Only one direction of a call has carried a full packet yet, so a relay that works is kept for now.
     /// So is a direct connection, since the caller [thinks again](Links::withdraw_dials) if that answers first.
-    fn may_keep_connection_to(&self, caller: &Hello) -> bool {
-        let Some(peer) = self.peers.get(&caller.server) else { return false };
+    fn may_keep_connection_to(&self, other: &Hello, new: ConnectionId) -> bool {
+        let Some(peer) = self.peers.get(&other.server) else { return false };
+        let new = &self.connections[&new];
         let has_worked = peer.current.is_some() && peer.fastest.is_some();
+        let is_direct = other.via.is_none() && new.via.is_none();
         match peer.via {
-            Some(_) => !self.is_overdue(&caller.server),
-            None => has_worked && caller.via.is_none() && peer.process == Some(caller.process),
+            Some(_) => !new.dialled && !self.is_overdue(&other.server),
+            None => has_worked && is_direct && peer.process == Some(other.process),
         }
+    }
+
+    /// A peer that wakes answers on both connections at once, and in either order. So a caller gives the
+    /// pong a moment, as it does after an offer to relay.
+    fn hold(&mut self, now: Uptime, id: ConnectionId, hello: Hello) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.dialled {
+            let waited = now - self.peers[&hello.server].dialled_at;
+            connection.deadline = now + self.timing.dial_settles_after(waited);
+            self.deadline = self.deadline.min(connection.deadline);
+        }
+        (connection.stage, connection.hello) = (Stage::Unproven, Some(hello));
     }
 
     /// The open connection has answered after all, and to replace it would lose its requests and replies.
@@ -276,7 +286,7 @@ impl Links {
         }
     }
 
-    /// The caller has said more on an unproven connection, or has closed the one that it replaces.
+    /// The peer has said more on an unproven connection, or the one that it replaces has closed or had its time.
     pub(super) fn open_proven(&mut self, now: Uptime, id: ConnectionId) {
         match self.connections.get_mut(&id).and_then(|it| it.hello.take()) {
             Some(hello) if self.admits(&hello.server, false) => self.open(now, id, hello),
