@@ -64,6 +64,11 @@ impl Chunk {
         self.count
     }
 
+    /// The size of its messages, without their lengths.
+    pub fn payload_bytes(&self) -> usize {
+        self.bytes.len() - self.count * PREFIX_BYTES
+    }
+
     /// What it counts for against a window or a budget.
     pub fn cost(&self) -> usize {
         cost_of(self.bytes.len())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use viewsync_proto::{Configuration, Delivery, MessageOrder, Name, Settings};
+use viewsync_proto::{Configuration, Delivery, Format, MessageOrder, Name, Settings};
 
 use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
@@ -111,6 +111,7 @@ impl Layout {
             order: self.order_with(*delivery),
             evict_after,
             durable: self.durable,
+            format: Format::NEWEST,
             ..Configuration::new(names(roster))
         }
     }

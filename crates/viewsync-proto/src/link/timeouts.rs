@@ -47,7 +47,9 @@ impl Links {
         let Some(peer) = self.peers.get(server) else { return Duration::ZERO };
         let is_relayed =
             peer.via.is_some() || peer.left_relay_at.is_some_and(|at| now - at < SETTLES_IN);
-        let for_relay = if is_relayed { RELAYED_TIMEOUT } else { Duration::ZERO };
+        // TCP, TLS, the hello and the question each take a round trip, and the loss must first be noticed.
+        let to_reconnect = 5 * peer.connected_in.unwrap_or_default().min(LONGEST_ROUND_TRIP);
+        let for_relay = if is_relayed { RELAYED_TIMEOUT.max(to_reconnect) } else { Duration::ZERO };
         timing.timeout(peer.lateness, Duration::ZERO).max(for_relay)
     }
 

@@ -272,6 +272,9 @@ pub(crate) struct Promise {
     /// If the author has come back from a file, its name in the next view.
     #[n(8)]
     pub resumed_as: Option<Member>,
+    /// The number of a view before which the author's application owes no acknowledgement. From the second format.
+    #[n(9)]
+    pub delivered_before: Option<u64>,
 }
 
 impl Promise {
@@ -320,6 +323,9 @@ pub(crate) struct Proposal {
     /// Whether every kept member's application had taken the old view, and so has nothing earlier queued.
     #[n(5)]
     pub all_took_old_view: bool,
+    /// The least [`Promise::delivered_before`] of the kept members. Sends of earlier views are stable.
+    #[n(6)]
+    pub stable_before: Option<u64>,
 }
 
 impl Proposal {

@@ -929,10 +929,9 @@ fn a_flush_waits_for_a_more_distant_member_whose_relay_has_just_vanished() {
     }
 }
 
-/// The simulator has no TLS, whose handshake brings real servers to this at a round trip of 400 ms.
+/// The simulator has no TLS, so 600 ms here are like 400 between real servers.
 #[test]
-#[should_panic(expected = "the distant member was dropped")]
-fn known_issue_a_flush_waits_for_a_member_on_another_continent_whose_relay_has_just_failed() {
+fn a_flush_waits_for_a_member_on_another_continent_whose_relay_has_just_failed() {
     for (one_way, later) in (0..20).flat_map(|it| [250, 300].map(|ms| (ms * MS, it * 61 * MS))) {
         let (mut stage, ranks @ [.., far, relay]) = Stage::of::<5>();
         stage.set_load(Some(STEADY));

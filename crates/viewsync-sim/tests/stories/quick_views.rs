@@ -159,8 +159,7 @@ fn longest_wait_for_stable(pace: Micros, send_gap: Micros, gap: Micros) -> Micro
 
 /// The views keep the applications behind, so each would end before they had taken it.
 #[test]
-#[should_panic(expected = "ms for each event")]
-fn known_issue_sends_become_stable_beside_busy_applications_while_others_come_and_go() {
+fn sends_become_stable_beside_busy_applications_while_others_come_and_go() {
     for (pace, send_gap, gap) in [(100, 200, 100), (150, 200, 300), (60, 100, 100)] {
         let waited = longest_wait_for_stable(pace * MS, send_gap * MS, gap * MS);
         assert!(waited <= 5 * SECOND, "{waited} µs, at {pace} ms for each event");

@@ -217,8 +217,7 @@ fn a_learner_that_is_stopped_as_it_loads_a_snapshot_saves_that() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for nobody")]
-fn known_issue_a_leaver_does_not_wait_for_a_next_view_whose_members_have_all_ended() {
+fn a_leaver_does_not_wait_for_a_next_view_whose_members_have_all_ended() {
     let (mut stage, [a, b, c], []) = Stage::with_spares();
     stage.stop(a);
     stage.until_it(a, "left the view");

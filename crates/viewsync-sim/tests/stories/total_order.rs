@@ -36,7 +36,7 @@ fn a_sender_commits_512_kib_while_the_sequencer_is_stalled() {
     let (mut stage, [a, b, _]) = Stage::from(Layout { timeouts: vec![60 * SECOND], ..ordered(3) });
     stage.pause(a, false);
     for _ in 0..512 {
-        let message = stage.send_bytes(b, 1020, false).unwrap();
+        let message = stage.send_bytes(b, 1024, false).unwrap();
         stage.until(|stage| stage.is_committed(0, message));
     }
 }

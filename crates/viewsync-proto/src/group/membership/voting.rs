@@ -137,6 +137,7 @@ impl Membership {
             desired: self.desired_configs.own().cloned(),
             window_bytes: donor.window_bytes(cx),
             resumed_as: self.resumed.as_ref().map(|it| it.name.clone()),
+            delivered_before: self.delivered_before,
         }
     }
 }

@@ -24,6 +24,7 @@ fn promise(held: &[u64]) -> Promise {
         learners: Vec::new(),
         leaving: false,
         has_taken_view: true,
+        delivered_before: None,
         desired: None,
         window_bytes: 1 << 20,
     }
