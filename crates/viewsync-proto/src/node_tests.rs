@@ -81,7 +81,7 @@ fn a_decision_whose_cut_omits_a_stable_chunk_is_not_acted_on() {
             base: vec![last],
             holders: vec![0],
             all_took_old_view: true,
-            stable_before: None,
+            delivered: None,
             changes: Vec::new(),
         };
         hear("b", InView::Decided(Box::new(decision))).0

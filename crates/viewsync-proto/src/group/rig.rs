@@ -171,7 +171,7 @@ impl Rig {
             holders: vec![holder; cut.len()],
             changes: Vec::new(),
             all_took_old_view: true,
-            stable_before: None,
+            delivered: None,
         }
     }
 }

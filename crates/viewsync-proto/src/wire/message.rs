@@ -323,9 +323,18 @@ pub(crate) struct Proposal {
     /// Whether every kept member's application had taken the old view, and so has nothing earlier queued.
     #[n(5)]
     pub all_took_old_view: bool,
-    /// The least [`Promise::delivered_before`] of the kept members. Sends of earlier views are stable.
     #[n(6)]
-    pub stable_before: Option<u64>,
+    pub delivered: Option<Delivered>,
+}
+
+/// The least [`Promise::delivered_before`] of the members that a flush keeps, and of those that it drops.
+#[derive(Debug, Clone, Copy, Default, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Delivered {
+    #[n(0)]
+    pub by_kept: u64,
+    #[n(1)]
+    pub by_dropped: u64,
 }
 
 impl Proposal {

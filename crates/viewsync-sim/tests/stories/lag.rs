@@ -54,21 +54,33 @@ fn a_disk_that_would_be_evicted_again_stays_out_until_it_is_quick() {
     assert_eq!(stage.view().members.len(), all.len());
 }
 
+fn is_a_donor_evicted_for(capture: Micros) -> bool {
+    let (mut stage, all @ [.., e]) = Stage::of::<5>();
+    stage.crash(e);
+    stage.wait(SECOND);
+    stage.start(e, Disk::Kept);
+    let donor = stage.until_anyone("began to feed a learner");
+    // It takes the request at its first turn, and would acknowledge it at the second.
+    stage.set_pace(donor, 0, 2 * MS);
+    stage.wait(3 * MS);
+    let sender = all.into_iter().find(|&it| it != donor).unwrap();
+    put_behind(&mut stage, sender, donor, capture);
+    stage.set_pace(donor, 0, 0);
+    send_steadily(&mut stage, sender, SECOND);
+    stage.views().iter().any(|it| !it.contains(&donor))
+}
+
 #[test]
 fn a_donor_is_not_evicted_for_capturing_a_snapshot_unless_it_hangs() {
-    for (capture, is_evicted) in [(1200 * MS, false), (2800 * MS, false), (4 * SECOND, true)] {
-        let (mut stage, all @ [.., e]) = Stage::of::<5>();
-        stage.crash(e);
-        stage.wait(SECOND);
-        stage.start(e, Disk::Kept);
-        let donor = stage.until_anyone("began to feed a learner");
-        // It takes the request at its first turn, and would acknowledge it at the second.
-        stage.set_pace(donor, 0, 2 * MS);
-        stage.wait(3 * MS);
-        let sender = all.into_iter().find(|&it| it != donor).unwrap();
-        put_behind(&mut stage, sender, donor, capture);
-        stage.set_pace(donor, 0, 0);
-        send_steadily(&mut stage, sender, SECOND);
-        assert_eq!(stage.views().iter().any(|it| !it.contains(&donor)), is_evicted);
-    }
+    assert_eq!(
+        [1200 * MS, 2800 * MS, 4 * SECOND].map(is_a_donor_evicted_for),
+        [false, false, true]
+    );
+}
+
+/// Until it ends, it looks just like a hang, and nothing becomes stable meanwhile.
+#[test]
+#[should_panic(expected = "a healthy donor is evicted")]
+fn known_issue_a_donor_keeps_its_place_however_long_its_capture_takes() {
+    assert!(!is_a_donor_evicted_for(6 * SECOND), "a healthy donor is evicted");
 }

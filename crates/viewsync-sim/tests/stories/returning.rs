@@ -59,6 +59,23 @@ fn an_application_that_stalls_through_another_view_change_returns_without_a_snap
     assert_eq!(stage.count(RETURNS), 1);
 }
 
+/// The budget has room for the messages of two views.
+#[test]
+#[should_panic(expected = "it needs a snapshot")]
+fn known_issue_an_application_that_stalls_through_two_view_changes_returns_without_a_snapshot() {
+    let (mut stage, [a, b, c, d, e, f]) = group(64);
+    stage.set_pace(f, 0, NEVER);
+    for leaver in [d, e] {
+        stage.chatter(&[a], 100 * MS);
+        stage.leave(leaver, 0);
+    }
+    stage.chatter(&[a], SECOND);
+    assert_eq!(stage.views()[2..], [vec![a, b, c, f], vec![a, b, c]]);
+    stage.set_pace(f, 0, 0);
+    stage.until_view_of(&[a, b, c, f]);
+    assert_eq!(stage.count(RETURNS), 1, "it needs a snapshot");
+}
+
 #[test]
 fn of_its_sends_in_doubt_it_applies_just_those_that_the_others_did() {
     let (mut stage, [a, b, c]) = group(64);
