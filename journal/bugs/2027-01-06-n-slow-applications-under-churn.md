@@ -25,7 +25,7 @@ The tester's script evicted somebody in 4 of 10 runs on real servers before, and
 That cut the simulator's wait from 17.7 s to 3 s, and the wait on real servers from between 4.7 and 9.1 s to between 2.4 and 4.0 s.
 But an independent tester showed that it did nothing for applications that take over 0.4 s for a reply, and that it caused a worse hang. In a view with a slow minority, it kept out the very joiners that would have let the rest evict it, and nothing was stable for 82 s.
 
-**It is still open.** `known_issue_sends_become_stable_beside_busy_applications_while_others_come_and_go` is the expected failure. The wait ends when the views stop coming.
+It was later cured as [P240](2027-01-09-p240-nothing-stable-under-quick-views.md).
 
 ## Attempts to break the first fix
 

@@ -13,3 +13,5 @@ A model tester of H60's cure found it. Two members were evicted for their slow d
 **A test that changed.** `nothing_is_lost_if_a_member_of_two_leaves_as_the_third_is_readmitted` demands steps on both sides of the admission, and all 60 now fell on one. It keeps them, and has 60 more across the end of the new wait.
 
 **Cost.** Such a stop can take 23 s longer. Meanwhile the leaver takes no sends, so a cache does not serve the keys that it owns. Before, the whole group stopped until the leaver had restarted, which can be sooner than a large snapshot arrives. A leaver that runs 0.2.0 does not wait.
+
+`slow/leavers-of-0.2.0-stop-a-group-beside-two-slow-disks` shows that. No other server can keep such a leaver from going.

@@ -9,3 +9,5 @@ A model tester found it.
 **Tests.** `an_application_that_keeps_crashing_is_readmitted_ever_later`, and the script.
 
 **Cost.** A client that closes without `LEAVE` waits twice as long to rejoin each time, up to 12.8 s, and each time is forgiven after 10 s. A donor that runs 0.2.0 does not count it.
+
+`core/a-donor-of-0.2.0-damps-no-crashing-client` shows that.

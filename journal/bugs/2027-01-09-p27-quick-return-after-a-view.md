@@ -9,3 +9,5 @@ A model tester found it. An application stalled in view N, its server installed 
 **Tests.** `an_application_that_stalls_through_another_view_change_returns_without_a_snapshot` fails without it, and the script passes.
 
 **Left.** A member holds two views, by promise 6. So an application that is two views behind at its eviction still needs a snapshot, and the manual now says so.
+
+`known_issue_an_application_that_stalls_through_two_view_changes_returns_without_a_snapshot` shows it.

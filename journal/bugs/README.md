@@ -389,6 +389,10 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P24: a client in a crash loop changed the view 16 times a second](2027-01-09-p24-a-crashing-client.md)
 - [P25: an idle timer cut off a request that was in hand](2027-01-09-p25-idle-timer.md)
 - [P26: a reply was lost after a pause that the group tolerated](2027-01-09-p26-a-reply-after-a-pause.md)
+- [P240: no send became stable while views followed each other quickly](2027-01-09-p240-nothing-stable-under-quick-views.md)
+- [P241: when a whole group was stopped, a leaver waited 3 s for nobody](2027-01-09-p241-a-leaver-waited-for-nobody.md)
+- [P242: a distant member was dropped when its relay failed](2027-01-09-p242-distant-and-slow-members.md)
+- [H243: a capture of over 3.5 s evicts the donor (open)](2027-01-09-h243-a-long-capture.md)
 - [P27: a quick return failed after any other view change](2027-01-09-p27-quick-return-after-a-view.md)
 - [P28: the crash of a server at a new address was not noticed at once](2027-01-09-p28-a-crash-at-a-new-address.md)
 - [P34: under total order, commits stopped at 428 KiB and not 512](2027-01-09-p34-commits-under-total-order.md)

@@ -66,8 +66,7 @@ fn an_idle_group_with_distant_members_drops_a_paused_one_in_time() {
 #[test]
 #[should_panic(expected = "a send is not stable in time")]
 fn known_issue_sends_are_stable_in_time_through_view_changes_that_a_distant_member_leads() {
-    for (round_trip, later) in (15..30).flat_map(|it| [580, 600, 620, 700].map(|ms| (ms, it * 100)))
-    {
+    for (round_trip, later) in (75..150).flat_map(|it| [580, 600, 620].map(|ms| (ms, it * 20))) {
         let (mut stage, ranks @ [first, sender, .., joiner]) = Stage::of::<5>();
         ranks[1..].iter().for_each(|&it| stage.set_path(it, first, Path::Slow(round_trip * MS)));
         stage.send(sender);
