@@ -22,6 +22,6 @@ The script still failed in 2 of 12 runs on crowded cores. Two causes were found 
 
 **`ASK` stopped listening before its timeout.** It gave up on a server that had been silent for half a second, or for `evict_after_ms`, although the group may bear more. A view of two bears any pause. It now listens for as long as the connection lasts.
 
-**Tests.** The unit test above now has both orders. The first script passed 40 runs of 40 on two cores. `core/an-asker-gives-up-before-its-timeout` failed 12 runs of 12 before, and passed 12 of 12 after.
+**Tests.** The unit test above now has both orders. Its two servers had been in different clusters, so the new connection was turned away whatever the rule. The first script passed 40 runs of 40 on two cores. `core/an-asker-gives-up-before-its-timeout` failed 12 runs of 12 before, and passed 12 of 12 after.
 
 **Left.** A paused server of 0.2.0 closes the old connection as soon as it reads the new hello. `core/a-paused-server-of-0.2.0-loses-its-reply` shows that.

@@ -163,6 +163,7 @@ mod tests {
         let [me, guest] = [me, guest].map(|name| name.parse::<Name>().unwrap());
         let (mut links, start) =
             (Links::new(&Config::of(me), 1, fastrand::Rng::with_seed(1)), Uptime::default());
+        links.me.cluster = "cluster".parse().unwrap();
         links.set_fleet(start, [guest.clone()].into());
         let (id, mut hello) = (links.handle_accepted(start, None), Vec::new());
         Hello { server: guest.clone(), ..links.me.clone() }.encode(&mut hello);
@@ -240,7 +241,7 @@ mod tests {
 
     #[test]
     fn a_member_that_wakes_keeps_the_connection_that_its_requests_are_on() {
-        assert!(is_kept_after(&[0, 1]) && is_kept_after(&[1, 0]) && !is_kept_after(&[1]));
+        assert_eq!([&[0, 1][..], &[1, 0], &[1]].map(is_kept_after), [true, true, false]);
     }
 
     #[test]
