@@ -1,10 +1,10 @@
 //! Runs one batch at the owner: what a group lets each caller do, and the replies.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use viewsync_engine::{Command, Context, Host, PREFETCH_BATCH, Protocol};
 use viewsync_proto::{Epoch, Name};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batch::{Caller, Replies, Run};
 use crate::era::{Operator, halt_reply};
@@ -153,6 +153,8 @@ impl<'a> Execution<'a> {
         if self.state.engine.take_timeout() && self.context.time_limit <= TRIAL {
             self.bytes.truncate(start);
             return self.context.time_limit == BRIEF && self.answer_on_trial(caller, request);
+        } else if self.context.time_limit > TRIAL && !self.state.engine.was_quick() {
+            self.long_requests.lock().note_turn(|| digest(request));
         }
         // To find that a key's time is up is to write.
         if self.is_disk_full && self.state.engine.version() != version {
@@ -169,18 +171,25 @@ impl<'a> Execution<'a> {
     }
 
     fn answer_on_trial(&mut self, caller: &Caller, request: &Request) -> bool {
-        let (kind, brief) = (kind_of(request), self.context);
-        if !self.long_requests.lock().may_try(kind) {
+        if !self.long_requests.lock().may_try(|| digest(request)) {
             return false;
         }
+        let (brief, idle_before) = (self.context, self.idle_time());
         self.context = Context { time_limit: TRIAL, step_limit: TRIAL_STEPS, ..brief };
         let is_answered = self.answer(caller, request);
         self.context = brief;
         if !is_answered {
             self.failed_trials += 1;
-            self.long_requests.lock().note_failed_trial(kind);
+            let was_fair = self.idle_time() < idle_before + TRIAL / 2;
+            self.long_requests.lock().note_failed_trial(TRIAL, was_fair.then(|| digest(request)));
         }
         is_answered
+    }
+
+    /// Grows while this thread is kept from its processor.
+    fn idle_time(&self) -> Duration {
+        let host = &self.state.host;
+        host.processor_time().map_or(Duration::ZERO, |busy| host.stopwatch().saturating_sub(busy))
     }
 
     /// Gives the request's last command, so that it need not be resolved again.
@@ -308,12 +317,12 @@ impl<'a> Execution<'a> {
     }
 }
 
-/// Stands for its last command's name, with the script or the key.
-fn kind_of(request: &Request) -> u64 {
+/// Stands for its last command's name and first arguments.
+fn digest(request: &Request) -> u64 {
     let words = match request {
         Request::Command(words) | Request::Watch(words) => Some(words),
         Request::Transaction { commands, .. } => commands.last(),
         Request::Order(..) => None,
     };
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(words.map(|it| &it[..it.len().min(2)]))
+    words.into_iter().flatten().take(16).fold(0, |so_far, word| xxh3_64_with_seed(word, so_far))
 }

@@ -4,7 +4,8 @@
 //! by a *rest* of half as long, in which any other that is not brief is put off. Its router sends it again at once.
 //! Sessions then have their turns in order. One that comes too late for its turn has it when it comes.
 //!
-//! A request that is not brief may still be modest, so it first gets a *trial* of a few milliseconds.
+//! A request that is not brief may still be modest, so it first gets a *trial* of a few milliseconds. One that outlasts
+//! it gets no other until it has had its turn. So each rest brings one more such request at most, and has a trial to spare.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,7 +17,8 @@ use viewsync_proto::Time;
 const LONG_BATCH: Duration = Duration::from_millis(20);
 const LONGEST_REST: Duration = Duration::from_millis(40);
 const MOST_IN_LINE: usize = 256;
-const FAILED_TRIALS_PER_REST: u8 = 2;
+/// Together they take less than one long request.
+const FAILED_TRIALS_PER_REST: u8 = 8;
 const MISSED_TURN_LASTS: Duration = Duration::from_secs(2);
 
 /// Whose turn it is to run a long request. All of a server's groups run on one thread, so they share one.
@@ -38,8 +40,8 @@ pub struct LongRequests {
     line: VecDeque<u64>,
     /// Those whose turn another has taken, and when.
     missed: Vec<(u64, Time)>,
-    /// The latest kinds of request that have outlasted a trial, and how many have in this rest.
-    long_kinds: VecDeque<u64>,
+    /// The digests of the requests that have outlasted a trial and await their turn, and how many have in this rest.
+    known_long: VecDeque<u64>,
     failed_trials: u8,
 }
 
@@ -50,14 +52,23 @@ impl LongRequests {
             || now >= if is_next { self.rests_until } else { self.kept_until }
     }
 
-    pub fn may_try(&self, kind: u64) -> bool {
-        self.failed_trials < FAILED_TRIALS_PER_REST && !self.long_kinds.contains(&kind)
+    pub fn may_try(&self, digest: impl FnOnce() -> u64) -> bool {
+        self.failed_trials < FAILED_TRIALS_PER_REST && !self.known_long.contains(&digest())
     }
 
-    pub fn note_failed_trial(&mut self, kind: u64) {
+    /// It is no part of the rest. With no digest, the request may be tried again.
+    pub fn note_failed_trial(&mut self, took: Duration, digest: Option<u64>) {
+        (self.rests_until, self.kept_until) = (self.rests_until + took, self.kept_until + took);
         self.failed_trials += 1;
-        self.long_kinds.push_front(kind);
-        self.long_kinds.truncate(MOST_IN_LINE);
+        digest.into_iter().for_each(|it| self.known_long.push_front(it));
+        self.known_long.truncate(MOST_IN_LINE);
+    }
+
+    pub fn note_turn(&mut self, digest: impl FnOnce() -> u64) {
+        if !self.known_long.is_empty() {
+            let digest = digest();
+            self.known_long.retain(|it| *it != digest);
+        }
     }
 
     /// Only a batch that had its turn begins a rest, or a request that is slow to put off would put itself off for ever.

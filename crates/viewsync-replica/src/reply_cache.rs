@@ -14,9 +14,10 @@ use crate::format::Record;
 /// Beyond this much, replies are dropped once they are so old that no client waits for them.
 const LASTING_REPLY_BYTES: usize = 8 << 20;
 const REPLIES_LAST: Duration = Duration::from_secs(10);
-/// Beyond this much, they are dropped however recent.
+/// Beyond this much, large ones are dropped however recent. All the others together take no more.
 const MAX_REPLY_BYTES: usize = 256 << 20;
 const MAX_RECORDS: usize = 1 << 16;
+const SMALL_REPLY_BYTES: usize = MAX_REPLY_BYTES / MAX_RECORDS;
 const MAX_ANCESTORS: usize = 64;
 
 #[derive(Debug, PartialEq)]
@@ -37,8 +38,9 @@ pub struct ReplyCache {
     entries: BTreeMap<u64, Entry>,
     serial_of_session: BTreeMap<u64, u64>,
     serials: u64,
-    /// Those with lower serials have lost their replies.
+    /// Those with lower serials have lost their replies, or have if those were large.
     replies_from: u64,
+    large_replies_from: u64,
     reply_bytes: usize,
 }
 
@@ -85,10 +87,17 @@ impl ReplyCache {
     pub fn drop_replies(&mut self, now: Time) {
         while self.reply_bytes > LASTING_REPLY_BYTES
             && let Some((serial, entry)) = self.entries.range_mut(self.replies_from..).next()
-            && (now >= entry.given_at + REPLIES_LAST || self.reply_bytes > MAX_REPLY_BYTES)
+            && now >= entry.given_at + REPLIES_LAST
         {
             self.reply_bytes -= reply_bytes(&entry.record);
             (entry.record.replies, self.replies_from) = (None, serial + 1);
+        }
+        while self.reply_bytes > MAX_REPLY_BYTES
+            && let Some((serial, entry)) = self.entries.range_mut(self.large_replies_from..).next()
+        {
+            let large = entry.record.replies.take_if(|it| it.size() > SMALL_REPLY_BYTES);
+            self.reply_bytes -= large.map_or(0, |it| it.size());
+            self.large_replies_from = serial + 1;
         }
     }
 
@@ -169,6 +178,16 @@ mod tests {
             assert_eq!(reply_cache.fate(&resent(299 - kept, 1, 1)), Fate::Forgotten);
             assert!(matches!(reply_cache.fate(&resent(300 - kept, 1, 1)), Fate::Happened(_)));
         }
+    }
+
+    #[test]
+    fn a_small_recent_reply_outlasts_any_number_of_large_ones() {
+        let mut reply_cache = ReplyCache::default();
+        reply_cache.insert(view(1), record(0, 1, SMALL_REPLY_BYTES), START);
+        (1..1200)
+            .for_each(|session| reply_cache.insert(view(1), record(session, 1, 1 << 20), START));
+        assert!(matches!(reply_cache.fate(&resent(0, 1, 1)), Fate::Happened(_)));
+        assert!(reply_cache.reply_bytes <= MAX_REPLY_BYTES);
     }
 
     #[test]

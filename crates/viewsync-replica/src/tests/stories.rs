@@ -312,17 +312,31 @@ fn after_a_long_request_another_is_put_off_with_no_effect_and_brief_ones_pass_it
     assert!(group.send(&both(&group)).starts_with(":3 -ERR request takes too long"));
 }
 
+/// Eight sessions have a runaway script each, and the modest script has once run away too.
 #[test]
 fn a_script_of_a_few_milliseconds_goes_ahead_of_runaway_ones() {
-    use crate::execution::{BRIEF, BRIEF_STEPS, Execution};
-    use viewsync_engine::Context;
-
-    let (mut group, long) = (Group::new(), crate::SharedLongRequests::default());
-    let in_a_rest = Context { time_limit: BRIEF, step_limit: BRIEF_STEPS, ..Context::at(0) };
-    let mut runs =
-        Vec::from_iter((0..8).map(|it| run(&format!("EVAL repeat--[[]]until(false) 0 {it}"))));
-    runs.push(encoded(|out| request::command(out, &["EVAL", "for _ = 1, 3e5 do end", "0"])));
-    let (state, name) = (&mut group.replicas[0].state, super::group());
-    let executed = Execution::new(state, &name, in_a_rest, &long, false).run(&runs);
-    assert_eq!(executed.replies.counts, [0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    let script = |name: u64, count: &str| {
+        let text = format!("for _{name} = 1, ARGV[1] do end return 1");
+        encoded(|out| request::command(out, &["EVAL", &text, "0", count]))
+    };
+    let mut group = Group::new();
+    group.stopwatch.step_us.store(2, Relaxed);
+    let mut is_answered = |session, run| {
+        let began_us = group.stopwatch.now_us.load(Relaxed);
+        let answer = group.send(&Batch::new(session, group.tokens + 1, group.term(), vec![run]));
+        group.wait_ms(1 + (group.stopwatch.now_us.load(Relaxed) - began_us) as i64 / 1000);
+        !answer.is_empty()
+    };
+    assert!(is_answered(0, script(0, "1e12")));
+    assert!((0..100).position(|_| is_answered(8, script(8, "1e12"))) > Some(0));
+    let (mut runaways, mut waited_for) = (0, 0);
+    for session in (0..=8).cycle().take(900) {
+        if session < 8 && is_answered(session, script(session, "1e12")) {
+            (runaways, waited_for) = (runaways + 1, waited_for + 1);
+            assert!(waited_for <= 2, "it waits for every runaway");
+        } else if session == 8 && is_answered(session, script(session, "2.5e5")) {
+            waited_for = 0;
+        }
+    }
+    assert!(runaways >= 16, "only {runaways} runaways had a turn");
 }
