@@ -15,7 +15,6 @@
 - `epoch-justified` skips any member that awaits consent, and not only those that an order passed over.
 - The simulator's old disks come half as often as before, and none takes the last record of an order.
 - H36's script is listed under H134, so it cannot fail. H134 may be cured by bb908611, but that was not tried with `PAUSE=1`.
-- The test of a script beside runaway ones is easier than it was.
 - The short outside check leaves out the bouts that meet P109.
 
 Many Rust tests were not run without their fix. For most, the bug's script was. Each bug's file has the details. The known issues still have a section with no tests.
@@ -27,7 +26,7 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - The full models, the full outside check and all the planted mistakes have not run since these cures. Nothing ran on two cores.
 - `hot-churn`, `hot-silent`, `hiccups` and a starved fleet have not been compared with 0.2.0, so the cost of the new limit on lag is not measured.
 - `tests/upgrade/samples` has no sample of format 7. Make it when the format is final. Once unpacked it will count as a copy.
-- Of the cache's leads, a lost disk after a takeover and a late write during a large restart are untried. So are the limits of the peer port and the sidecar.
+- The limits of the peer port and the sidecar are untried.
 
 **Leads.**
 

@@ -16,3 +16,6 @@
 If askers acknowledged their replies, less would be kept, but the replies that are under way at one moment can be as many. A full cure would have owners hold writes back until there is room. Neither was built.
 
 The tester's script can still give `INDOUBT` after exactly 2 s, if a busy machine stretches its cut to about 1.4 s. The outsider has then reached no member for two seconds, and counts as having lost the majority. With a cut of 1.6 s the control did the same, 5 times of 5.
+
+**Narrowed later.** Beyond 256 MiB, only batches whose replies take over 4 KiB are dropped. The 65,536 records cannot pass the limit with smaller ones, so no large values displace an ordinary sale's reply: `a_small_recent_reply_outlasts_any_number_of_large_ones`.
+Holding writes back was dropped on paper. A reply's size is known only once the write has run, and room can take 10 s to come, so buyers would get `INDOUBT` with no fault at all.

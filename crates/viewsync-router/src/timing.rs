@@ -55,6 +55,8 @@ pub const CAUGHT_UP_AFTER: Duration = ms(50);
 pub const FEED_HEARTBEAT: Duration = ms(1000);
 /// A follower that has had no answer for this long tells its clients that they may have missed something.
 pub const FEED_LOST: Duration = ms(3000);
+/// A library that has reconnected sends each of its subscriptions within this long of the last.
+pub const RESUBSCRIBING: Duration = ms(300);
 /// A client whose invalidation has waited this long behind a reply is told to drop everything.
 pub const INVALIDATION_WAIT: Duration = ms(300);
 

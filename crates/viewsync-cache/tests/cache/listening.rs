@@ -153,6 +153,7 @@ fn listeners_are_told_when_their_server_cannot_follow_a_group() {
     reader.transcript("HELLO 3 => server... \n CLIENT TRACKING ON => OK \n GET {a} => nil");
     fleet.signal(1, "STOP");
     assert_eq!(reader.hear(), ">invalidate nil");
+    assert_eq!(reader.hear(), ">invalidate {a}");
     assert_closed(&mut listener);
     for command in [
         "SUBSCRIBE {a}",
@@ -160,7 +161,9 @@ fn listeners_are_told_when_their_server_cannot_follow_a_group() {
         "SUBSCRIBE __keyevent@0__:set",
         "SUBSCRIBE __keyspace@0__:{b}",
     ] {
-        fleet.client(2).transcript(&format!("{command} => CLUSTERDOWN..."));
+        let mut late = fleet.client(2);
+        assert!(late.say(command).contains("subscribe"));
+        assert_closed(&mut late);
     }
     fleet.client(0).transcript("PUBLISH {b} on => :1");
     assert_eq!(other.hear(), "message,{b},on");

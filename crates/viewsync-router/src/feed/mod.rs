@@ -6,7 +6,7 @@
 //!
 //! **A listener gets every change, or is told as soon as a feed that it needs breaks.** A feed breaks when it has a gap,
 //! is lost, or begins or ends because the fleet's groups have changed. Its subscribers are then closed, and its tracking
-//! clients drop everything. While it is lost, no subscription that needs it is confirmed, and each tracked read of its
+//! clients drop everything. While it is lost, each new subscriber that needs it is closed, and each tracked read of its
 //! group is invalidated as soon as it is answered.
 
 mod keyspace;
@@ -29,7 +29,7 @@ use viewsync_replica::{Position, Term};
 use crate::ClientId;
 use crate::limits::{ALL_TOPICS_BYTES, COPIED_TOPICS_BYTES};
 use crate::net::{GroupId, Net, Purpose};
-use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
+use crate::timing::{FEED_HEARTBEAT, FEED_LOST, RESUBSCRIBING};
 use crate::wire::{Event, Follow, Interest, Question, Reply};
 use crate::work::{Ration, STEPS_PER_ITEM};
 
@@ -56,6 +56,8 @@ pub struct Feeds {
     /// A feed asks for no more while it has news here. So if clients want more than the server can do, it is lost.
     undelivered: VecDeque<Undelivered>,
     delivering: Ration,
+    recalling: Ration,
+    deaf: BTreeMap<ClientId, Deaf>,
     /// For working out what to ask owners for, which goes through every subscription.
     applying: Ration,
     /// For `PUBSUB CHANNELS`.
@@ -68,6 +70,12 @@ pub struct Feeds {
     holders: Vec<GroupId>,
     revised_at: u64,
     needs_every_group: bool,
+}
+
+/// A client that has subscribed to a feed that was lost.
+struct Deaf {
+    since: Time,
+    closes_at: Time,
 }
 
 struct Undelivered {
@@ -126,6 +134,7 @@ impl Feeds {
 
     pub fn forget(&mut self, client: ClientId) {
         self.track(client, None);
+        self.deaf.remove(&client);
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
             for topic in self.topics.of(client, kind) {
                 self.unsubscribe(client, kind, &topic);
@@ -156,10 +165,20 @@ impl Feeds {
         self.feeds.get(&id).is_some_and(|feed| feed.is_lost)
     }
 
-    /// A group that cannot be followed, and that one of these topics needs.
-    pub fn lost_for(&self, net: &Net, kind: Kind, topics: &[&[u8]]) -> Option<GroupId> {
-        let mut lost = self.feeds.iter().filter(|(_, feed)| feed.is_lost).map(|(id, _)| *id);
-        lost.find(|id| topics.iter().any(|topic| needs(net, kind, topic, *id)))
+    /// Has the client closed in a moment, if one of these topics needs a group that cannot be followed.
+    pub fn close_if_deaf(&mut self, net: &Net, client: ClientId, kind: Kind, topics: &[&[u8]]) {
+        let mut lost = self.feeds.iter().filter(|(_, feed)| feed.is_lost);
+        if lost.any(|(id, _)| topics.iter().any(|topic| needs(net, kind, topic, *id))) {
+            let since = net.clock.running;
+            self.deaf.entry(client).or_insert(Deaf { since, closes_at: since + RESUBSCRIBING });
+        }
+    }
+
+    /// Lets such a client finish restoring its subscriptions first.
+    pub fn note_subscribing(&mut self, client: ClientId, now: Time) {
+        if let Some(deaf) = self.deaf.get_mut(&client) {
+            deaf.closes_at = (now + RESUBSCRIBING).min(deaf.since + FEED_LOST);
+        }
     }
 
     /// Tracked prefixes count as patterns.
@@ -284,6 +303,13 @@ impl Feeds {
             stays
         });
         lost.into_iter().for_each(|id| self.tell_of_loss(net, id, false, sink));
+        while self.recalling.is_open(&mut net.clock)
+            && let Some(steps) = self.tracking.recall_next(sink)
+        {
+            self.recalling.pay(&net.clock, steps);
+        }
+        let due = self.deaf.extract_if(.., |_, it| net.clock.has_reached(it.closes_at));
+        due.for_each(|(client, _)| sink(client, Push::Close));
     }
 
     /// A group is followed only from when it is first asked, so whoever needs a new one may have missed something.
@@ -381,8 +407,8 @@ impl Feeds {
 
     /// While a group is only out of reach, the subscribers to other groups' channels stay. Whatever its scripts
     /// publish to those is delivered late, or else shows as a gap.
-    fn tell_of_loss(&self, net: &Net, id: GroupId, has_gap: bool, sink: Sink) {
-        self.tracking.invalidate_group(id, sink);
+    fn tell_of_loss(&mut self, net: &Net, id: GroupId, has_gap: bool, sink: Sink) {
+        self.tracking.note_loss(id, sink);
         self.close_subscribers(sink, |kind, topic| {
             has_gap && kind == Kind::Channel || needs(net, kind, topic, id)
         });

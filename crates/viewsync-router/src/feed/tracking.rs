@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Bound;
 
 use bytes::Bytes;
 use viewsync_replica::Position;
@@ -33,8 +34,18 @@ pub struct Tracking {
     broadcasts: BTreeMap<Bytes, BTreeSet<ClientId>>,
     /// Each group's latest change to any key of a [bucket], for reads that are known only from their replies.
     latest: BTreeMap<(GroupId, u64), Position>,
+    /// Those that may have missed a change, and wait for the next [`Recall`].
+    misinformed: BTreeSet<ClientId>,
+    recall: Option<Recall>,
     bytes: usize,
     prefix_bytes: usize,
+}
+
+/// A walk that names each key of which some clients may have a copy. Redis sends a null invalidation only for a flush,
+/// and some libraries ignore one.
+struct Recall {
+    clients: BTreeSet<ClientId>,
+    from: Bound<Bytes>,
 }
 
 fn bucket(key: &[u8]) -> u64 {
@@ -219,6 +230,29 @@ impl Tracking {
                 sink(client, Push::Invalidate(&[]));
             }
         }
+    }
+
+    /// The same, and each is then [told its keys](Tracking::recall_next) too.
+    pub fn note_loss(&mut self, id: GroupId, sink: Sink) {
+        self.invalidate_group(id, sink);
+        let has_read = |it: &Tracker| matches!(it, Tracker::Reads(groups) if groups.contains(&id));
+        self.misinformed.extend(self.trackers.iter().filter(|it| has_read(it.1)).map(|it| it.0));
+    }
+
+    /// Names one more key, and returns the steps that it took. It stays tracked, in case its library keeps it.
+    pub fn recall_next(&mut self, sink: Sink) -> Option<usize> {
+        if self.recall.is_none() && !self.misinformed.is_empty() {
+            let clients = std::mem::take(&mut self.misinformed);
+            self.recall = Some(Recall { clients, from: Bound::Unbounded });
+        }
+        let Recall { clients, from } = self.recall.take()?;
+        let Some((key, readers)) = self.readers.range((from, Bound::Unbounded)).next() else {
+            return Some(0);
+        };
+        let holders = readers.iter().filter(|it| it.1.copies.is_some() && clients.contains(it.0));
+        holders.for_each(|it| sink(*it.0, Push::Invalidate(std::slice::from_ref(key))));
+        self.recall = Some(Recall { clients, from: Bound::Excluded(key.clone()) });
+        Some(readers.len() * (10 * STEPS_PER_ITEM + key.len() / 8))
     }
 
     pub fn make_room(&mut self, sink: Sink) {

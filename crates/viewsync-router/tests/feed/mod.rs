@@ -1,11 +1,12 @@
 use viewsync_replica::{Answer, EraAge, Position};
-use viewsync_resp::Handshake;
+use viewsync_resp::{Flow, Handshake};
 use viewsync_router::Router;
 use viewsync_router::wire::{Event, News, Reply};
 
 use crate::Outsider;
 
 const SEAT_IS_STALE: &str = ">2\r\n$10\r\ninvalidate\r\n*1\r\n$4\r\nseat\r\n";
+const OTHER_IS_STALE: &str = ">2\r\n$10\r\ninvalidate\r\n*1\r\n$5\r\nother\r\n";
 const ALL_IS_STALE: &str = ">2\r\n$10\r\ninvalidate\r\n_\r\n";
 
 fn position(edits: u64) -> Position {
@@ -54,7 +55,8 @@ fn a_read_that_is_answered_while_the_feed_is_lost_is_invalidated_at_once() {
     for (mode, invalidation) in [("", SEAT_IS_STALE), ("BCAST", ALL_IS_STALE)] {
         let mut it = Outsider::tracking(mode);
         it.wait(4000);
-        assert_eq!(it.heard(), ALL_IS_STALE);
+        let by_name = if mode.is_empty() { OTHER_IS_STALE } else { "" };
+        assert_eq!(it.heard(), [ALL_IS_STALE, by_name].concat());
         it.say("GET seat\n");
         it.serve();
         assert_eq!(it.heard(), format!("+OK\r\n{invalidation}"));
@@ -86,4 +88,17 @@ fn a_client_drops_everything_if_an_invalidation_waits_behind_a_stalled_reply() {
     it.wait(1000);
     it.serve();
     assert_eq!(it.heard(), format!("+OK\r\n{SEAT_IS_STALE}"));
+}
+
+#[test]
+fn a_client_that_subscribes_to_a_lost_feed_is_closed_once_it_has_restored_every_subscription() {
+    let mut it = Outsider::tracking("BCAST");
+    it.wait(4000);
+    for command in ["subscribe", "psubscribe", "ssubscribe"] {
+        it.say(&format!("{command} news\n"));
+        it.wait(200);
+        assert!(it.heard().contains(command) && it.router.flow(1) == Flow::Read);
+    }
+    it.wait(110);
+    assert_eq!(it.router.flow(1), Flow::Finish);
 }

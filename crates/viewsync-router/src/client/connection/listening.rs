@@ -171,26 +171,20 @@ impl Connection {
         kind: Kind,
         topics: &Words,
     ) -> Outcome {
+        let client = self.id();
         self.once_settled()?;
         self.add_topics(cx, kind, topics)?;
+        cx.feeds.note_subscribing(client, cx.net.clock.running);
         if !cx.feeds.has_reached(self.listening.subscribed_at) {
             return Err(Halt::Later);
         }
-        let client = self.id();
-        let lost = cx.feeds.lost_for(cx.net, kind, topics);
         for topic in topics {
-            let is_new = cx.feeds.topics.confirm(client, kind, topic);
-            if lost.is_none() {
-                *self.listening.count(kind) += usize::from(is_new);
-                self.confirm(name, kind, bulk(topic));
-            } else if is_new {
-                cx.feeds.unsubscribe(client, kind, topic);
-            }
+            *self.listening.count(kind) += usize::from(cx.feeds.topics.confirm(client, kind, topic));
+            self.confirm(name, kind, bulk(topic));
         }
-        let Some(id) = lost else { return Ok(()) };
-        // Libraries subscribe again when they have reconnected, but few do after an error.
-        self.stage = Stage::Finishing;
-        fail(cx.net.groups[id].unavailable())
+        // An error would not do. A library that reconnects may restore only the subscriptions that were confirmed.
+        cx.feeds.close_if_deaf(cx.net, client, kind, topics);
+        Ok(())
     }
 
     fn add_topics(&mut self, cx: &mut Context, kind: Kind, topics: &Words) -> Outcome {
