@@ -179,7 +179,8 @@ impl Connection {
             return Err(Halt::Later);
         }
         for topic in topics {
-            *self.listening.count(kind) += usize::from(cx.feeds.topics.confirm(client, kind, topic));
+            *self.listening.count(kind) +=
+                usize::from(cx.feeds.topics.confirm(client, kind, topic));
             self.confirm(name, kind, bulk(topic));
         }
         // An error would not do. A library that reconnects may restore only the subscriptions that were confirmed.
