@@ -308,8 +308,13 @@ impl Feeds {
         {
             self.recalling.pay(&net.clock, steps);
         }
-        let due = self.deaf.extract_if(.., |_, it| net.clock.has_reached(it.closes_at));
-        due.for_each(|(client, _)| sink(client, Push::Close));
+        self.deaf.retain(|&client, deaf| {
+            let is_due = net.clock.has_reached(deaf.closes_at);
+            if is_due {
+                sink(client, Push::Close);
+            }
+            !is_due
+        });
     }
 
     /// A group is followed only from when it is first asked, so whoever needs a new one may have missed something.
