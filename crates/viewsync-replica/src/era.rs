@@ -99,11 +99,13 @@ impl Era {
         self.numbered(1 << 63 | now.as_micros(), now)
     }
 
-    pub fn next_halt_number(self) -> u64 {
-        self.id().orders.wrapping_add(HALT_STEP)
+    /// It also rises with the epoch's age, since a state that has been through release 0.2.0 has lost its count.
+    pub fn next_halt_number(self, epoch_age_ms: u64) -> u64 {
+        let by_the_clock = epoch_age_ms / 250 % (1 << 30) * HALT_STEP;
+        self.id().orders.max(by_the_clock).wrapping_add(HALT_STEP)
     }
 
-    /// How many `HALT`s there have been since the last loss.
+    /// It is 0 after a loss, and higher after each `HALT`.
     pub fn halts(self) -> u64 {
         self.id().orders / HALT_STEP
     }

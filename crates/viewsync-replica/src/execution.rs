@@ -52,6 +52,8 @@ pub struct Execution<'a> {
     order: Option<Order>,
     /// These do not end the batch, so that brief requests still pass.
     failed_trials: u32,
+    /// Whether the present request can do more than remove keys whose time is up.
+    may_write: bool,
 }
 
 /// Why a request is not run.
@@ -81,6 +83,7 @@ impl<'a> Execution<'a> {
             bytes,
             order: None,
             failed_trials: 0,
+            may_write: false,
         }
     }
 
@@ -162,7 +165,7 @@ impl<'a> Execution<'a> {
             self.bytes.truncate(start);
             self.write_error(&refusal::disk_full(self.group));
         }
-        if self.state.engine.version() != version {
+        if self.may_write && self.state.engine.version() != version {
             let own_halt = caller.operator.and_then(|it| it.own_halt);
             self.state.exclusive_halt.take_if(|number| Some(*number) != own_halt);
         }
@@ -193,7 +196,11 @@ impl<'a> Execution<'a> {
     }
 
     /// Gives the request's last command, so that it need not be resolved again.
-    fn check(&self, caller: &Caller, request: &Request) -> Result<Option<&'static Command>, Bar> {
+    fn check(
+        &mut self,
+        caller: &Caller,
+        request: &Request,
+    ) -> Result<Option<&'static Command>, Bar> {
         let (state, refuse) =
             (&*self.state, |why: fn(&Name) -> String| Err(Bar::Refused(why(self.group))));
         let (mut writes, mut is_served, mut last) = (false, true, None);
@@ -213,6 +220,7 @@ impl<'a> Execution<'a> {
                 return self.check_order(caller, *order, *epoch).map(|()| None);
             }
         }
+        self.may_write = writes;
         if state.is_halted && caller.operator.is_none() {
             return refuse(refusal::halted);
         } else if !is_served {
@@ -304,7 +312,12 @@ impl<'a> Execution<'a> {
             Request::Order(order, _) => {
                 self.order = Some(*order);
                 match order {
-                    Order::Halt => &halt_reply(self.state.era.next_halt_number())[..],
+                    Order::Halt => {
+                        let age_ms =
+                            context.now_ms.abs_diff(self.state.epoch.unwrap_or_default().round);
+                        self.state.ordered_halt = self.state.era.next_halt_number(age_ms);
+                        &halt_reply(self.state.ordered_halt)[..]
+                    }
                     Order::Resume => b"+OK\r\n",
                 }
             }

@@ -114,6 +114,8 @@ pub enum Trouble {
     HaltedByOrder,
     /// Writes get `OOM`.
     Full,
+    /// Those that add to a collection with a long key do, since the group is in format 6.
+    FullOfLongKeys,
     /// Its settings give it other keys than those that it holds and serves.
     OtherShare,
 }

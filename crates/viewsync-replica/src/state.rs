@@ -29,6 +29,8 @@ pub struct State {
     uncounted_era: Option<Era>,
     /// The number of the `HALT` that began this era, while only the connection that sent it has written.
     pub exclusive_halt: Option<u64>,
+    /// At the owner, the number of the last `HALT` that it has carried out.
+    pub ordered_halt: u64,
     pub skipped: Skipped,
     /// That of the latest decision.
     pub stamp: Option<Stamp>,
@@ -56,6 +58,7 @@ impl State {
             era: Era::default(),
             uncounted_era: None,
             exclusive_halt: None,
+            ordered_halt: 0,
             skipped: Skipped::default(),
             stamp: None,
             epoch: None,
@@ -71,7 +74,7 @@ impl State {
         Position { epoch: self.epoch.unwrap_or_default(), edits: self.applied.0 }
     }
 
-    /// The epoch that the operator must name: the view's, with one added to its nonce for each `HALT`.
+    /// The epoch that the operator must name: the view's, with a higher nonce after each `HALT`.
     pub fn epoch_of_halt(&self) -> Option<Epoch> {
         let halts = self.uncounted_era.unwrap_or(self.era).halts();
         self.epoch.map(|it| Epoch { nonce: it.nonce.wrapping_add(halts), ..it })
@@ -157,7 +160,7 @@ impl State {
 
     pub fn exclusive_halt_after(&self, order: Option<Order>) -> Option<u64> {
         match order {
-            Some(Order::Halt) => Some(self.era.next_halt_number()),
+            Some(Order::Halt) => Some(self.ordered_halt),
             Some(Order::Resume) => None,
             None => self.exclusive_halt,
         }

@@ -244,7 +244,8 @@ fn a_joiner_reports_a_halt_before_it_is_in_a_view() {
 fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     let mut group = Group::new();
     let (epoch, mut era) = (group.view.id.epoch, KnownEra::default());
-    assert_eq!(group.ask(encoded(|out| request::halt(out, epoch))), "+OK 4294967296");
+    let reply = group.ask(encoded(|out| request::halt(out, epoch)));
+    assert_eq!(reply, format!("+OK {}", group.replicas[0].state.exclusive_halt.unwrap()));
     let now = group.now.steady();
     era.hear(group.replicas[0].state.era.age(now), now, now);
     let opened = now + std::time::Duration::from_millis(1);
