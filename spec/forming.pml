@@ -32,9 +32,6 @@
 #ifndef CUT_OFF     /* 1: the servers that an `init` names as absent need not be stopped, but only not yet running the group */
 #define CUT_OFF 0
 #endif
-#ifndef ACCEPTORS   /* 1: for the origin, a member that accepted a successor counts if half of that will never install it */
-#define ACCEPTORS 0
-#endif
 /* Ways to recover while a roster server is absent. The protocol has none of them; checks.txt shows why. */
 #define plain      1    /* all but one of the roster answer */
 #define paired     2    /* and a first view has two members, so that no server is a primary by itself */
@@ -70,7 +67,7 @@ bit half_is_unused, force_is_unused, second_epoch_is_unreached, acceptors_are_un
 typedef View {
     byte epoch, members, before;
     byte stay;          /* servers that are, or may yet become, the member that it lists */
-    byte installed;     /* with ACCEPTORS: every server that has ever installed it */
+    byte installed;     /* every server that has ever installed it */
     byte votes          /* members that accepted its successor */
 };
 View views[VIEWS];
@@ -99,7 +96,7 @@ typedef Attempt {
     byte answered;      /* in this round; in the second, those who confirmed */
     byte willing;       /* answered the first round, and would confirm */
     byte newest, witnesses, best, best_holders;     /* folded from the standings */
-    byte sworn, unborn;     /* with ACCEPTORS: members of `newest`, whatever they accepted; those who have yet to install a view that lists them */
+    byte sworn, unborn;     /* members of `newest`, whatever they accepted; those who have yet to install a view that lists them */
     byte needed, waiting;                           /* who must confirm; who did, and would install the first view */
     bool remembered,                                /* whether any who answered is in `handed` */
          nothing_lost, by_acceptors, by_half, by_force, by_init
@@ -161,7 +158,7 @@ inline install(w) {
     CHECK(votes_are_remembered, last[me] != w);
     for (i : 0 .. VIEWS - 1) { views[i].stay = views[i].stay & ~(i == last[me] -> BIT(me) : 0) }
     ADD(me, views[w].stay);
-    views[w].installed = views[w].installed | (ACCEPTORS -> BIT(me) : 0);
+    views[w].installed = views[w].installed | BIT(me);
     last[me] = w; REMOVE(me, pledged); backed[me] = 0; REMOVE(me, learners); ADD(me, stateful);
     tip = (tip != NONE && views[w].epoch == views[tip].epoch && w > tip -> w : tip);
     change_place(me)
@@ -190,11 +187,11 @@ inline answer() {
     :: else
     fi;
     if
-    :: ACCEPTORS && last[me] != NONE && last[me] == attempt.newest && (me != attempt.founder || !IN(me, pledged)) -> ADD(me, attempt.sworn)
+    :: last[me] != NONE && last[me] == attempt.newest && (me != attempt.founder || !IN(me, pledged)) -> ADD(me, attempt.sworn)
     :: else
     fi;
     for (i : 0 .. VIEWS - 1) {  /* These searches have one proposed successor, so the set need not say which. */
-        attempt.unborn = attempt.unborn | (ACCEPTORS && views[i].before != NONE && last[me] != i &&
+        attempt.unborn = attempt.unborn | (views[i].before != NONE && last[me] != i &&
                                            (IN(me, views[i].stay) || !RULE(joiner_same_name)) -> BIT(me) : 0)
     }
     /* Others have the laxer test, except with ABSENT: they may have confirmed anybody. */
@@ -218,7 +215,7 @@ inline answer() {
 inline judge_acceptors() {
     for (v : 0 .. VIEWS - 1) {
         attempt.by_acceptors = attempt.by_acceptors ||
-            ACCEPTORS && !attempt.nothing_lost && attempt.newest != NONE && views[v].before == attempt.newest &&
+            !attempt.nothing_lost && attempt.newest != NONE && views[v].before == attempt.newest &&
             IN(me, attempt.sworn) && 2 * COUNT(attempt.sworn) >= COUNT(views[attempt.newest].members) &&
             (2 * COUNT(attempt.unborn & views[v].members) >= COUNT(views[v].members) || !RULE(successor_never_runs))
     }
