@@ -26,6 +26,7 @@ type reply struct {
 	Trusted   uint64 `json:"trusted"`
 	Inherited uint64 `json:"inherited"`
 	Differs   bool   `json:"differs"`
+	Orphaned  bool   `json:"orphaned"`
 
 	member   string
 	isSilent bool
@@ -52,7 +53,7 @@ func (l *ledger) reply(request []byte) []byte {
 			failures[position] = failure
 		}
 	}
-	data, _ := json.Marshal(reply{Failures: failures, Commands: l.Commands, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != ""})
+	data, _ := json.Marshal(reply{Failures: failures, Commands: l.Commands, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != "", Orphaned: l.isOrphaned()})
 	return data
 }
 
@@ -85,6 +86,11 @@ type verdict struct {
 func (l *ledger) judge(asked question, heard []reply, members int) (found verdict) {
 	alike, first := those(heard, func(it reply) bool { return !it.isSilent && !it.Differs }), asked.FailedAt[0]
 	if l.Differs != "" || len(alike) == 0 {
+		mayBeRight := func(it reply) bool { return !it.Differs && !it.Orphaned || it.Inherited < first }
+		isUnreadable := func(why string) bool { return strings.HasPrefix(why, unreadable) }
+		if l.Differs != "" && !l.isOrphaned() && !slices.ContainsFunc(heard, mayBeRight) && !slices.ContainsFunc(slices.Collect(maps.Values(l.Doubts)), isUnreadable) {
+			l.orphan(first)
+		}
 		return found
 	}
 	why, best := l.Doubts[first], slices.MaxFunc(alike, func(a, b reply) int { return cmp.Compare(a.Trusted, b.Trusted) })

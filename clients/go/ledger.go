@@ -21,6 +21,7 @@ const (
 	mostFailures = 1024
 	unreadable   = "it cannot read a command that another replica sent"
 	unlike       = "its initial state is not that of the replica which sent the first command"
+	orphaned     = "the only right copy has gone"
 	deliberate   = "apply itself raised"
 	// Digests of its types and of its value follow.
 	stateLeft = ", which left the state "
@@ -261,6 +262,14 @@ func (l *ledger) forgotten() uint64 {
 
 func (l *ledger) forgetNote(position uint64) {
 	l.Noted = slices.DeleteFunc(l.Noted, func(at uint64) bool { return at == position })
+}
+
+func (l *ledger) isOrphaned() bool { return strings.HasPrefix(l.Doubts[l.trusted()+1], orphaned) }
+
+// A wrong copy with no right one to take is in doubt again, of a kind that halts the group.
+func (l *ledger) orphan(position uint64) {
+	l.Doubts[position], l.Differs = orphaned+": "+l.Doubts[position], ""
+	l.forgetNote(position)
 }
 
 func (l *ledger) distrust(why error) {

@@ -9,3 +9,5 @@
 **Test.** `clients/python-post-init-runs-again-on-commands-and-results` and `clients/python-applied-command-fails-like-one-that-was-not-sent`, which showed it before. The first now accepts those refusals.
 
 **Cost.** Such a command or result is decoded twice at its caller.
+
+**The first fix** also refused a `msgspec.Raw` with spaces beside any hook, as a model tester showed with `clients/python-a-hook-that-only-checks-gets-a-sale-rejected`. Both values now come from the same text.

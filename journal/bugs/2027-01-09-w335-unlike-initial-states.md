@@ -11,3 +11,5 @@
 **Test.** `clients/replicas-with-unlike-initial-states-sell-a-seat-twice`, which showed it before. Go has the same change, and no script.
 
 **Cost.** One pass over the initial state at the start.
+
+**The first fix** overlooked the order of a Python dict, as a model tester showed with `clients/python-initial-dicts-in-unlike-orders-sell-a-seat-twice`. This digest now covers it.

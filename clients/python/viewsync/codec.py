@@ -37,11 +37,12 @@ class Codec:
                 return self.decode_own(data)
         return self.decode_own(json.encode(_from_go(UNTYPED.decode(data), self._schema.whole)))
 
-    def check_unchanged(self, decoded: Any, data: Raw) -> None:
+    def check_unchanged(self, data: Raw) -> None:
         """Decoding runs each record's hook a second time."""
         if self._has_hooks:
             whole, assembly = self._schema.whole, Assembly(self._schema, is_final=True, runs_hooks=False)
-            if self._as_builtins(decoded) != self._as_builtins(assembly.read(_from_go(UNTYPED.decode(data), whole), whole, NO_PATCH)):
+            written = _from_go(UNTYPED.decode(data), whole)
+            if self.canonical(self.decode_own(json.encode(written))) != self.canonical(assembly.read(written, whole, NO_PATCH)):
                 raise TypeError(f"a __post_init__ changes the value again when it is read: {MOVE_ASSIGNMENTS}")
 
     def decode_state(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
@@ -57,15 +58,12 @@ class Codec:
             written = _from_go(written, self._schema.whole)
         return assembly.read(written, self._schema.whole, patch or NO_PATCH), assembly.orders
 
-    def canonical(self, value: Any) -> tuple[str, str]:
+    def canonical(self, value: Any, *, sorts_dicts: bool = True) -> tuple[str, str]:
         """Its types and its value, as text that is the same in every process, whatever the order of its sets and dicts."""
-        return self._schema.layout, SORTED.encode(self._as_builtins(value))
-
-    def _as_builtins(self, value: Any) -> Any:
         written = to_builtins(value, str_keys=True, enc_hook=lambda raw: bytes(raw).decode())
         for _, members, _ in sets_in(value, written, self._schema.whole, self._schema, is_live=True):
             members.sort(key=SORTED.encode)
-        return written
+        return self._schema.layout, JSONEncoder(sort_keys=sorts_dicts).encode(written)
 
     def _may_round(self, data: bytes | Raw) -> bool:
         return self._has_times and bool(NANOSECONDS.search(memoryview(data)))

@@ -14,6 +14,7 @@ MOST_SESSIONS = 1024
 MOST_FAILURES = 1024
 UNREADABLE = "it cannot read a command that another replica sent"
 UNLIKE = "its initial state is not that of the replica which sent the first command"
+ORPHANED = "the only right copy has gone"
 DELIBERATE = "apply itself raised"
 STATE_LEFT = ", which left the state "  # and then digests of its types and of its value
 ADDRESS = re.compile("0x[0-9a-f]{6,}")
@@ -179,6 +180,14 @@ class Ledger(Struct):
                 self.history = loss  # A repair of the earlier halt does not count for this one.
             self.loss = loss
             self._halt()
+
+    def is_orphaned(self) -> bool:
+        return self.doubts.get(self.trusted() + 1, "").startswith(ORPHANED)
+
+    def orphan(self, position: int) -> None:
+        """A wrong copy with no right one to take is in doubt again, of a kind that halts the group."""
+        self.doubts[position], self.differs = f"{ORPHANED}: {self.doubts[position]}", ""
+        self.noted.discard(position)
 
     def distrust(self, why: str) -> None:
         self.doubts[self.commands] = f"a snapshot changed the state: {why} {self.doubts.get(self.commands, '')}".strip()

@@ -72,7 +72,7 @@ class Machine(Generic[State, Command, Result]):
     def reset(self) -> None:
         self.state = self._read_state(*self._initial)
         self.ledger, self.is_in_view = Ledger(FORMAT, {}), False
-        self.ledger.initial = self._initial_digest = self._initial_digest or self._fingerprint()
+        self.ledger.initial = self._initial_digest = self._initial_digest or self._fingerprint(sorts_dicts=False)
         self.source: Source | None = Source()  # kept until the group goes on
 
     def capture(self) -> Callable[[], bytes]:
@@ -229,10 +229,10 @@ class Machine(Generic[State, Command, Result]):
                 ledger.undescribed.add(ledger.commands)
             return Answer(error=stage + describe(error))
 
-    def _fingerprint(self) -> str:
+    def _fingerprint(self, *, sorts_dicts: bool = True) -> str:
         """If the state cannot be written, it is like no other."""
         with suppress(Exception):
-            return " ".join(map(short_hash, self._states.canonical(self.state)))
+            return " ".join(map(short_hash, self._states.canonical(self.state, sorts_dicts=sorts_dicts)))
         return secrets.token_hex(8)
 
 

@@ -55,13 +55,14 @@ class Replica(Generic[State, Command, Result]):
         """Has every member apply the command once, and returns its result when they all have."""
         deadline, encoded = self._begin(timeout), encode("command", command)
         commands, results = self._machine.commands, self._machine.results
-        commands.check_unchanged(commands.decode_own(encoded), encoded)  # A command of the wrong type fails here, and is not sent.
+        commands.decode_own(encoded)  # A command of the wrong type fails here, and is not sent.
+        commands.check_unchanged(encoded)
         answer = self._submit(deadline, command=encoded, readable=True, despite_halt=despite_halt)
         if answer.error:
             raise Rejected(answer.error)
         try:
             result: Result = results.decode(answer.result)
-            results.check_unchanged(result, answer.result)
+            results.check_unchanged(answer.result)
         except Exception as error:
             raise Rejected(UNCARRIED + describe(error)) from error
         return result
