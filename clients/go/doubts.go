@@ -26,7 +26,6 @@ type reply struct {
 	Trusted   uint64 `json:"trusted"`
 	Inherited uint64 `json:"inherited"`
 	Differs   bool   `json:"differs"`
-	Orphaned  bool   `json:"orphaned"`
 
 	member   string
 	isSilent bool
@@ -53,7 +52,7 @@ func (l *ledger) reply(request []byte) []byte {
 			failures[position] = failure
 		}
 	}
-	data, _ := json.Marshal(reply{Failures: failures, Commands: l.Commands, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != "", Orphaned: l.isOrphaned()})
+	data, _ := json.Marshal(reply{Failures: failures, Commands: l.Commands, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != ""})
 	return data
 }
 
@@ -86,7 +85,7 @@ type verdict struct {
 func (l *ledger) judge(asked question, heard []reply, members int) (found verdict) {
 	alike, first := those(heard, func(it reply) bool { return !it.isSilent && !it.Differs }), asked.FailedAt[0]
 	if l.Differs != "" || len(alike) == 0 {
-		mayBeRight := func(it reply) bool { return !it.Differs && !it.Orphaned || it.Inherited < first }
+		mayBeRight := func(it reply) bool { return !it.Differs && it.Trusted >= first || it.Inherited < first }
 		isUnreadable := func(why string) bool { return strings.HasPrefix(why, unreadable) }
 		if l.Differs != "" && !l.isOrphaned() && !slices.ContainsFunc(heard, mayBeRight) && !slices.ContainsFunc(slices.Collect(maps.Values(l.Doubts)), isUnreadable) {
 			l.orphan(first)

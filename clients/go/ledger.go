@@ -291,7 +291,7 @@ func digest(why string) string {
 	if strings.HasPrefix(why, unreadable) {
 		return "unread"
 	}
-	state := ""
+	why, state := strings.TrimPrefix(why, orphaned+": "), ""
 	if at := strings.LastIndex(why, stateLeft); at >= 0 {
 		why, state = why[:at], why[at+len(stateLeft):]
 	}

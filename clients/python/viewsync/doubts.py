@@ -24,7 +24,6 @@ class Reply(Struct):
     trusted: int  # how many of those commands come before its first doubt
     inherited: int
     differs: bool
-    orphaned: bool = False
 
 
 class Verdict(NamedTuple):
@@ -45,7 +44,7 @@ def reply(ledger: Ledger, request: bytes) -> bytes | None:
     except (DecodeError, UnicodeError, RecursionError):
         return None
     failures = {at: failure for at in positions if (failure := ledger.failure(at))}
-    return json.encode(Reply(failures, ledger.commands, ledger.trusted(), ledger.inherited, bool(ledger.differs), ledger.is_orphaned()))
+    return json.encode(Reply(failures, ledger.commands, ledger.trusted(), ledger.inherited, bool(ledger.differs)))
 
 
 def replies(outcomes: list[Any]) -> dict[bytes, Reply | None]:
@@ -57,7 +56,7 @@ def judge(ledger: Ledger, asked: Question, heard: dict[bytes, Reply | None], mem
     """Marks the copy if it is wrong. `members` is the size of the largest view since the doubt arose."""
     alike, first = {member: it for member, it in heard.items() if it and not it.differs}, asked.failed_at[0]
     if ledger.differs or not alike:
-        is_best_gone = all(it and (it.differs or it.orphaned) and first <= it.inherited for it in heard.values())
+        is_best_gone = all(it and (it.differs or it.trusted < first) and first <= it.inherited for it in heard.values())
         if is_best_gone and ledger.differs and not ledger.is_orphaned() and not any(it.startswith(UNREADABLE) for it in ledger.doubts.values()):
             ledger.orphan(first)
         return Verdict([])

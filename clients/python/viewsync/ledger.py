@@ -201,6 +201,7 @@ class Ledger(Struct):
 
 
 def _digest(why: str) -> str:
+    why = why.removeprefix(f"{ORPHANED}: ")
     error, state = why.rsplit(STATE_LEFT, 1) if STATE_LEFT in why else (why, "")
     return "unread" if why.startswith(UNREADABLE) else f"{short_hash(ADDRESS.sub('', error))} {state}".strip()
 
