@@ -46,13 +46,14 @@ func (l *ledger) reply(request []byte) []byte {
 	if json.Unmarshal(request, &asked) != nil || asked.FailedAt == nil {
 		return nil
 	}
-	failures := map[uint64]string{}
+	// A question can overtake messages.
+	failures, described := map[uint64]string{}, slices.Min(append([]uint64{l.Commands + 1}, l.Undescribed...))-1
 	for _, position := range asked.FailedAt {
 		if failure := l.failure(position); failure != "" {
 			failures[position] = failure
 		}
 	}
-	data, _ := json.Marshal(reply{Failures: failures, Commands: l.Commands, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != ""})
+	data, _ := json.Marshal(reply{Failures: failures, Commands: described, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != ""})
 	return data
 }
 

@@ -81,7 +81,7 @@ func (m *machine[State, Command, Result]) reset() (err error) {
 	m.Ledger, m.isInView, m.source = newLedger(format), false, &source{}
 	m.State, err = decode[State](m.initial.State, m.initial.Patch)
 	if m.initialDigest == "" {
-		m.initialDigest = fingerprint(&m.State)
+		m.initialDigest = m.fingerprint()
 	}
 	m.Ledger.Initial = m.initialDigest
 	return err
@@ -212,7 +212,7 @@ func (m *machine[State, Command, Result]) enter(epoch, origin string, hasLostAMe
 func (m *machine[State, Command, Result]) enterEpoch(epoch, origin string) {
 	// A founder may be unable to send until it has given a snapshot.
 	if epoch != m.Ledger.Epoch && len(m.Ledger.Undescribed) > 0 {
-		m.Ledger.describe(fingerprint(&m.State))
+		m.Ledger.describe(m.fingerprint())
 	}
 	m.Ledger.enter(epoch, origin)
 }
@@ -231,7 +231,7 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 		m.source.Steps = append(m.source.Steps, step{Message: payload})
 	}
 	if m.Ledger.isUndescribed(sent.Compare) {
-		m.Ledger.describe(fingerprint(&m.State))
+		m.Ledger.describe(m.fingerprint())
 	}
 	m.Ledger.takeNote(sent)
 	isAdmitted := m.Ledger.admits(sent)
@@ -281,13 +281,14 @@ func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 }
 
 // If the state cannot be written, it is like no other.
-func fingerprint(root any) string {
-	plain, err := plainCopy(root)
+func (m *machine[State, Command, Result]) fingerprint() string {
+	plain, err := plainCopy(&m.State)
 	if err != nil {
 		return rand.Text()
 	}
 	numbers, _ := encode(plain.Patch)
-	return shortHash([]byte(layout(reflect.TypeOf(root), map[reflect.Type]bool{}))) + " " + shortHash(append(plain.State, numbers...))
+	types := layout(reflect.TypeFor[State](), map[reflect.Type]bool{}) + layout(reflect.TypeFor[Result](), map[reflect.Type]bool{})
+	return shortHash([]byte(types)) + " " + shortHash(append(plain.State, numbers...))
 }
 
 func layout(t reflect.Type, seen map[reflect.Type]bool) string {
@@ -344,7 +345,6 @@ func decode[T any](data []byte, lost *patch) (value T, err error) {
 		if err := json.Unmarshal(data, &value); err != nil {
 			return err
 		}
-		changeEach(reflect.ValueOf(&value).Elem(), keepOnlyOffset)
 		return lost.apply(&value)
 	})
 	return value, err

@@ -229,12 +229,13 @@ func (o *outline) noteBytes(v reflect.Value, at *place) {
 func (o *outline) noteTime(moment time.Time, at *place) {
 	name, offset := moment.Zone()
 	start, end := moment.ZoneBounds()
-	// An offset with no name is what JSON gives.
+	// An offset with no name is what JSON gives, unless it is this machine's. The reader then gets what it would from a command.
+	_, local := moment.Local().Zone()
 	if zone := moment.Location(); zone == time.Local {
 		at.within(&o.patch).Zone = "Local"
 	} else if !start.IsZero() || !end.IsZero() {
 		at.within(&o.patch).Zone = zone.String()
-	} else if zone != time.UTC && (name != "" || offset == 0) {
+	} else if zone != time.UTC && (name != "" || offset == 0 || offset == local) {
 		at.within(&o.patch).OffsetName = &name
 	}
 	o.sum += mix(mix(at.hash, name), [4]int64{moment.Unix(), int64(moment.Nanosecond()), int64(offset), end.Unix()})

@@ -50,7 +50,12 @@ func (p *pool) do(ctx context.Context, command ...any) error {
 	err := client.Do(ctx, command...).Err()
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	p.idle = append(p.idle, idleClient{client, time.Now()})
+	if client.PoolStats().IdleConns == 0 {
+		client.Close()
+		delete(p.all, client)
+	} else {
+		p.idle = append(p.idle, idleClient{client, time.Now()})
+	}
 	return err
 }
 

@@ -11,3 +11,6 @@
 **Test.** `clients/system-errors-in-a-large-state-halt-a-healthy-group`, which showed it before, and `test_copies_that_answered_differently_are_not_alike_although_their_states_have_met`. Two unit tests now deliver the `compare`, and demand the same.
 
 **Cost.** One more message for each burst. One pass must still fit the manual's few hundred milliseconds, as a snapshot must.
+
+**The first fix** let a question overtake the `compare`, so that a right copy took itself for wrong: `clients/a-question-overtakes-compare-and-a-right-replica-stops`, by a model tester. A reply now speaks only of commands before its first failure that lacks a digest.
+The digest of the types also lacked the result's, so a later program halted at its replay: `clients/a-results-new-field-turns-an-old-rejection-into-a-halt`.

@@ -9,3 +9,5 @@
 **Test.** `clients/idle-connections-of-replicas-fill-a-sidecar-for-good`, which showed it before. Python has the same change, and no script.
 
 **Cost.** A later burst connects again. After a change of token, a replica that was idle has only those four until it is restarted.
+
+**The first fix** kept a Go client that had failed to log in, ahead of the good ones: `clients/go-replica-never-answers-again-after-a-token-change-and-a-burst`, by a model tester.

@@ -9,3 +9,5 @@
 **Test.** `clients/two-wrong-replicas-keep-the-right-one-out`, which showed it before.
 
 **Cost.** The third's saved state is not used, so its last commands must be put back.
+
+**The first attempt** failed that script when only one of the two had learnt that it was wrong.

@@ -4,10 +4,8 @@
 
 **Cause.** `json.Unmarshal` gives a time the local zone if its offset fits.
 
-**Fix.** Every time that is decoded keeps only its offset, with one zone object for each offset, so that such times are equal as keys. A snapshot's patch then restores the zones that `apply` gave.
+**Open. One cure was undone.** It had every decoded time keep only its offset, and the script passed. But a model tester showed that programs which were right in 0.2.0, with every machine in Berlin's zone, then sold a seat twice in silence. That is worse. `clients/go-replicas-in-one-zone-differ-beside-0.2.0` and `clients/go-initial-state-loses-its-local-showtimes` now guard against it.
 
-**Not chosen.** Stopping a replica that reads a time otherwise than its sender would stop programs that use only instants.
+**Left to try.** A command could carry a digest of its sender's zone, and a replica in another zone could stop as at any command that it cannot read. That would also stop programs that use only instants. Or it could carry the zone's name, which Go does not know unless `TZ` is set.
 
-**Test.** `clients/go-commands-time-takes-the-machines-zone`, which showed it before.
-
-**Cost.** A walk over each command. A program that relied on its machines' common zone must now name it, and 0.2.0's snapshots do not say which keys were local. The changelog has the step.
+**Test.** `clients/go-commands-time-takes-the-machines-zone`.

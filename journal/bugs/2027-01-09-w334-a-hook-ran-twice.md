@@ -11,3 +11,4 @@
 **Cost.** Such a command or result is decoded twice at its caller.
 
 **The first fix** also refused a `msgspec.Raw` with spaces beside any hook, as a model tester showed with `clients/python-a-hook-that-only-checks-gets-a-sale-rejected`. Both values now come from the same text.
+The subclass with no hook also ran the program's `__init_subclass__`, and replicas differed: `clients/python-a-registry-of-structs-loses-its-checks-at-one-replica`.

@@ -12,7 +12,7 @@ from .schema import RECORDS, Schema, parts_of
 from .sets import Orders
 
 # A program uses these as it would the value, but they differ from it, so the snapshot gets a patch there.
-MISFITS: dict[type, type] = {cls: type("Misfit", (cls,), {}) for cls in (int, float, str)}
+MISFITS: dict[type, type] = {cls: type("Misfit", (_Unannounced, cls), {}) for cls in (int, float, str)}
 NO_PATCH = Patch()
 HOOKS = "__post_init__", "__attrs_post_init__"
 
@@ -101,6 +101,15 @@ def _default(field: kinds.Field) -> Any:
     if field.default_factory is not NODEFAULT:
         return field.default_factory()
     return UNSET if field.default is NODEFAULT else field.default
+
+
+class _Unannounced:
+    """Keeps a subclass out of any registry that the program has of its classes."""
+
+    __slots__ = ()
+
+    def __init_subclass__(cls) -> None:
+        pass
 
 
 @cache

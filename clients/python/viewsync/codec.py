@@ -24,6 +24,7 @@ SORTED = JSONEncoder(sort_keys=True)  # which tells infinity from null
 class Codec:
     def __init__(self, annotation: Any, *, is_state: bool = False) -> None:
         self._schema = Schema(annotation)
+        self.layout = self._schema.layout
         for part in self._schema.parts if is_state else ():
             _check_part_of_state(part)
         self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
@@ -42,8 +43,9 @@ class Codec:
         if self._has_hooks:
             whole, assembly = self._schema.whole, Assembly(self._schema, is_final=True, runs_hooks=False)
             written = _from_go(UNTYPED.decode(data), whole)
-            if self.canonical(self.decode_own(json.encode(written))) != self.canonical(assembly.read(written, whole, NO_PATCH)):
-                raise TypeError(f"a __post_init__ changes the value again when it is read: {MOVE_ASSIGNMENTS}")
+            with suppress(AttributeError):  # A record's hash may need what its hook works out.
+                if self.canonical(self.decode_own(json.encode(written))) != self.canonical(assembly.read(written, whole, NO_PATCH)):
+                    raise TypeError(f"a __post_init__ changes the value again when it is read: {MOVE_ASSIGNMENTS}")
 
     def decode_state(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
         """Reads a state for its patch. Until that `is_final`, this process is the writer, and is finding out what JSON has lost."""
@@ -58,12 +60,12 @@ class Codec:
             written = _from_go(written, self._schema.whole)
         return assembly.read(written, self._schema.whole, patch or NO_PATCH), assembly.orders
 
-    def canonical(self, value: Any, *, sorts_dicts: bool = True) -> tuple[str, str]:
-        """Its types and its value, as text that is the same in every process, whatever the order of its sets and dicts."""
+    def canonical(self, value: Any, *, sorts_dicts: bool = True) -> str:
+        """Text that is the same in every process, whatever the order of its sets and dicts."""
         written = to_builtins(value, str_keys=True, enc_hook=lambda raw: bytes(raw).decode())
         for _, members, _ in sets_in(value, written, self._schema.whole, self._schema, is_live=True):
             members.sort(key=SORTED.encode)
-        return self._schema.layout, JSONEncoder(sort_keys=sorts_dicts).encode(written)
+        return JSONEncoder(sort_keys=sorts_dicts).encode(written)
 
     def _may_round(self, data: bytes | Raw) -> bool:
         return self._has_times and bool(NANOSECONDS.search(memoryview(data)))

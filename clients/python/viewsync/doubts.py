@@ -44,7 +44,8 @@ def reply(ledger: Ledger, request: bytes) -> bytes | None:
     except (DecodeError, UnicodeError, RecursionError):
         return None
     failures = {at: failure for at in positions if (failure := ledger.failure(at))}
-    return json.encode(Reply(failures, ledger.commands, ledger.trusted(), ledger.inherited, bool(ledger.differs)))
+    described = min(ledger.undescribed, default=ledger.commands + 1) - 1  # A question can overtake messages.
+    return json.encode(Reply(failures, described, ledger.trusted(), ledger.inherited, bool(ledger.differs)))
 
 
 def replies(outcomes: list[Any]) -> dict[bytes, Reply | None]:

@@ -219,7 +219,7 @@ class Machine(Generic[State, Command, Result]):
             stage = UNCARRIED
             answer = Answer(encode("result", result))
             if ledger.undescribed:
-                ledger.results = short_hash(f"{ledger.results} {ledger.commands} {self.results.canonical(result)[1]}")
+                ledger.results = short_hash(f"{ledger.results} {ledger.commands} {self.results.canonical(result)}")
             return answer
         except BaseException as error:
             if isinstance(error, PermissionError) and error.errno is None:  # which the system would have set
@@ -232,7 +232,8 @@ class Machine(Generic[State, Command, Result]):
     def _fingerprint(self, *, sorts_dicts: bool = True) -> str:
         """If the state cannot be written, it is like no other."""
         with suppress(Exception):
-            return " ".join(map(short_hash, self._states.canonical(self.state, sorts_dicts=sorts_dicts)))
+            value = self._states.canonical(self.state, sorts_dicts=sorts_dicts)
+            return f"{short_hash(self._states.layout + self.results.layout)} {short_hash(value)}"
         return secrets.token_hex(8)
 
 
