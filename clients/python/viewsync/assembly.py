@@ -12,7 +12,7 @@ from .schema import RECORDS, Schema, parts_of
 from .sets import Orders
 
 # A program uses these as it would the value, but they differ from it, so the snapshot gets a patch there.
-MISFITS: dict[type, type] = {cls: type("Misfit", (_Unannounced, cls), {}) for cls in (int, float, str)}
+MISFITS: dict[type, type] = {cls: type("Misfit", (cls,), {}) for cls in (int, float, str)}
 NO_PATCH = Patch()
 HOOKS = "__post_init__", "__attrs_post_init__"
 
@@ -116,4 +116,4 @@ class _Unannounced:
 def _unchecked(cls: type[Struct]) -> Any:
     """A `Struct` cannot be made without running its hook."""
     metaclass: Any = type(cls)
-    return metaclass(cls.__name__, (cls,), {"__post_init__": lambda _: None})
+    return metaclass(cls.__name__, (_Unannounced, cls), {"__post_init__": lambda _: None})
