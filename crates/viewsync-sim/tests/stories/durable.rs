@@ -501,6 +501,30 @@ fn known_issue_a_recovery_that_was_overtaken_does_not_hinder_a_later_one() {
     assert!(stage.epochs() > 1, "it waits for force");
 }
 
+/// The group was forced from nothing onto a server of which only the note is left.
+#[test]
+fn a_log_proves_nothing_beside_an_outsiders_note_of_another_identity() {
+    let (mut stage, [a, b], _) = after_a_sale();
+    stage.edit(&[a]);
+    stage.until_view_of(&[a]);
+    stage.wait(5 * SECOND);
+    cut_power(&mut stage, &[a, b]);
+    stage.set_roster(b, 0, &[b]);
+    stage.start(b, Disk::Empty);
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[a]));
+    stage.until_view_of(&[b]);
+    let sale = stage.send_until_stable(b);
+    stage.wait(SECOND);
+    stage.restart(b, Disk::LostSave);
+    stage.edit(&[a, b]);
+    stage.start(a, Disk::Kept);
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[a, b]);
+    assert!(!stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
 #[test]
 fn a_member_whose_vote_waits_for_a_hung_disk_is_named() {
     let (mut stage, both, sale) = after_a_sale::<2>();

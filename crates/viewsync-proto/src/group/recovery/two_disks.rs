@@ -44,8 +44,14 @@ impl<'a> Answers<'a> {
         // Epochs of two identities cannot be compared, so that one may be the later.
         let is_of_another =
             |it: &Standing| it.note.legible().is_some_and(|it| it.identity != note.identity);
+        let is_known_to_be_earlier = |it: &Standing| {
+            let logs = self.iter().filter(|it| reach_of(it, note).is_some());
+            let mut earlier = logs.flat_map(Standing::earlier_epochs);
+            !keepers.contains(&it.server)
+                && it.note.legible().is_some_and(|its| earlier.any(|it| *it == its.as_of.epoch))
+        };
         is_latest
-            && !answers.clone().any(is_of_another)
+            && self.iter().all(|it| !is_of_another(it) || is_known_to_be_earlier(it))
             && last.configuration.durable
             && note.configuration.durable
             && (last.commits_on_two_disks() || keepers.len() == 1)
