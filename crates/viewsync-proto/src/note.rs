@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Identity};
 use crate::name::Name;
-use crate::view::{View, ViewId};
+use crate::view::{Epoch, View, ViewId};
 
 /// What a server keeps on disk about a group while it runs.
 ///
@@ -30,13 +30,18 @@ pub struct Note {
     #[n(3)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_restored: Option<bool>,
+    /// The epochs that the latest orders behind that view began. They show which side of each this note is on.
+    #[n(4)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub orders: Option<Vec<Epoch>>,
 }
 
 impl Note {
     /// What a server in this view would remember.
     pub fn of(view: &View) -> Note {
         let configuration = view.configuration.clone();
-        Note { identity: view.identity, as_of: view.id, configuration, is_restored: None }
+        let orders = Some(Vec::from_iter(view.ordered_epochs())).filter(|it| !it.is_empty());
+        Note { identity: view.identity, as_of: view.id, configuration, is_restored: None, orders }
     }
 
     /// Whether it tells of a later moment in the life of the same group.

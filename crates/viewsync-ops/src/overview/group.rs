@@ -363,8 +363,11 @@ fn is_other_side(server: &Name, status: &GroupStatus, primary: &View) -> bool {
     let is_known = view.is_some() || status.identity != Some(primary.identity);
     // A later epoch may have admitted them, and then forgotten the order.
     let has_replaced_it = |it: &View| it.id > primary.id && it.has_left_behind_members_of(primary);
+    // A file shows no order to be false. Its server sets it aside when it meets the primary.
+    let has_run_on = is_known && status.saved_at_ms.is_none();
     status.state_as_of.is_some()
-        && (is_known && primary.has_left_behind(server, view) || view.is_some_and(has_replaced_it))
+        && (has_run_on && primary.has_left_behind(server, view)
+            || view.is_some_and(has_replaced_it))
 }
 
 /// A founder begins alone in its view, so nobody can evict it. It shows as a learner until its

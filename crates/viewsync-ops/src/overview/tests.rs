@@ -166,6 +166,13 @@ fn a_side_with_no_majority_is_shown_before_it_has_heard_of_the_other() {
 }
 
 #[test]
+fn a_server_that_was_gone_and_has_only_loaded_its_file_is_no_side() {
+    let forced = forced_without('f', status(Phase::Primary, 5, "abcde", &[]));
+    let loaded = GroupStatus { saved_at_ms: Some(1), ..status(Phase::Minority, 3, "fg", &[]) };
+    assert_eq!(merge(&[("abcde", forced), ("f", loaded)]).health, Health::Ok);
+}
+
+#[test]
 fn a_server_that_was_gone_and_has_no_state_but_the_primarys_is_no_side() {
     let forced = forced_without('f', status(Phase::Primary, 5, "abcde", &[]));
     let learner = GroupStatus { phase: Phase::Learning, ..forced.clone() };

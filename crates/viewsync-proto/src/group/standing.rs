@@ -149,7 +149,7 @@ impl Group {
             Role::Learner(learner, _) => learner.committed_in().map(|_| learner.me()),
             _ => self.me(),
         };
-        let is_going = self.departure.asked_at().is_some();
+        let is_going = self.is_going(cx);
         let in_memory = self.held_state(cx);
         let stage = if is_going { Stage::OnDisk } else { Stage::Loading };
         let on_disk = cx.state_on_disk(stage).filter(|_| in_memory.is_none());

@@ -30,10 +30,12 @@ pub(crate) struct Forced {
 }
 
 impl Forced {
-    /// For a new epoch's first view. `earlier` are its participants' views, `present` are those of the
-    /// participants that are on its roster, and `own_order` is its epoch, with those that it calls gone.
+    /// For a new epoch's first view. `earlier` are its participants' views, `noted` are orders that only a note
+    /// may tell of, `present` are those of the participants that are on its roster, and `own_order` is its epoch,
+    /// with those that it calls gone.
     pub fn inherit<'a>(
         earlier: impl Iterator<Item = &'a View>,
+        noted: Vec<Epoch>,
         present: &BTreeSet<&Name>,
         own_order: Option<(Epoch, Vec<Name>)>,
         sole_survivor: bool,
@@ -44,6 +46,7 @@ impl Forced {
             let still_gone = orders.entry(*began).or_insert_with(|| names.clone());
             still_gone.retain(|it| names.contains(it) && !present.contains(it));
         }
+        noted.into_iter().for_each(|began| _ = orders.entry(began).or_default());
         let mut orders = Vec::from_iter(orders);
         if let Some((epoch, gone)) = own_order {
             orders.push((epoch, gone.into_iter().take(MAX_MEMBERS).collect()));
@@ -86,7 +89,12 @@ impl View {
 
     /// The [marks](crate::Plan::mark) of the orders behind this view.
     pub(crate) fn marks(&self) -> impl Iterator<Item = u64> {
-        self.orders().map(|(epoch, _)| epoch.nonce)
+        self.ordered_epochs().map(|epoch| epoch.nonce)
+    }
+
+    /// The epochs that those orders began.
+    pub(crate) fn ordered_epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.orders().map(|(epoch, _)| *epoch)
     }
 
     pub(crate) fn has_sole_survivor(&self) -> bool {

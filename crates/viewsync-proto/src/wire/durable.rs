@@ -130,6 +130,11 @@ impl Backings {
         }
     }
 
+    /// Returns whether there were any.
+    pub fn forget_after(&mut self, epoch: Epoch) -> bool {
+        self.0.extract_if(.., |it| it.epoch > epoch).count() > 0
+    }
+
     pub fn without_keepers(&self) -> Backings {
         Backings(Vec::from_iter(self.highest().map(|epoch| Backed {
             epoch,

@@ -474,10 +474,9 @@ fn an_epoch_outranks_a_founding_that_was_confirmed_and_cut_short() {
     assert_returns_whole(&mut stage, &[a, b], sale);
 }
 
-/// A log never forgets that it confirmed a later epoch, although the old one went on.
+/// A log has confirmed a later epoch, and the old one went on.
 #[test]
-#[should_panic(expected = "it waits for force")]
-fn known_issue_a_recovery_that_was_overtaken_does_not_hinder_a_later_one() {
+fn a_recovery_that_was_overtaken_does_not_hinder_a_later_one() {
     let (mut stage, everyone @ [a, b, c, d, e], sale) = after_a_sale();
     cut_power(&mut stage, &[c, d, e]);
     stage.wait(3 * SECOND);

@@ -203,7 +203,7 @@ fn a_server_that_was_called_gone_stops_a_forced_side_of_servers_that_it_never_kn
     assert!(stage.has(a, sale));
 }
 
-/// Only views carry orders, so a reboot forgets the first. The sleeper's view still has it.
+/// After a reboot only notes tell of the first. The sleeper's view still calls a member gone by it.
 fn with_a_sleeper_from_between_two_orders() -> (Stage, [usize; 4]) {
     with_a_sleeper_through_reboots(1, Disk::Kept)
 }
@@ -236,8 +236,7 @@ fn with_a_sleeper_through_reboots(reboots: usize, disk: Disk) -> (Stage, [usize;
 }
 
 #[test]
-#[should_panic(expected = "true orders are taken for two primaries")]
-fn known_issue_a_sleeper_from_between_two_truthful_orders_is_no_second_history() {
+fn a_sleeper_from_between_two_truthful_orders_is_no_second_history() {
     let (mut stage, [a, ..]) = with_a_sleeper_from_between_two_orders();
     let needs = stage.status(a, 0).unwrap().needs;
     assert_ne!(needs, Some(Need::Choice), "true orders are taken for two primaries");
@@ -253,8 +252,7 @@ fn a_sleeper_from_between_two_truthful_orders_stops_nothing_when_the_files_want_
 
 /// After the second reboot nobody else remembers the sleeper's epoch.
 #[test]
-#[should_panic(expected = "true orders have stopped the group")]
-fn known_issue_a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back() {
+fn a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back() {
     for (reboots, files) in [(2, 1), (2, 4), (3, 4)] {
         let (mut stage, [a, b, c, d]) = with_a_sleeper_through_reboots(reboots, Disk::Empty);
         [b, c, d, a][..files].iter().for_each(|it| stage.set_roster(*it, 0, &[a, b, c, d]));
@@ -266,8 +264,7 @@ fn known_issue_a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_want
 
 /// A note from before the first order makes the group seem to remember further back than it does.
 #[test]
-#[should_panic(expected = "true orders have stopped the group")]
-fn known_issue_a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note() {
+fn a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note() {
     let (mut stage, [a, b, c, d], [e]) = Stage::with_spares();
     [c, d].into_iter().for_each(|server| stage.crash(server));
     stage.wait(SECOND);
@@ -299,8 +296,7 @@ fn known_issue_a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note() 
 
 /// A dead founder's last answer, which shows a primary of one, comes after the order against it.
 #[test]
-#[should_panic(expected = "a dead server is taken for a second primary")]
-fn known_issue_a_dead_founders_last_answer_is_no_second_history() {
+fn a_dead_founders_last_answer_is_no_second_history() {
     // The crash may take that answer with it.
     (0..20).for_each(hear_a_dead_founder_after_sends);
 }

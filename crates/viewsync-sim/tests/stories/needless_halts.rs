@@ -13,8 +13,7 @@ fn assert_recovers_whole(mut stage: Stage) {
 
 /// A member's application waits for a majority before it takes a view, and a learner's does not.
 #[test]
-#[should_panic(expected = "it waits for an operator: StateOffRoster")]
-fn known_issue_a_view_of_two_recovers_beside_a_learner_that_seems_to_be_ahead() {
+fn a_view_of_two_recovers_beside_a_learner_that_seems_to_be_ahead() {
     let (mut stage, mut members, [x]) = Stage::with_spares::<3, 1>();
     stage.edit(&[0, 1, 2, x]);
     stage.until_it(x, "began to learn");

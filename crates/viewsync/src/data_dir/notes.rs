@@ -216,7 +216,7 @@ mod tests {
     fn note(server: &str) -> Note {
         let configuration = Configuration::new([server.parse().unwrap()]).into();
         let identity = serde_json::from_str("1").unwrap();
-        Note { identity, as_of: Default::default(), configuration, is_restored: None }
+        Note { identity, as_of: Default::default(), configuration, is_restored: None, orders: None }
     }
 
     #[test]

@@ -78,6 +78,7 @@ impl Standing {
             as_of,
             configuration: configuration(roster),
             is_restored: None,
+            orders: None,
         };
         Standing { note: SavedNote::Legible(note), ..self }
     }
@@ -316,6 +317,7 @@ fn force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused() {
         as_of: id(1, 5),
         configuration: Arc::new(full),
         is_restored: None,
+        orders: None,
     };
     let a = a.with(|it| it.note = SavedNote::Legible(note));
     let gone = others.into_iter().chain([name("b")]).collect();

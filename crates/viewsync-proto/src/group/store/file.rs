@@ -16,6 +16,7 @@ use crate::name::Name;
 use crate::storage::{FileError, FileRequest};
 use crate::time::Time;
 use crate::timing::FILE_RETRY_INTERVAL;
+use crate::view::Epoch;
 use crate::wire::{Backed, Backings};
 
 type Reply = Result<Vec<Bytes>, FileError>;
@@ -308,6 +309,14 @@ impl SavedFile {
     pub fn back(&mut self, backed: Backed) {
         self.backings.add(backed);
         self.log_backings();
+    }
+
+    /// This epoch has passed a barrier with this server in it, which gave up its place for each founder that it
+    /// confirmed. So none of those founded an epoch that follows this one, or ever will.
+    pub fn outlive_backings(&mut self, epoch: Epoch) {
+        if self.backings.forget_after(epoch) {
+            self.log_backings();
+        }
     }
 
     /// A founder may have replayed chunks that this log lacks. Under safe delivery a later epoch must have
