@@ -100,11 +100,27 @@ fn word_of_a_split_counts_only_from_a_server_that_is_named() {
             let on = a.connect(server);
             a.hear(on, Recovery::Inquire);
             let (epochs, servers) = ([view.id.epoch, BALLOT], [name("a"), name(server)]);
-            a.hear(on, Recovery::Split(Split { epochs, servers }));
+            a.hear(on, Recovery::Split(Split { epochs, servers }, None));
             a.node.status(a.now)[0].needs == Some(Need::Choice)
         };
         assert!(stops_for("b") && !stops_for("x"));
     }
+}
+
+#[test]
+fn an_outsiders_word_of_a_split_counts_only_with_its_own_warrant() {
+    let stops_for = |warrant, has_warrants: bool| {
+        let (mut a, view) = running();
+        let warrants: Warrants = Arc::new(|server| server.as_bytes()[0].into());
+        a.node.set_warrants(has_warrants.then_some(warrants));
+        let x = a.connect("x");
+        let (epochs, servers) = ([view.id.epoch, BALLOT], [name("a"), name("x")]);
+        a.hear(x, Recovery::Split(Split { epochs, servers }, warrant));
+        a.node.status(a.now)[0].needs == Some(Need::Choice)
+    };
+    let [own, others] = [b'x', b'b'].map(|it| Some(it.into()));
+    assert!(stops_for(own, true));
+    assert!(!stops_for(others, true) && !stops_for(None, true) && !stops_for(own, false));
 }
 
 #[test]
@@ -314,7 +330,7 @@ fn a_split_that_rests_on_a_callers_word_is_told_to_that_caller_alone() {
                 .concat(),
         ];
         for (told, sent) in told.iter_mut().zip(sent) {
-            *told |= sent.iter().any(|it| matches!(it, Recovery::Split(_)));
+            *told |= sent.iter().any(|it| matches!(it, Recovery::Split(..)));
         }
     }
     assert_eq!(told, [false, true]);

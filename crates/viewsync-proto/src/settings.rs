@@ -130,6 +130,11 @@ pub struct GroupConfig {
     pub spill: Option<Box<dyn Spill>>,
 }
 
+/// For each server, a number that only those who have the operator's authority can work out.
+///
+/// A group takes no other word for a second primary from a server that it has never named, since that may have a stolen key.
+pub type Warrants = std::sync::Arc<dyn Fn(&Name) -> u64 + Send + Sync>;
+
 /// How a group that no server remembers comes to start.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FirstStart {

@@ -16,8 +16,8 @@ fn advice(fleet: &Fleet) -> Option<String> {
     Some(group.remedy.filter(|_| group.health == Health::TwoPrimaries)?.advice)
 }
 
-/// Two sides with no server in common, which never meet by themselves. The second has sold to ann.
-fn split() -> Fleet {
+/// Two sides with no server in common. The second has sold to ann, after an order that called these gone.
+fn force_beside_the_first_side(gone: &[&str]) -> Fleet {
     let mut fleet = Fleet::stopped(6, 0, &on(KEPT));
     (0..3).for_each(|server| fleet.restart(server));
     fleet.init();
@@ -26,11 +26,17 @@ fn split() -> Fleet {
     fleet.configure(&on("['s3', 's4', 's5']"));
     (3..6).for_each(|server| fleet.restart(server));
     fleet.until(3..6, "group_g:state=loading");
-    fleet.force("g", &["s0", "s1", "s2"]);
+    fleet.force("g", gone);
     fleet.until(3..6, "members=3");
     eventually("the group to resume", || fleet.client(3).say(&fleet.resume(3, "g")) == "OK");
     assert_eq!(fleet.sell(3, "ann"), ["nil"]);
     (0..3).for_each(|server| fleet.signal(server, "CONT"));
+    fleet
+}
+
+/// The first side was only called absent, so the two never meet by themselves.
+fn split() -> Fleet {
+    let fleet = force_beside_the_first_side(&[]);
     eventually("status to warn", || advice(&fleet).is_some_and(|it| it.contains(STILL_SERVING)));
     fleet
 }
@@ -53,8 +59,17 @@ fn assert_halted(fleet: &Fleet) {
 
 #[test]
 fn sides_that_are_made_to_meet_as_status_says_end_in_a_halt() {
-    let mut fleet = split();
+    let fleet = split();
     fleet.reload(0..6, &on("['s0', 's1', 's2', 's3']"));
+    assert_both_stop_and_the_first_halts(fleet);
+}
+
+#[test]
+fn a_side_that_was_called_gone_is_met_with_no_operator_and_ends_in_a_halt() {
+    assert_both_stop_and_the_first_halts(force_beside_the_first_side(&["s0", "s1", "s2"]));
+}
+
+fn assert_both_stop_and_the_first_halts(mut fleet: Fleet) {
     eventually("both to stop", || advice(&fleet).is_some_and(|it| !it.contains(STILL_SERVING)));
     fleet.reload(0..6, &on(KEPT));
     discard_the_second_side(&mut fleet);

@@ -19,7 +19,7 @@ use crate::view::{Epoch, View};
 use crate::wire::{Announcement, Recovery, Split};
 
 impl Announcement {
-    /// Whether it is to a server that the member's file adds to the roster.
+    /// Whether it is to a server off the roster, such as one that the member's file adds.
     pub(super) fn is_invitation(&self) -> bool {
         self.outlived.is_none() && self.misses_for.is_none()
     }
@@ -79,7 +79,8 @@ impl Outreach {
             let roster = &view.configuration;
             let newcomers =
                 desired.iter().flat_map(|desired| &desired.roster).filter(|it| !roster.lists(it));
-            for server in roster.roster.iter().chain(newcomers) {
+            let gone = view.gone_called_by(cx.server());
+            for server in roster.roster.iter().chain(newcomers).chain(gone) {
                 if view.rank_of_server(server).is_none() {
                     let misses_for = roster.lists(server).then(|| cx.timing().missed_for());
                     let announcement = Announcement { epoch, outlived: None, misses_for };

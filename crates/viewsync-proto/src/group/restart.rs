@@ -22,7 +22,7 @@ use crate::storage::{FileError, ResumeQuestion};
 use crate::time::Time;
 use crate::timing::FILE_RETRY_INTERVAL;
 use crate::view::{Member, View};
-use crate::wire::{Saved, Stage, Standing};
+use crate::wire::{Reach, Saved, Stage, Standing};
 
 #[derive(Default)]
 pub(super) struct Restart {
@@ -124,6 +124,10 @@ impl Group {
             return self.step_load(cx);
         } else if self.restart.clearance.is_some() {
             return self.step_clearance(cx);
+        } else if self.has_more_in_its_log(cx) {
+            info!(group = %cx.group(), "goes back to its log, which has views that the application never read");
+            self.drop_state(cx);
+            return true;
         } else if self.recovery.survey.has_found_no_primary()
             && self.held_state(cx).is_none()
             && let Role::Learner(learner, _) = &mut self.role
@@ -132,6 +136,22 @@ impl Group {
             return learner.withdraw();
         }
         false
+    }
+
+    /// Whether its stay ended so far ahead of the application that only the log leads to its last view, and
+    /// no other server has a state from there.
+    fn has_more_in_its_log(&self, cx: &Context) -> bool {
+        let is_needed = |reach: Reach| {
+            !reach.is_reached && self.surveyed().all(|it| it.state_as_of() < Some(reach.view.id))
+        };
+        matches!(self.role, Role::Seeker(_))
+            && self.recovery.survey.has_found_no_primary()
+            && !self.recovery.has_confirmed()
+            && self.restart.saved_at_ms.is_none()
+            && cx.is_log_whole()
+            && !cx.is_disk_failing()
+            && self.app.inbox.is_drained()
+            && self.reach(cx).is_some_and(is_needed)
     }
 
     fn step_load(&mut self, cx: &mut Context) -> bool {
@@ -251,8 +271,12 @@ impl Group {
 
     fn set_saved_state_aside(&mut self, cx: &mut Context) {
         warn!(group = %cx.group(), "sets its saved state aside: the group was started or forced without it");
-        self.forget_retained_log(cx);
+        self.drop_state(cx);
         cx.file().set_aside();
+    }
+
+    fn drop_state(&mut self, cx: &mut Context) {
+        self.forget_retained_log(cx);
         self.app.inbox.disown_state();
         (self.recovery.salvage, self.restart) = (Salvage::default(), Restart::default());
     }

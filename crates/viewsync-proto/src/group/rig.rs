@@ -73,6 +73,7 @@ impl Rig {
         let connections = (0..ROSTER.len()).filter(|&rank| rank != me).map(connect).collect();
         let host = Host {
             format_of_new_groups: crate::Format::FIRST,
+            warrants: None,
             server: name(me),
             process: 1,
             settings,

@@ -48,6 +48,15 @@ impl Group {
         self.history.servers().chain(wanted).chain(asked)
     }
 
+    /// Others that the server `me` calls, for as long as its file has them.
+    pub fn gone_called_by(&self, me: &Name) -> impl Iterator<Item = &Name> {
+        self.history
+            .newest()
+            .filter(|_| !self.has_left())
+            .into_iter()
+            .flat_map(|it| it.gone_called_by(me))
+    }
+
     /// What it is asking the fleet, as a member or as a founder.
     pub(super) fn clearances(&self) -> impl Iterator<Item = &Clearance> {
         self.restart.clearance.iter().chain(&self.recovery.clearance)
@@ -118,7 +127,7 @@ impl Group {
     }
 
     /// A saved file's state has none, since a crash may have come between.
-    fn reach(&self, cx: &Context) -> Option<Reach> {
+    pub(super) fn reach(&self, cx: &Context) -> Option<Reach> {
         let inbox = &self.app.inbox;
         let is_from_a_stop = self.restart.saved_at_ms.is_some() && !cx.has_logged_state();
         let state = inbox.state().filter(|_| !is_from_a_stop && !self.has_primary())?;
@@ -149,7 +158,7 @@ impl Group {
             Role::Learner(learner, _) => learner.committed_in().map(|_| learner.me()),
             _ => self.me(),
         };
-        let is_going = self.is_going(cx);
+        let is_going = self.departure.asked_at().is_some();
         let in_memory = self.held_state(cx);
         let stage = if is_going { Stage::OnDisk } else { Stage::Loading };
         let on_disk = cx.state_on_disk(stage).filter(|_| in_memory.is_none());

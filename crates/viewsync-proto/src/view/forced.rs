@@ -75,6 +75,13 @@ impl View {
         self.orders().flat_map(|(_, gone)| gone)
     }
 
+    /// Those of them that `server` is to keep calling. They are off the roster, so if they are a second primary
+    /// nobody else would meet them. One caller is enough, since most are dead.
+    pub(crate) fn gone_called_by(&self, server: &Name) -> impl Iterator<Item = &Name> + use<'_> {
+        let is_first = self.members[0].server == *server;
+        self.called_gone().filter(move |it| is_first && !self.configuration.lists(it))
+    }
+
     /// Whether an order behind this view called that server gone, and is not behind the server's own
     /// view too. Any state that it has is then one that this side has gone on without.
     pub fn has_left_behind(&self, server: &Name, theirs: Option<&View>) -> bool {

@@ -634,8 +634,7 @@ fn known_issue_a_group_resumes_in_time_however_long_its_logs_take_to_read() {
 
 /// They all give up their places, with states that lead to none of the later views.
 #[test]
-#[should_panic(expected = "nothing was lost")]
-fn known_issue_views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
+fn views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
     let mut layout = layout(12);
     layout.servers.iter_mut().for_each(|it| it.group_budget_bytes = 8 << 10);
     let (mut stage, everyone) = Stage::from::<12>(layout);

@@ -422,6 +422,26 @@ fn a_survivor_of_another_identity_stops_the_side_that_called_it_gone() {
 }
 
 #[test]
+fn sides_with_no_server_in_common_meet_by_themselves_and_both_stop() {
+    for first_member_crashes in [false, true] {
+        let (mut stage, old @ [a, b, c], new @ [_, _, _]) = Stage::with_spares();
+        part(&mut stage, &old, &new);
+        new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+        let sale = force_without(&mut stage, &old, &new);
+        let view = stage.status(new[0], 0).unwrap().view.unwrap();
+        let ranks = stage.servers_of(&view);
+        if first_member_crashes {
+            stage.crash(ranks[0]);
+            stage.wait_despite_the_operator(2 * SECOND);
+        }
+        stage.heal();
+
+        assert_both_sides_wait(&mut stage, &[a, b, c, ranks[1], ranks[2]]);
+        assert!(stage.has(a, sale));
+    }
+}
+
+#[test]
 fn replaced_servers_that_were_gone_and_return_stop_nothing() {
     for disk in [Disk::Kept, Disk::Old, Disk::Empty] {
         let (mut stage, [a, b, c], [d, e]) = Stage::with_spares();

@@ -286,12 +286,10 @@ fn a_split_on_disjoint_rosters_waits_for_an_operator() {
     stage.set_paths(&[stale], &new, Path::Open);
     stage.set_roster(stale, 0, &[stale, x, y]);
     stage.wait(5 * SECOND);
-    // It names the others, so their word stops it. To them it is a server on no roster, until a file has it.
+    // It names the others, so their word stops it. They have never named it, and go by its warrant.
     assert_eq!(stage.status(stale, 0).unwrap().needs, Some(Need::Choice));
-    assert!(stage.try_send(stale, false).is_err());
-    stage.set_roster(x, 0, &[stale, x, y]);
+    assert!(stage.try_send(stale, false).is_err() && stage.try_send(y, false).is_err());
     stage.wait(25 * SECOND);
-    stage.set_roster(x, 0, &new);
     for server in [stale, x, y] {
         assert_eq!(stage.status(server, 0).unwrap().needs, Some(Need::Choice));
     }

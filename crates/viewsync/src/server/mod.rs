@@ -12,6 +12,7 @@ mod reload;
 mod roll_call;
 mod standings;
 mod start;
+mod warrants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

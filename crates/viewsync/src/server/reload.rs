@@ -46,6 +46,7 @@ impl Server {
         }
         self.0.network.learn_addresses(&new);
         self.0.past_files.add(&new);
+        self.renew_warrants(&new);
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
         for (id, group) in state.joined() {
             // Cannot fail: the fleet has checked its groups.

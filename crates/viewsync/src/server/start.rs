@@ -212,6 +212,7 @@ impl ServerBuilder {
             .lock()
             .into_iter()
             .for_each(|mut state| server.brief_node(&mut state, &server.fleet()));
+        server.renew_warrants(&server.fleet());
         // Only now, or a peer could be told that this server has no note.
         tokio::spawn(driver.run(listener, alarm));
         tokio::spawn(roll_call.run());

@@ -619,3 +619,28 @@ fn beside_the_released_build_equals_found_by_name_unless_an_order_names_a_newer_
     assert_eq!(founder(behind, released("b"), None), name("a"));
     assert_eq!(founder(released("a"), witness("b", "abcd", "abcd"), force("")), name("b"));
 }
+
+/// b has a file from a view of a, b and c. The other has a state of another identity, with a higher number.
+#[test]
+fn a_file_is_no_second_history_only_if_a_member_of_its_view_is_known_to_have_gone_on() {
+    let saved = Some(crate::wire::Saved { at_ms: 1, stage: crate::wire::Stage::Loaded });
+    let founder = |other: &str, has_stopped: bool, is_a_copy: bool| {
+        let old = witness("b", "abc", "abcd").with(|it| {
+            (it.held.as_mut().unwrap().saved, it.place.me) = (saved, None);
+            let note = it.note.legible().unwrap().clone();
+            it.note = Some(Note { is_restored: is_a_copy.then_some(true), ..note }).into();
+        });
+        let new = blank(other, "abcd").noting(id(2, 1), "abcd").of_another_identity();
+        let new = new.holding(id(2, 1)).with(|it| {
+            let held = it.held.as_mut().unwrap();
+            (held.saved, held.earlier_epochs) = (saved.filter(|_| has_stopped), Vec::new());
+        });
+        let verdict =
+            Answers::gather([&old, &new]).judge(force(&"acd".replace(other, "")).as_ref());
+        verdict.map(|plan| (plan.founder, plan.origin)).map_err(|it| it.cause)
+    };
+    assert_eq!(founder("c", false, false), Ok((name("c"), Origin::MayHaveLost)));
+    assert_eq!(founder("c", true, true), Ok((name("c"), Origin::MayHaveLost)));
+    assert_eq!(founder("c", true, false), Err(Cause::TwoHistories));
+    assert_eq!(founder("d", false, true), Err(Cause::TwoHistories));
+}
