@@ -90,9 +90,9 @@ spec:
       # The cluster autoscaler would kill a server ten minutes into its stop, whatever the grace period below.
       annotations: { cluster-autoscaler.kubernetes.io/safe-to-evict: "false" }
     spec:
-      # A server exits as soon as it has saved its state. One that cannot may hold the last copy, and waits:
-      # this is your time to make room on its disk.
-      terminationGracePeriodSeconds: 3600
+      # A server exits as soon as it has saved its state. One that cannot may hold the last copy, so it is never
+      # killed: make room on its disk, or delete the pod again with --grace-period=1 to give that state up.
+      terminationGracePeriodSeconds: 315360000
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true

@@ -86,9 +86,10 @@ spec:
       # The cluster autoscaler would kill a server ten minutes into its stop, whatever the grace period below.
       annotations: { cluster-autoscaler.kubernetes.io/safe-to-evict: "false" }
     spec:
-      # A server exits as soon as it has saved its state. One that cannot may hold the last copy, and waits:
-      # this is your time to make room on its disk. Your application must exit on SIGTERM, or it uses all of it.
-      terminationGracePeriodSeconds: 3600
+      # A server exits as soon as it has saved its state. One that cannot may hold the last copy, so it is never
+      # killed: make room on its disk. Your application must exit on SIGTERM, or the pod stays until you
+      # delete it again with --grace-period=1.
+      terminationGracePeriodSeconds: 315360000
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true

@@ -23,7 +23,7 @@ for kind, has_application in ("", True), ("-cache", False):
     assert not {"livenessProbe", "startupProbe"} & set(server).union(*applications), "a probe kills whatever is held"
     assert server["readinessProbe"]["httpGet"]["path"] == "/readyz"
     assert server["resources"]["requests"]["memory"] == server["resources"]["limits"]["memory"]
-    assert pod["terminationGracePeriodSeconds"] >= 3600
+    assert pod["terminationGracePeriodSeconds"] >= 10 * 365 * 24 * 3600
     assert stateful["template"]["metadata"]["annotations"]["cluster-autoscaler.kubernetes.io/safe-to-evict"] == "false"
 
     assert (certs["name"], certs["restartPolicy"]) == ("certs", "Always")

@@ -59,7 +59,7 @@ fn sentence(why: Why) -> &'static str {
         }
         Why::OldNote => {
             "The note at {} is of an earlier roster, with servers that do not answer. If its owner \
-             is retired, stop it and delete the group's note from its data directory."
+             and those are all retired, stop it and delete the group's note from its data directory."
         }
         Why::Remembers => "It is remembered by {}.",
         Why::HoldsState => {
@@ -81,7 +81,8 @@ fn sentence(why: Why) -> &'static str {
         }
         Why::Loading => "{} is loading its state from its disk.",
         Why::BrokenDisk => {
-            "The group's files at {} cannot be written. Mend that disk, or stop the server and name it with --gone."
+            "The group's files at {} cannot be written. Mend that disk. Failing that, stop the server and \
+             name it with --gone, which loses whatever only it holds."
         }
     }
 }
@@ -139,8 +140,8 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
     if !survey.is_fenced(group, plan, |_| false) && (plan.configuration.durable || keepers == 0) {
         sentences.push(format!(
             "Too few servers can record this order, so it CANNOT BE FENCED: if {} are switched on \
-             out of reach of the others, they may go on as a second primary. Erase their data \
-             directories before they next start.",
+             out of reach of the others, they may go on as a second primary. Delete their files \
+             of {group} before they next start, and keep those of other groups.",
             few(survey.passed_over(group, plan), usize::MAX)
         ));
     } else if !survey.has_a_record_to_spare(group, plan) {

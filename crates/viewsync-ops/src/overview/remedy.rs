@@ -159,12 +159,15 @@ impl Remedy {
     ) -> Option<Remedy> {
         let holders = Some(few(holders, 8)).filter(|it| !it.is_empty())?;
         let advice = format!(
-            "It is running. The state at {holders} is from an earlier group of the same name, so \
+            "It is running. The state at {holders} is from another group of the same name, so \
              they cannot follow this one. To discard that state, restart them one at a time, and delete \
              {group}.saved or {group}.checkpoint from each one's data directory while it is stopped. \
              Let each rejoin its other groups before the next."
         );
-        let risk = format!("Whatever only {holders} had of the earlier group is lost.");
+        let risk = format!(
+            "Whatever only {holders} had of that group is lost, and this one will not halt. If the two \
+             ever ran at once, first stop the clients and put back what that one confirmed."
+        );
         Some(Remedy { advice, command: None, risk: Some(risk) })
     }
 

@@ -66,4 +66,26 @@ mod tests {
         });
         bystander.await.unwrap();
     }
+
+    /// The groups have 20 ms of work, in steps of 1 ms.
+    #[tokio::test]
+    #[should_panic(expected = "handshakes took most of the thread")]
+    async fn known_issue_a_flood_of_handshakes_leaves_the_groups_most_of_their_thread() {
+        const STEP: Duration = Duration::from_millis(1);
+        let began = Instant::now();
+        for _ in 0..256 {
+            tokio::spawn(in_turns(async { std::thread::sleep(STEP) }));
+        }
+        let groups = tokio::spawn(async {
+            let mut worked = Duration::ZERO;
+            for _ in 0..20 {
+                let began = Instant::now();
+                std::thread::sleep(STEP);
+                worked += began.elapsed().min(2 * STEP);
+                tokio::task::yield_now().await;
+            }
+            worked
+        });
+        assert!(2 * groups.await.unwrap() > began.elapsed(), "handshakes took most of the thread");
+    }
 }

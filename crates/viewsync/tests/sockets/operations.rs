@@ -404,6 +404,18 @@ async fn a_server_of_another_version_holds_up_an_order() {
     assert!(plan(&cluster, &["a"], init(&[UNVERIFIED_CALLER])).is_ok());
 }
 
+/// It sends the same bytes as a real server of another version, which may be running the group.
+#[tokio::test]
+#[should_panic(expected = "the order needs one more name")]
+async fn known_issue_a_stranger_holds_up_no_order() {
+    let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.auto_init(false));
+    let _a = cluster.start("a").await;
+    let mut caller = tokio::net::TcpStream::connect(cluster.address("a")).await.unwrap();
+    caller.write_all(&hello(VERSION + 1, "stranger")).await.unwrap();
+    let _ = soon(tokio::io::copy(&mut caller, &mut tokio::io::sink())).await;
+    assert!(plan(&cluster, &["a"], init(&[])).is_ok(), "the order needs one more name");
+}
+
 #[tokio::test]
 async fn an_order_has_succeeded_although_its_founder_has_left_the_group_since() {
     let mut cluster =
