@@ -124,7 +124,7 @@ impl Group {
             return self.step_load(cx);
         } else if self.restart.clearance.is_some() {
             return self.step_clearance(cx);
-        } else if self.has_more_in_its_log(cx) {
+        } else if self.recovery.survey.has_found_no_primary() && self.has_more_in_its_log(cx) {
             info!(group = %cx.group(), "goes back to its log, which has views that the application never read");
             self.drop_state(cx);
             return true;
@@ -140,13 +140,13 @@ impl Group {
 
     /// Whether its stay ended so far ahead of the application that only the log leads to its last view, and
     /// no other server has a state from there.
-    fn has_more_in_its_log(&self, cx: &Context) -> bool {
+    pub(super) fn has_more_in_its_log(&self, cx: &Context) -> bool {
         let is_needed = |reach: Reach| {
             !reach.is_reached && self.surveyed().all(|it| it.state_as_of() < Some(reach.view.id))
         };
         matches!(self.role, Role::Seeker(_))
-            && self.recovery.survey.has_found_no_primary()
-            && !self.recovery.has_confirmed()
+            // A founder may count on the chunks that it has in memory.
+            && !self.recovery.has_given_way()
             && self.restart.saved_at_ms.is_none()
             && cx.is_log_whole()
             && !cx.is_disk_failing()

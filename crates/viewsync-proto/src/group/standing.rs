@@ -162,7 +162,8 @@ impl Group {
         let in_memory = self.held_state(cx);
         let stage = if is_going { Stage::OnDisk } else { Stage::Loading };
         let on_disk = cx.state_on_disk(stage).filter(|_| in_memory.is_none());
-        let is_loading = self.loading().is_some() || on_disk.is_some();
+        let is_loading =
+            self.loading().is_some() || on_disk.is_some() || self.has_more_in_its_log(cx);
         let (view, held) = (self.history.newest(), in_memory.or(on_disk));
         let state = held.as_ref().map(|it| it.mark);
         let bare = cx.bare_standing(self.records());
