@@ -11,3 +11,8 @@
 3. In a view of four, the only two that knew of the next view were cut off, and one of them crashed. That is half of the view, so "may have lost" is what the rules promise. The other had been retired, and that build did not [wait for it](2027-01-06-n-retired-server-drops-the-cut.md). That run was not repeated on a build that does.
 
 **Not fixed, and no fix was tried.** Either cure loosens a rule of recovery: the first the order of states, and the second what counts as proof that a view was the last. A mistake in either loses sales quietly or makes a second primary, and the bug costs only a `force` and a refill.
+
+## The first is cured
+
+A learner of a view is no better than a member of it whose application has every earlier message, and waits only for the view's majority. So such a learner no longer keeps that member from founding an epoch. The proof that nothing is lost is unchanged, and the founder fetches what the learner holds, as it would have a moment later.
+At first that held for any such member. One whose application hung then founded an epoch that nobody could enter, and `a_founder_fetches_from_a_survivor_whose_rosters_do_not_name_it` failed. So its application must have caught up.

@@ -1,4 +1,4 @@
-# A dead founder's last answer was taken for a second primary (open)
+# A dead founder's last answer was taken for a second primary
 
 **How it showed.** The simulator's seed 9441016385 keeps every promise, but two of its servers report two primaries although no order was false. A developer found it in the seeded runs.
 Server a founds an epoch alone and crashes. A `force --gone a` follows 7 ms later, and c founds the next epoch. Server d abandons its attempt to learn from c, and reports a split. Server b does so when c crashes.
@@ -12,3 +12,5 @@ While c answers, its view is the newest. Without c, the newest is that of a, who
 It was not kept. To tell the two apart, an answer would have to name the inquiry that it answers, which is a change of the format.
 
 **Test.** `known_issue_a_dead_founders_last_answer_is_no_second_history` holds the answer up until after the order. It fails with that attempt and without it.
+
+**Since cured.** See [false reports of a second history](2027-01-09-p300-false-second-histories.md).

@@ -1,4 +1,4 @@
-# A sleeper stopped a healthy group, although every order was true (open)
+# A sleeper stopped a healthy group, although every order was true
 
 **How it showed.** An independent tester of the fixes found that [the fix for a side with no majority](2027-01-06-o-side-with-no-majority.md) had caused this. Servers c and d die, and are called gone. Then a is cut off, and is replaced by the rebuilt c.
 The group is rebooted and forced twice. Once a's link was mended and any member's file listed a, the group stopped, and then halted with nothing missing, in 5 runs of 5.
@@ -11,3 +11,5 @@ The attempt was undone, and `a_replaced_survivor_of_the_forced_side_stops_one_th
 
 **What is open.** The needless stop stays, since a seat that is sold twice is worse. To tell the two apart, notes would have to keep the orders behind an epoch.
 The expected failures are `known_issue_a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back`, and `known_issue_a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note`, which the attempt had not cured either.
+
+**Since cured.** See [false reports of a second history](2027-01-09-p300-false-second-histories.md).

@@ -139,7 +139,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [Equally slow applications lost their places, or had no stable send, while others came and went](2027-01-06-n-slow-applications-under-churn.md)
 - [One bad bit on a joiner's disk became its state](2027-01-06-n-spill-has-no-checksum.md)
 - [A story and the outside check's driver had been loosened](2027-01-06-n-tests-that-had-been-loosened.md)
-- [Two truthful forces look like two primaries (open)](2027-01-06-n-true-forces-look-like-two-primaries.md)
+- [Two truthful forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md)
 - [A write behind a read of its key waited twice for its error](2027-01-06-n-write-waits-twice.md)
 - [The cache deleted any file named `probe` in its data directory](2027-01-06-o-cache-deletes-a-file-named-probe.md)
 - [A `NEXT` after `left` read a channel](2027-01-06-o-channel-read-after-left.md)
@@ -147,7 +147,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [`force` overlooked the silent roster of a file that had been put back, and seats were sold twice](2027-01-06-o-force-overlooks-a-roster-that-was-put-back.md)
 - [Four seeds that recover too slowly (open)](2027-01-06-o-four-slow-recoveries.md)
 - [A halted group kept its expired keys](2027-01-06-o-halted-group-keeps-expired-keys.md)
-- [A dead founder's last answer was taken for a second primary (open)](2027-01-06-o-last-answer-of-a-dead-founder.md)
+- [A dead founder's last answer was taken for a second primary](2027-01-06-o-last-answer-of-a-dead-founder.md)
 - [A pipeline whose end arrived after its first error was resent](2027-01-06-o-late-end-of-a-pipeline.md)
 - [A cache server that waited to leave served none of its keys](2027-01-06-o-leaver-holds-keys-up.md)
 - [A leaver in a minority went at once, with the last copy of committed sends](2027-01-06-o-leaver-in-a-minority.md)
@@ -169,7 +169,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [Five seeds that failed after the fixes for leavers](2027-01-06-o-seeds-after-the-fixes-for-leavers.md)
 - [A side that ended before the two had met told nobody (partly open)](2027-01-06-o-side-that-ended-unmet.md)
 - [A side with no majority, off the other's roster, never stopped the other](2027-01-06-o-side-with-no-majority.md)
-- [A sleeper stopped a healthy group, although every order was true (open)](2027-01-06-o-sleeper-stops-a-healthy-group.md)
+- [A sleeper stopped a healthy group, although every order was true](2027-01-06-o-sleeper-stops-a-healthy-group.md)
 - [Stopping one of the last holders lost stable sends (partly open)](2027-01-06-o-stopping-one-of-the-last-holders.md)
 - [At the cache, a stuck group held up large commands for the others](2027-01-06-o-stuck-cache-group-takes-the-memory.md)
 - [Three faults in a cache server's wait before it leaves](2027-01-06-o-the-wait-before-a-leave.md)
@@ -409,3 +409,12 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [W130: `CLIENT CACHING NO` outlasted the next command](2027-01-09-w130-client-caching-outlasted-its-command.md)
 - [W170. The advice of `force` gave a log that was set aside its vote back](2027-01-09-w170-advice-gives-a-set-aside-log-its-vote.md)
 - [W171. A second SIGTERM made `dev` kill its servers while they saved](2027-01-09-w171-a-second-sigterm-ends-the-saves-of-dev.md)
+- [W300. A log proved that nothing was lost, beside the note of a later group of the same name](2027-01-09-w300-a-note-of-another-identity.md)
+- [P300. True orders were taken for two primaries](2027-01-09-p300-false-second-histories.md)
+- [P301. A recovery that was overtaken made a later one need `force`](2027-01-09-p301-an-overtaken-recovery.md)
+- [P302. A durable group reported a loss although its logs had everything](2027-01-09-p302-views-that-overflow.md)
+- [P303. A stop and a crash in a view of two halt a group that is not durable (open)](2027-01-09-p303-a-stop-and-a-crash.md)
+- [P304. A `force` must be repeated after a crash in its first moments (open)](2027-01-09-p304-a-force-that-is-cut-short.md)
+- [W301. Kubernetes killed a server that had not saved after an hour](2027-01-09-w301-kubernetes-killed-a-saving-server.md)
+- [S300 to S302. Three limits of security that had no test (open)](2027-01-09-s300-limits-of-security.md)
+- [W302. Four pieces of advice could lose data](2027-01-09-w302-advice-that-was-not-safe.md)

@@ -449,6 +449,21 @@ fn a_force_that_is_cut_short_still_leads_to_a_report_of_possible_loss() {
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
 
+/// The command has returned, and the founder has yet to hand its state on.
+#[test]
+#[should_panic(expected = "it waits for another force")]
+fn known_issue_a_force_outlasts_a_power_cut_that_follows_at_once() {
+    let (mut stage, both) = with_an_old_disk_beside_a_founder();
+    stage.wait(3 * SECOND);
+    let epochs = stage.epochs();
+    assert!(stage.force(0, &[]));
+    stage.until(|stage| stage.epochs() > epochs);
+    cut_power(&mut stage, &both);
+    stage.start_all(&both);
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.view().members.len(), 2, "it waits for another force");
+}
+
 /// Otherwise that founding would always seem the later, and its roster be needed for every recovery.
 #[test]
 fn an_epoch_outranks_a_founding_that_was_confirmed_and_cut_short() {

@@ -262,6 +262,16 @@ fn a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back() 
     }
 }
 
+/// Views and notes carry only the last eight orders.
+#[test]
+#[should_panic(expected = "true orders have stopped the group")]
+fn known_issue_a_sleeper_that_has_missed_eight_orders_stops_nothing() {
+    let (mut stage, everyone @ [_, b, _, _]) = with_a_sleeper_through_reboots(8, Disk::Empty);
+    stage.edit(&everyone);
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!(stage.status(b, 0).unwrap().needs, None, "true orders have stopped the group");
+}
+
 /// A note from before the first order makes the group seem to remember further back than it does.
 #[test]
 fn a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note() {
