@@ -1,4 +1,4 @@
-# W302. Four pieces of advice could lose data
+# W302. Five pieces of advice could lose data
 
 **Found by** a model, which read the messages that tell an operator what to do next: those of `status`, `init`, `force`, `reload`, `remove`, `backup` and `restore`, and the library's errors. Every verdict is by reading, and model-labelled.
 
@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | `CANNOT BE FENCED`: erase the silent servers' data directories | They may hold the only copies of other groups, and the records of other orders | Delete only this group's files |
 | Discard a state that "is from an earlier group" | After a false `init` it may be the later one, with sales of its own, and the running group does not halt | It says "another", and to put those sales back first |
+| Empty a directory that is from another cluster | One wrong fleet file gives this at every server, and the directories are then the only copies | Check the file first, and empty it only if that cluster is done with it |
 | Delete a retired server's note, if it names silent servers | It may be the only sign that the group runs on those | Only if those are retired too |
 | Stop a server whose disk is broken, and call it gone | It cannot save, so its memory is lost | It says so |
 

@@ -417,4 +417,4 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P304. A `force` must be repeated after a crash in its first moments (open)](2027-01-09-p304-a-force-that-is-cut-short.md)
 - [W301. Kubernetes killed a server that had not saved after an hour](2027-01-09-w301-kubernetes-killed-a-saving-server.md)
 - [S300 to S302. Three limits of security that had no test (open)](2027-01-09-s300-limits-of-security.md)
-- [W302. Four pieces of advice could lose data](2027-01-09-w302-advice-that-was-not-safe.md)
+- [W302. Five pieces of advice could lose data](2027-01-09-w302-advice-that-was-not-safe.md)

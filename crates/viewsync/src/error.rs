@@ -87,8 +87,9 @@ pub enum Error {
     ForeignDataDir(std::path::PathBuf, Name),
     /// The directory belongs to this other cluster, whose groups would pass for second histories of this one's.
     #[error(
-        "the data directory {0} is from the cluster {1}: empty it or, if you have only renamed that \
-         cluster, delete the file `cluster` in it"
+        "the data directory {0} is from the cluster {1}: check that the fleet file and the \
+         directory are the right ones. If you have only renamed that cluster, delete the file `cluster` \
+         in it. Empty it only if that cluster no longer needs it"
     )]
     DataDirOfAnotherCluster(std::path::PathBuf, Name),
     /// This build cannot read the group's files, and has left them as they are.

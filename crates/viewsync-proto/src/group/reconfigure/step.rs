@@ -128,7 +128,8 @@ mod tests {
         assert!(approved(&view_of("abc", "abc"), &["a", "", ""]).is_none());
         let mut alone = view_of("a", "abc");
         assert!(approved(&alone, &["a"]).is_none());
-        alone.forced = Forced::inherit([].into_iter(), &[].into(), Default::default(), true);
+        alone.forced =
+            Forced::inherit([].into_iter(), Vec::new(), &[].into(), Default::default(), true);
         assert!(approved(&alone, &["a"]).is_some());
     }
 

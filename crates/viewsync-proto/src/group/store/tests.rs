@@ -17,7 +17,8 @@ use crate::wire::{Backed, Backings, Ballot, Extent, HeldState, Proposal, Span, S
 const EPOCH: Epoch = Epoch { round: 7, nonce: 8 };
 
 fn head() -> Head {
-    let forced = Forced::inherit([].into_iter(), &[].into(), Some((EPOCH, vec![name(B)])), true);
+    let forced =
+        Forced::inherit([].into_iter(), Vec::new(), &[].into(), Some((EPOCH, vec![name(B)])), true);
     let view = Arc::new(View { forced, ..View::clone(&Rig::new(2, A).view) });
     let state = HeldState {
         mark: StateMark { view: view.id, as_member: false },
