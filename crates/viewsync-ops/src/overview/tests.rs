@@ -120,7 +120,7 @@ fn an_earlier_groups_state_beside_a_primary_is_a_leftover_and_not_a_second_prima
     };
     let group = merge(&[("abcde", status(Phase::Primary, 5, "abcde", &[])), ("f", holder)]);
     assert_eq!(group.health, Health::Ok);
-    assert!(group.remedy.unwrap().advice.contains("The state at f is from an earlier group"));
+    assert!(group.remedy.unwrap().advice.contains("The state at f is from another group"));
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn a_retired_server_with_the_state_of_an_earlier_life_is_no_second_primary() {
     cluster.signal('c', Signal::CONT);
 
     cluster.wait_for("g", |g| members(g) == "abd" && g.remedy.is_some());
-    cluster.run("status").expect(0, &["g ok", "The state at c is from an earlier group"]);
+    cluster.run("status").expect(0, &["g ok", "The state at c is from another group"]);
     assert_eq!(cluster.send('a', "g"), "STABLE");
     cluster.kill_together("c");
     cluster.start('c');
