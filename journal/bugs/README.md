@@ -418,3 +418,6 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [W301. Kubernetes killed a server that had not saved after an hour](2027-01-09-w301-kubernetes-killed-a-saving-server.md)
 - [S300 to S302. Three limits of security that had no test (open)](2027-01-09-s300-limits-of-security.md)
 - [W302. Five pieces of advice could lose data](2027-01-09-w302-advice-that-was-not-safe.md)
+- [W303. A roster of one lost part of the state that it had entered a view with](2027-01-09-w303-a-lone-servers-unlogged-send.md)
+- [H300. `reload` and `remove` each asked for the other](2027-01-09-h300-reload-and-remove.md)
+- [P305. Leavers with small disks block a move that also makes a group durable (open)](2027-01-09-p305-leavers-with-small-disks.md)

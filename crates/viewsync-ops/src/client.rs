@@ -324,7 +324,31 @@ impl Client {
 
     /// Tells each of these servers to read its own copy of the fleet file again.
     pub async fn reload(&self, servers: &[Name]) -> BTreeMap<Name, Result<Reloaded, RequestError>> {
-        let replies = self.ask_each::<Reloaded>(servers, Method::POST, "/reload", Bytes::new());
+        self.ask_to_reload(servers, "/reload", Bytes::new()).await
+    }
+
+    /// The same, but those that refuse are asked again with this census. A server that was away may take a
+    /// group that has started since for a new one, which would take the data of a group that has been removed.
+    pub async fn reload_knowing(
+        &self,
+        servers: &[Name],
+        census: &Census,
+    ) -> BTreeMap<Name, Result<Reloaded, RequestError>> {
+        let mut replies = self.reload(servers).await;
+        let refusals = replies.iter().filter(|(_, it)| matches!(it, Err(RequestError::Refused(_))));
+        let refusing = Vec::from_iter(refusals.map(|(server, _)| server.clone()));
+        let again = self.ask_to_reload(&refusing, "/reload?census", to_body(census)).await;
+        replies.extend(again.into_iter().filter(|(_, it)| it.is_ok()));
+        replies
+    }
+
+    async fn ask_to_reload(
+        &self,
+        servers: &[Name],
+        path: &str,
+        body: Bytes,
+    ) -> BTreeMap<Name, Result<Reloaded, RequestError>> {
+        let replies = self.ask_each::<Reloaded>(servers, Method::POST, path, body);
         let check = |(at, reply): (Name, Result<Reloaded, _>)| {
             let reply =
                 reply.and_then(|it| self.check_sender(&at, &it.server, &it.cluster).and(Ok(it)));

@@ -220,7 +220,7 @@ impl Operations {
 async fn reload_at_each(mut hangup: Signal, port: Arc<Port>) {
     while hangup.recv().await.is_some() {
         // The outcome is logged, and there is nobody else to tell.
-        let _ = port.reloader().reload().await;
+        let _ = port.reloader().reload(&Default::default()).await;
     }
 }
 

@@ -147,9 +147,10 @@ impl Reloader {
     }
 
     /// Reads the fleet file, tokens and certificates again. After an error nothing has changed.
-    pub(crate) async fn reload(&self) -> Result<Reloaded, Error> {
+    /// `elsewhere` may tell the application of groups that have started without this server.
+    pub(crate) async fn reload(&self, elsewhere: &Census) -> Result<Reloaded, Error> {
         let _reloading = self.reloading.lock().await;
-        let outcome = self.try_reload().await;
+        let outcome = self.try_reload(elsewhere).await;
         self.refused.store(outcome.is_err(), Relaxed);
         match &outcome {
             Ok(_) => tracing::info!("reloaded"),
@@ -158,9 +159,9 @@ impl Reloader {
         outcome
     }
 
-    async fn try_reload(&self) -> Result<Reloaded, Error> {
+    async fn try_reload(&self, elsewhere: &Census) -> Result<Reloaded, Error> {
         let file = files::read_fleet(self.file.clone().ok_or(Error::NoFleetFile)?).await?;
-        let (wanted, me) = (self.admit(&file)?, self.server.name().clone());
+        let (wanted, me) = (self.admit(&file, elsewhere)?, self.server.name().clone());
         let (secrets, credentials) = files::read(Secrets::FILES, move || {
             let own = wanted.tls_dir().map(|dir| Credentials::load(dir, wanted.cluster(), &me));
             Ok((Secrets::load(&wanted)?, own.transpose()?))
@@ -170,7 +171,7 @@ impl Reloader {
 
         let _replacing = self.replacing.lock().unwrap_or_else(PoisonError::into_inner);
         // Groups may have started while the files were read.
-        let wanted = self.admit(&file)?;
+        let wanted = self.admit(&file, elsewhere)?;
         let token_checksums = tokens.map(|it| Some(it?.checksum(wanted.cluster())));
         let _home = self.home.enter();
         self.server.reload_with(wanted, credentials)?;
@@ -186,8 +187,13 @@ impl Reloader {
     }
 
     /// The fleet that this server would run if it took the file now.
-    fn admit(&self, file: &Fleet) -> Result<Fleet, Error> {
-        let wanted = self.accept(file, &self.own_census())?;
+    fn admit(&self, file: &Fleet, elsewhere: &Census) -> Result<Fleet, Error> {
+        let own = self.own_census();
+        let mut known = own.clone();
+        known
+            .started
+            .extend(elsewhere.started.iter().filter(|it| !own.has_started(&it.0)).cloned());
+        let wanted = self.accept(file, &known, &own)?;
         self.check(&wanted)?;
         Ok(wanted)
     }
@@ -198,7 +204,7 @@ impl Reloader {
         let (file, census) = (Fleet::from_toml(text)?, census.unwrap_or_else(|| self.own_census()));
         let fleet = match census.is_for_force() {
             true => self.application.prepare(&file, &census).map_err(Error::Vetoed)?,
-            false => self.accept(&file, &census)?,
+            false => self.accept(&file, &census, &census)?,
         };
         let vetoes = self.application.start_vetoes(&file, &running, &census);
         let groups = fleet.groups().iter().map(|spec| &spec.name);
@@ -260,8 +266,9 @@ impl Reloader {
         Census::of_answers([&self.server.status()])
     }
 
-    fn accept(&self, file: &Fleet, census: &Census) -> Result<Fleet, Error> {
-        let allowed = self.application.allow_reload(file, &self.server.fleet(), census);
+    /// The edit is judged by all that is `known`, and the fleet is prepared from `census`.
+    fn accept(&self, file: &Fleet, known: &Census, census: &Census) -> Result<Fleet, Error> {
+        let allowed = self.application.allow_reload(file, &self.server.fleet(), known);
         allowed.and_then(|()| self.application.prepare(file, census)).map_err(Error::Vetoed)
     }
 

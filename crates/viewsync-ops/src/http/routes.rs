@@ -19,6 +19,7 @@ use viewsync::{Name, Server};
 use super::access;
 use super::callers::Caller;
 use super::glance::Glance;
+use crate::census::Census;
 use crate::client::Client;
 use crate::metrics::{self, Scrape, Waited};
 use crate::output::lost_log_lines;
@@ -189,10 +190,10 @@ impl Port {
             (("GET", "/status"), _) => json(&self.report()),
             (("GET", "/layout"), _) => json(&Layout::of(&self.server.fleet())),
             (("GET", "/fleet"), _) => self.overview().await,
-            (("POST", "/reload"), _) => match self.reloader.reload().await {
-                Ok(reloaded) => json(&reloaded),
-                Err(error) => say(StatusCode::CONFLICT, error),
-            },
+            (("POST", "/reload"), _) if query == "census" => {
+                with_body(body, |it| self.reload(it)).await
+            }
+            (("POST", "/reload"), _) => self.reload(Census::default()).await,
             (("POST", "/check"), _) => with_body(body, async |it| self.check(it)).await,
             (("POST", "/check-own"), _) => with_body(body, async |it| self.check_own(it)).await,
             (("POST", "/conflicts"), _) => {
@@ -301,6 +302,13 @@ impl Port {
 
     pub(crate) fn reloader(&self) -> &Reloader {
         &self.reloader
+    }
+
+    async fn reload(&self, elsewhere: Census) -> Response {
+        match self.reloader.reload(&elsewhere).await {
+            Ok(reloaded) => json(&reloaded),
+            Err(error) => say(StatusCode::CONFLICT, error),
+        }
     }
 
     fn check(&self, DryRun { fleet, census }: DryRun) -> Response {

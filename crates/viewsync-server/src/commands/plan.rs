@@ -9,6 +9,8 @@ use super::text::{few, say_problems};
 
 #[derive(Default)]
 pub struct Plan {
+    /// What the dry run was judged by.
+    pub census: Census,
     /// Every group in the file.
     pub targets: BTreeMap<Name, Target>,
     /// The servers that would refuse the file, and why. The others can take it all the same.
@@ -37,9 +39,13 @@ impl Plan {
     /// Asks the running servers, and changes nothing.
     pub async fn make(client: &Client) -> Plan {
         let (fleet, survey) = (client.fleet(), client.survey().await);
-        let mut plan = Plan { unreachable: survey.unreachable.clone(), ..Plan::default() };
+        let mut plan = Plan {
+            census: Census::of(&survey),
+            unreachable: survey.unreachable.clone(),
+            ..Plan::default()
+        };
         let mut prepared = BTreeMap::new();
-        for (server, reply) in client.preview(survey.answers.keys(), &Census::of(&survey)).await {
+        for (server, reply) in client.preview(survey.answers.keys(), &plan.census).await {
             match reply {
                 Ok(preview) => {
                     prepared.extend(preview.configurations);

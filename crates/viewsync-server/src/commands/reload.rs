@@ -41,7 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     plan.say();
     anyhow::ensure!(!plan.is_refused_whole(), "no server was told to reload");
 
-    let replies = client.reload(&servers).await;
+    let replies = client.reload_knowing(&servers, &plan.census).await;
     let (mut refused, mut unreachable, mut differing) = (Vec::new(), Vec::new(), Vec::new());
     let (tokens, mut other_tokens) = (expected_tokens(client.fleet(), &replies), Vec::new());
     let agrees = Reloaded::agreement_with(client.fleet());

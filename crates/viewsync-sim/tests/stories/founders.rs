@@ -78,6 +78,22 @@ fn a_failed_write_at_a_lone_server_that_is_growing_loses_nothing() {
 }
 
 #[test]
+fn a_lone_server_reports_the_loss_of_a_send_that_it_entered_a_view_with_and_never_logged() {
+    let (mut stage, [a], _) = after_a_sale_in_a_fleet_of(1);
+    stage.set_health(a, Health::ReadOnly);
+    let unlogged = stage.send(a);
+    stage.wait(SECOND);
+    stage.set_health(a, Health::Sound);
+    stage.until(|stage| stage.epochs() == 2);
+    assert!(stage.has(a, unlogged));
+    stage.restart(a, Disk::Kept);
+    stage.wait(SECOND);
+    stage.force_as_asked();
+    stage.until(|stage| stage.epochs() == 3);
+    assert!(!stage.has(a, unlogged) && stage.view().origin == Origin::MayHaveLost);
+}
+
+#[test]
 fn a_last_server_that_has_committed_alone_and_lost_its_disk_leaves_no_proof() {
     let (mut stage, [a, b], _) = after_a_sale_in_a_fleet_of(2);
     stage.edit(&[a]);

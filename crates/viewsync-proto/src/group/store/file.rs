@@ -319,12 +319,14 @@ impl SavedFile {
         }
     }
 
-    /// A founder may have replayed chunks that this log lacks. Under safe delivery a later epoch must have
-    /// those too, so the log then proves nothing once this process has gone.
+    /// A founder may have replayed chunks that this log lacks. A later epoch must have those too under safe delivery,
+    /// or if the founder needs no second disk to answer from them. The log then proves nothing once this process has gone.
     fn log_backings(&mut self) {
-        let is_safe =
-            self.head().is_some_and(|it| it.view.configuration.delivery == Delivery::Safe);
-        self.append(Record::Backings(match is_safe && self.has_lost_records {
+        let must_keep = self
+            .head()
+            .map(|it| &it.view.configuration)
+            .is_some_and(|it| it.delivery == Delivery::Safe || it.roster.len() == 1);
+        self.append(Record::Backings(match must_keep && self.has_lost_records {
             true => self.backings.without_keepers(),
             false => self.backings.clone(),
         }));
