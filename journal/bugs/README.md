@@ -421,3 +421,4 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [W303. A roster of one lost part of the state that it had entered a view with](2027-01-09-w303-a-lone-servers-unlogged-send.md)
 - [H300. `reload` and `remove` each asked for the other](2027-01-09-h300-reload-and-remove.md)
 - [P305. Leavers with small disks block a move that also makes a group durable (open)](2027-01-09-p305-leavers-with-small-disks.md)
+- [P306. A lone server's crash kept a repeated restore from opening its group](2027-01-09-p306-a-repeated-restore-and-postponed-deadlines.md)

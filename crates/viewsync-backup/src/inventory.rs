@@ -26,9 +26,18 @@ pub struct Inventory(HashMap<u128, Value>);
 
 #[derive(Default, PartialEq)]
 struct Value {
-    /// The sum of those of its edits, whose order does not matter.
+    /// The sum of those of its edits, without their deadlines. Their order does not matter.
     digest: u128,
     deadline_ms: Option<u64>,
+}
+
+impl Value {
+    /// A restart can postpone every deadline, so a key that an earlier restore put there may have a later one.
+    fn may_be_restored_from(&self, saved: &Value) -> bool {
+        self.digest == saved.digest
+            && self.deadline_ms.is_some() == saved.deadline_ms.is_some()
+            && self.deadline_ms >= saved.deadline_ms
+    }
 }
 
 /// How a group stands to a backup, after a restore.
@@ -45,13 +54,13 @@ pub struct Comparison {
 }
 
 impl Inventory {
-    pub fn add(&mut self, edit: Edit) {
+    pub fn add(&mut self, mut edit: Edit) {
         let Some(key) = edit.key() else { return };
         let value = self.0.entry(digest(key)).or_default();
-        value.digest = value.digest.wrapping_add(digest_of(edit));
-        if let Edit::Set { deadline_ms, .. } | Edit::Deadline { deadline_ms, .. } = edit {
-            value.deadline_ms = deadline_ms;
+        if let Edit::Set { deadline_ms, .. } | Edit::Deadline { deadline_ms, .. } = &mut edit {
+            value.deadline_ms = deadline_ms.take();
         }
+        value.digest = value.digest.wrapping_add(digest_of(edit));
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
@@ -63,7 +72,10 @@ impl Inventory {
         let is_stray = |key: &&u128| !self.0.contains_key(key) && !before.0.contains_key(key);
         let mut found = Comparison {
             wrong: after.0.keys().filter(is_stray).count() as u64,
-            is_mixed: before.0.iter().any(|(key, own)| self.0.get(key) != Some(own)),
+            is_mixed: before
+                .0
+                .iter()
+                .any(|(key, own)| self.0.get(key).is_none_or(|it| !own.may_be_restored_from(it))),
             ..Comparison::default()
         };
         for (key, saved) in &self.0 {
@@ -102,5 +114,21 @@ mod tests {
         assert_eq!(wrong(&[("1", "bob"), ("2", "ann")]), 1);
         assert_eq!((wrong(&[("1", "ann")]), wrong(&[])), (1, 1));
         assert_eq!(seats(&[]).compare(&seats(&[]), &backup).wrong, 1);
+    }
+
+    #[test]
+    fn a_key_whose_deadline_has_only_been_postponed_is_the_backups() {
+        let hold = |value: &str, deadline_ms| {
+            let mut all = Inventory::default();
+            all.add(Edit::Set { key: b"hold", value: value.as_bytes(), deadline_ms });
+            all
+        };
+        let is_mixed = |own| hold("ann", Some(5)).compare(&own, &own).is_mixed;
+        assert!(!is_mixed(hold("ann", Some(5))) && !is_mixed(hold("ann", Some(6))));
+        assert!(
+            [hold("bob", Some(6)), hold("ann", Some(4)), hold("ann", None)]
+                .into_iter()
+                .all(is_mixed)
+        );
     }
 }
