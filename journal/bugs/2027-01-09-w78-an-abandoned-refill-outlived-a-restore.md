@@ -41,3 +41,5 @@ The script above and the tests in `backups.rs` reused an epoch from before a res
 **Tests.** `operator/a-refill-through-0.2.0-outlives-a-restore` and `operator/a-restore-beside-an-owner-of-0.2.0-lets-a-late-resume-in` both failed before. The first had its old server in the group, where `restore` now refuses it. It is now outside, and a late write is checked too.
 
 **Cost.** During an upgrade, a group's own servers must be upgraded before it is restored. The format stays, so they can roll back once it is open. One that rolls back sooner behaves as 0.2.0 does.
+
+**A regression.** A model tester found that a restore of new groups then failed half way, if it had connected through a member of 0.2.0 and the owner was upgraded. It now connects through an upgraded member if there is one. To refuse those groups too was tried first, and would have left a fleet that has rolled back with no way to restore. The test is `operator/a-restore-of-new-groups-fails-half-way-beside-0.2.0`.

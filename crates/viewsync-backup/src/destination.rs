@@ -128,15 +128,17 @@ fn check_groups(
 
 /// Any member may become the owner, and one of 0.2.0 goes on taking the epoch from before a `HALT`.
 fn check_builds(survey: &Survey, group: &Name, roster: &[Name]) -> anyhow::Result<()> {
-    let is_old =
-        |it: &&Name| survey.answers.get(*it).is_some_and(|it| it.newest_format < Format::SECOND);
-    let old = Vec::from_iter(roster.iter().filter(is_old));
+    let old = Vec::from_iter(roster.iter().filter(|it| has_old_build(survey, it)));
     ensure!(
         old.is_empty(),
         "first restart {} on this release: 0.2.0 would let a late refill or RESUME into {group}",
         few(old, 8)
     );
     Ok(())
+}
+
+fn has_old_build(survey: &Survey, server: &Name) -> bool {
+    survey.answers.get(server).is_some_and(|it| it.newest_format < Format::SECOND)
 }
 
 /// Unlike `init`, it claims nothing of a group's past, and so the group begins halted.
@@ -149,9 +151,10 @@ async fn reach(client: &Client, names: &[Name]) -> anyhow::Result<Destinations> 
     let (began, mut reached) = (Instant::now(), Destinations::new());
     while reached.len() < names.len() {
         let rest = names.iter().filter(|it| !reached.contains_key(*it));
-        for group in Overview::of_groups(client.fleet(), &client.survey().await, rest).groups {
+        let survey = client.survey().await;
+        for group in Overview::of_groups(client.fleet(), &survey, rest).groups {
             let name = group.group.clone();
-            match Destination::connect(client, group).await? {
+            match Destination::connect(client, &survey, group).await? {
                 Some(it) => drop(reached.insert(name, it)),
                 None if began.elapsed() < FORM_WITHIN => {
                     tokio::time::sleep(LOOK_EVERY).await;
@@ -166,9 +169,16 @@ async fn reach(client: &Client, names: &[Name]) -> anyhow::Result<Destinations> 
 
 impl Destination {
     /// Gives `None` if the group has no primary, and fails if it could not be halted.
-    async fn connect(client: &Client, group: GroupOverview) -> anyhow::Result<Option<Destination>> {
+    async fn connect(
+        client: &Client,
+        survey: &Survey,
+        group: GroupOverview,
+    ) -> anyhow::Result<Option<Destination>> {
         let (name, serves) = (&group.group, Role::Joined(viewsync::Phase::Primary));
-        let member = group.servers.iter().find(|it| it.in_view && it.role == serves);
+        // A server of 0.2.0 does not tell a newer owner that the `HALT` was this connection's own.
+        let members = group.servers.iter().filter(|it| it.in_view && it.role != Role::Unreachable);
+        let best = members.min_by_key(|it| (has_old_build(survey, &it.server), it.role != serves));
+        let member = best.filter(|it| it.role == serves);
         let Some((view, member)) = group.view.as_ref().zip(member) else { return Ok(None) };
         let (mut connection, epoch) =
             (Connection::open(client, &member.server).await?, view.epoch.clone());
