@@ -405,6 +405,11 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [Two known issues that deleting a rule cured](2027-01-09-two-deleted-rules.md)
 - [W103. `force --absent` says that nothing is lost, beside the stopped servers of a later epoch](2027-01-09-w103-absent-servers-of-a-later-epoch.md)
 - [W104, W105, P105, P106, and what is left of W39, W50 and P37](2027-01-09-w104-what-gaps-in-the-record-leave.md)
+- [W104. The gone resumed beside servers that had lost their records unnoticed](2027-01-09-w104-a-missing-record.md)
+- [P105. A fleet that gained a server beside a dead one needed `force` after a power cut](2027-01-09-p105-a-gap-beside-a-dead-server.md)
+- [P37, P106 and P107. Outdated records of orders held up restarts](2027-01-09-p37-outdated-records.md)
+- [P38. A gone server's note stopped the group that took over its keys](2027-01-09-p38-a-gone-servers-note.md)
+- [P200. The record of an order that failed held up a restart](2027-01-09-p200-a-failed-order.md)
 - [W105. Under `auto_init`, the gone started again beside a first server of 0.2.0](2027-01-09-w105-a-roll-of-0.2.0.md)
 - [W130: `CLIENT CACHING NO` outlasted the next command](2027-01-09-w130-client-caching-outlasted-its-command.md)
 - [W170. The advice of `force` gave a log that was set aside its vote back](2027-01-09-w170-advice-gives-a-set-aside-log-its-vote.md)

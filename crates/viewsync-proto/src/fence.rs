@@ -1,10 +1,17 @@
 //! What keeps the servers that an order passed over from going on by themselves when they are switched on again.
 //!
-//! Every server that answers an `init` or a `force` first syncs a [`Fence`]. The order's epoch carries the
-//! fence's mark in its views, and so do later epochs. A server that would go on from its files alone needs
-//! the consent of a [`Quorum`], and gets none from a server with a fence that its view lacks the mark of.
-//! No clock is compared, and silence is never consent. A server whose record is new or a copy has a *gap*, and counts
-//! towards no quorum until it has caught up from the others.
+//! Every server that answers an `init` or a `force` first syncs a [`Fence`]. A server that would go on from its files
+//! alone needs the consent of a [`Quorum`], and silence is never consent.
+//!
+//! Three things make a server doubt that a view is the latest: a fence, a *gap* in its record, which may have held
+//! any fence, and its note of a rival. One rule ends each doubt: **it holds against every epoch but those that are
+//! known to be later.** Those are its *passes*: the epochs of the orders that were recorded since, and those that were
+//! [seen running](Sighting) since. An epoch is named by its nonce, and inherits the passes of those that it follows.
+//! No clock is compared.
+
+mod quorum;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,11 +19,14 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::quorum::Quorum;
+pub(crate) use self::quorum::shuffled_rank;
 use crate::configuration::Configuration;
 use crate::format::Format;
 use crate::name::Name;
 use crate::rivals::AreRivals;
-use crate::wire::{self, GroupKey, Rivals, Standing};
+use crate::view::{Epoch, ViewId};
+use crate::wire::{self, GroupKey, RecordedOrder, Rivals, Stage, Standing};
 
 /// The record of an order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -34,6 +44,10 @@ pub struct Fence {
     /// The servers that had no say in it.
     #[n(3)]
     pub silent: BTreeSet<Name>,
+    /// The plan's founder.
+    #[n(4)]
+    #[serde(default)]
+    pub founder: Option<Name>,
 }
 
 impl Fence {
@@ -42,53 +56,91 @@ impl Fence {
     }
 }
 
-/// How many earlier orders a record tells apart.
-const MOST_MARKS: usize = 8;
+/// An epoch that a majority of one of its views were running in.
+#[derive(Debug, Clone)]
+pub struct Sighting {
+    group: Name,
+    configuration: Arc<Configuration>,
+    epoch: u64,
+}
+
+impl Sighting {
+    /// What these standings show, of which each server has given one. One member may only think that it has a primary.
+    pub fn of(group: &Name, standings: &[Standing]) -> Option<Sighting> {
+        let views = standings.iter().filter(|it| it.is_running()).flat_map(|it| &it.place.view);
+        let members_in = |id| views.clone().filter(|it| it.id == id).count();
+        let view = views.clone().find(|it| members_in(it.id) >= it.majority())?;
+        let (group, configuration) = (group.clone(), view.configuration.clone());
+        Some(Sighting { group, configuration, epoch: view.id.epoch.nonce })
+    }
+}
+
+/// How many orders for one group a record tells apart.
+const MOST_ORDERS: usize = 8;
+const MOST_PASSES: usize = 16;
 
 /// A fence, and what its keeper has learnt of it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     fence: Fence,
-    /// The marks of the fences that it has taken over from.
-    follows: Vec<u64>,
-    returns: BTreeSet<Return>,
+    /// Besides its own mark.
+    #[serde(default)]
+    passes: Vec<u64>,
+    /// The silent servers whose files of a group have been seen to be later than the order.
+    #[serde(default)]
+    returned: BTreeSet<(GroupKey, Name)>,
+    #[serde(default)]
+    part: Part,
 }
 
-/// A silent server has since been a member of a running group.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Return {
-    group: GroupKey,
-    server: Name,
-    /// If that view lacked the fence's mark, the order had failed, or a later one had undone it.
-    has_mark: bool,
+/// What this server has done as an order's founder.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Part {
+    /// It is not the founder, or cannot tell.
+    #[default]
+    None,
+    /// It has not begun the epoch.
+    ToFound,
+    /// It never will.
+    Failed,
+    /// It may have.
+    Founded,
 }
 
 impl Entry {
-    fn has_returned(&self, group: GroupKey, server: &Name, has_mark: bool) -> bool {
-        self.returns.contains(&Return { group, server: server.clone(), has_mark })
-    }
-
-    fn holds_against(&self, group: GroupKey, server: &Name) -> bool {
-        self.fence.silent.contains(server) && !self.has_returned(group, server, false)
-    }
-
     fn awaits(&self, group: GroupKey, server: &Name) -> bool {
-        self.holds_against(group, server) && !self.has_returned(group, server, true)
+        self.fence.silent.contains(server) && !self.returned.contains(&(group, server.clone()))
+    }
+
+    /// Under other settings, the group may have had other rivals.
+    fn is_like(&self, other: &Fence) -> bool {
+        self.fence.group == other.group && self.fence.configuration.app == other.configuration.app
     }
 }
+
+/// What a server has of a group that has stopped: the epoch of its note, and the view of its saved state.
+/// The group cannot run there again and leave both the same.
+type Remains = (Epoch, Option<ViewId>);
 
 /// One server's record of orders.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fences {
     entries: Vec<Entry>,
-    /// If it may have forgotten some: the marks of those that it has recorded since, by group.
+    /// If it may have forgotten some: each group's passes.
     since_gap: Option<BTreeMap<Name, Vec<u64>>>,
+    /// The passes for this server's notes of stopped groups.
+    #[serde(default)]
+    since_notes: BTreeMap<Name, (Remains, Vec<u64>)>,
 }
 
+/// Gaps.
 impl Fences {
     /// Says that this record is new or a copy, and so may lack an order that its server once recorded.
     pub fn open_gap(&mut self) {
         self.since_gap = Some(BTreeMap::new());
+        self.since_notes.clear();
+        self.entries.iter_mut().for_each(|it| it.part = Part::None);
     }
 
     /// Whether that is still so.
@@ -96,93 +148,209 @@ impl Fences {
         self.since_gap.is_some()
     }
 
-    /// All that these servers of a fleet have recorded, if that must include whatever any other has forgotten.
-    /// It takes four fifths of the fleet with no gap, or else the whole of it.
+    /// Whether it has a gap, and knows of no epoch of this group that is later.
+    pub fn has_gap_for(&self, group: &Name) -> bool {
+        self.since_gap.as_ref().is_some_and(|it| !it.contains_key(group))
+    }
+
+    /// All that these servers of a fleet have recorded. That includes whatever any other has forgotten, if
+    /// they are four fifths of the fleet with no gap, or the whole of it. If not, it has a gap with these passes.
     pub fn pool<'a>(
         records: impl Iterator<Item = &'a Fences> + Clone,
         fleet_size: usize,
-    ) -> Option<Fences> {
+        sightings: &[Sighting],
+    ) -> Fences {
         let whole = records.clone().filter(|it| !it.has_gap()).count();
-        (5 * whole >= 4 * fleet_size || records.clone().count() >= fleet_size).then(|| {
-            let mut pool = Fences::default();
-            records.for_each(|it| pool.close_gap(it));
-            pool
-        })
+        let has_gap = 5 * whole < 4 * fleet_size && records.clone().count() < fleet_size;
+        let passes = sightings.iter().map(|it| (it.group.clone(), vec![it.epoch]));
+        let mut pool = Fences { since_gap: has_gap.then(|| passes.collect()), ..Fences::default() };
+        records.for_each(|it| pool.hear_of(&it.entries));
+        pool
     }
 
-    /// Takes in a [pool](Fences::pool) of records that were all read since the gap.
-    pub fn close_gap(&mut self, pool: &Fences) {
-        for new in &pool.entries {
-            match self
-                .entries
-                .iter_mut()
-                .find(|it| (&it.fence.group, it.fence.mark) == (&new.fence.group, new.fence.mark))
-            {
-                Some(own) => {
-                    own.fence.silent.extend(new.fence.silent.iter().cloned());
-                    own.returns.extend(new.returns.iter().cloned());
-                    new.follows.iter().for_each(|it| keep_mark(&mut own.follows, *it));
+    /// Whether this pool would close its gap, or give it a new pass.
+    pub fn gains_by(&self, pool: &Fences) -> bool {
+        let Some(own) = &self.since_gap else { return false };
+        let is_new = |(group, passes): (&Name, &Vec<u64>)| {
+            own.get(group).is_none_or(|own| passes.iter().any(|it| !own.contains(it)))
+        };
+        pool.since_gap.as_ref().is_none_or(|it| it.iter().any(is_new))
+    }
+
+    /// Takes in a [pool](Fences::pool) of records and sightings that are all later than the gap.
+    pub fn catch_up(&mut self, pool: &Fences) {
+        self.hear_of(&pool.entries);
+        match self.since_gap.as_mut().zip(pool.since_gap.as_ref()) {
+            None => self.since_gap = None,
+            Some((own, seen)) => {
+                for (group, passes) in seen {
+                    let own = own.entry(group.clone()).or_default();
+                    passes.iter().for_each(|it| keep_pass(own, *it));
                 }
-                None => self.entries.push(new.clone()),
             }
         }
-        self.since_gap = None;
     }
 
-    /// Adds a fence, which takes over from earlier ones. Returns whether the record has changed.
-    pub fn add(&mut self, mut fence: Fence, are_rivals: &AreRivals) -> bool {
-        if let Some(since) = &mut self.since_gap {
-            keep_mark(since.entry(fence.group.clone()).or_default(), fence.mark);
+    fn hear_of(&mut self, entries: &[Entry]) {
+        for new in entries {
+            let is_same =
+                |it: &&mut Entry| it.fence.mark == new.fence.mark && it.is_like(&new.fence);
+            match self.entries.iter_mut().find(is_same) {
+                Some(own) => {
+                    own.fence.silent.extend(new.fence.silent.iter().cloned());
+                    own.returned.extend(new.returned.iter().cloned());
+                    new.passes.iter().for_each(|it| keep_pass(&mut own.passes, *it));
+                }
+                None => self.entries.push(Entry { part: Part::None, ..new.clone() }),
+            }
         }
-        let (group, mut follows) = (wire::digest([&*fence.group]), Vec::new());
-        for earlier in self.concerning(group, &fence.configuration, are_rivals) {
-            let silent = earlier.fence.silent.iter().filter(|it| earlier.holds_against(group, it));
+    }
+}
+
+/// What it learns.
+impl Fences {
+    /// Records an order that this server has answered.
+    pub fn add(&mut self, mut fence: Fence, are_rivals: &AreRivals) {
+        if self.entry(&fence.group, fence.mark).is_some() {
+            return;
+        }
+        self.give_pass(&fence.group, &fence.configuration, fence.mark, are_rivals);
+        // A server that has been deleted from the fleet is named by no later order.
+        let (group, its) = (wire::digest([&*fence.group]), fence.configuration.clone());
+        for earlier in self.entries.iter().filter(|it| it.fence.concerns(group, &its, are_rivals)) {
+            let silent = earlier.fence.silent.iter().filter(|it| earlier.awaits(group, it));
             fence.silent.extend(silent.cloned());
-            let marks = earlier.follows.iter().chain([&earlier.fence.mark]);
-            marks.filter(|it| **it != fence.mark).for_each(|it| keep_mark(&mut follows, *it));
         }
-        if fence.silent.is_empty() {
-            return self.has_gap();
+        if !fence.silent.is_empty() {
+            self.make_room_for(&fence);
+            let (passes, returned) = Default::default();
+            self.entries.push(Entry { fence, passes, returned, part: Part::None });
         }
-        // Under other settings, the group may have had other rivals.
-        let is_alike =
-            |it: &Fence| it.group == fence.group && it.configuration.app == fence.configuration.app;
-        self.entries.retain(|it| !is_alike(&it.fence));
-        self.entries.push(Entry { fence, follows, returns: BTreeSet::new() });
-        true
     }
 
-    /// The servers of this roster that some fence holds against. They are worth a [welcome](Fences::welcome).
-    pub fn fenced_on(
+    /// Merges the oldest orders. They get a mark of their own, since the failure of one says nothing of the other.
+    fn make_room_for(&mut self, fence: &Fence) {
+        let alike = (0..self.entries.len()).filter(|it| self.entries[*it].is_like(fence));
+        let alike = Vec::from_iter(alike);
+        if alike.len() >= MOST_ORDERS {
+            let oldest = self.entries.remove(alike[0]);
+            let next = &mut self.entries[alike[1] - 1];
+            next.passes.push(next.fence.mark);
+            next.passes.retain(|it| oldest.passes.contains(it));
+            next.fence.silent.extend(oldest.fence.silent);
+            next.fence.mark ^= oldest.fence.mark.rotate_left(32);
+            next.part = Part::None;
+            self.make_room_for(fence);
+        }
+    }
+
+    /// Takes note of a sighting that was asked for after this record last changed.
+    pub fn see(&mut self, it: &Sighting, are_rivals: &AreRivals) {
+        self.give_pass(&it.group, &it.configuration, it.epoch, are_rivals);
+    }
+
+    fn give_pass(&mut self, group: &Name, its: &Configuration, epoch: u64, are_rivals: &AreRivals) {
+        let key = wire::digest([&**group]);
+        let fences = self.entries.iter_mut().filter(|it| it.fence.concerns(key, its, are_rivals));
+        let gap = self.since_gap.as_mut().map(|it| it.entry(group.clone()).or_default());
+        fences.map(|it| &mut it.passes).chain(gap).for_each(|it| keep_pass(it, epoch));
+    }
+
+    /// Takes note of a sighting that was asked for after this server had that standing in a rival.
+    pub fn see_successor(&mut self, it: &Sighting, rival: &Name, own: &Standing) {
+        let Some(remains) = own.remains() else { return };
+        let known = self.since_notes.remove(rival).filter(|it| it.0 == remains);
+        let mut passes = known.map_or(Vec::new(), |it| it.1);
+        keep_pass(&mut passes, it.epoch);
+        self.since_notes.insert(rival.clone(), (remains, passes));
+    }
+
+    /// Takes note of a silent server whose files have a pass.
+    pub fn welcome(&mut self, group: &Name, its: &Standing) {
+        for Entry { fence, passes, returned, .. } in &mut self.entries {
+            if fence.silent.contains(&its.server)
+                && its.lineage().any(|it| it == fence.mark || passes.contains(&it))
+            {
+                returned.insert((wire::digest([&**group]), its.server.clone()));
+            }
+        }
+    }
+}
+
+/// A founder's record says whether it has begun the order's epoch, so that it can tell when the order has failed.
+impl Fences {
+    /// This server will not begin the epoch of that order until it has synced [`Fences::begin`].
+    /// Call it only before the node is given the plan.
+    pub fn undertake(&mut self, group: &Name, mark: u64) {
+        self.change_part(group, mark, Part::None, Part::ToFound);
+    }
+
+    /// Returns false if it has given the order up.
+    pub fn begin(&mut self, group: &Name, mark: u64) -> bool {
+        self.change_part(group, mark, Part::ToFound, Part::Founded);
+        !self.has_given_up(group, mark)
+    }
+
+    /// Unless it has begun that order's epoch, it never will.
+    pub fn give_up(&mut self, group: &Name, mark: u64) {
+        self.change_part(group, mark, Part::ToFound, Part::Failed);
+    }
+
+    /// Call it at each start, since a plan is for one process.
+    pub fn give_up_all(&mut self) {
+        let undertaken = self.entries.iter_mut().filter(|it| it.part == Part::ToFound);
+        undertaken.for_each(|it| it.part = Part::Failed);
+    }
+
+    /// Whether it is too late to give that order to this server.
+    pub fn has_given_up(&self, group: &Name, mark: u64) -> bool {
+        self.entry(group, mark).is_some_and(|it| self.entries[it].part == Part::Failed)
+    }
+
+    pub(crate) fn holds_back(&self, group: &Name, mark: u64) -> bool {
+        let part = self.entry(group, mark).map(|it| self.entries[it].part);
+        matches!(part, Some(Part::ToFound | Part::Failed | Part::Founded))
+    }
+
+    fn change_part(&mut self, group: &Name, mark: u64, from: Part, to: Part) {
+        if let Some(index) = self.entry(group, mark).filter(|it| self.entries[*it].part == from) {
+            self.entries[index].part = to;
+        }
+    }
+
+    fn entry(&self, group: &Name, mark: u64) -> Option<usize> {
+        self.entries.iter().position(|it| it.fence.mark == mark && it.fence.group == *group)
+    }
+}
+
+/// What it tells.
+impl Fences {
+    /// The servers of this roster that an order passed over, and whether each has yet to be seen back.
+    pub fn passed_over_on(
         &self,
         group: &Name,
         its: &Configuration,
         are_rivals: &AreRivals,
-    ) -> Vec<Name> {
-        let group = wire::digest([&**group]);
-        let is_fenced = |it: &&Name| self.against(it, (group, its), are_rivals).next().is_some();
-        its.roster.iter().filter(is_fenced).cloned().collect()
-    }
-
-    /// Takes note of a standing that was asked for after this record last changed. If it shows the group running,
-    /// its server's files are newer than any order here. Returns whether the record has changed.
-    pub fn welcome(&mut self, group: &Name, its: &Standing, are_rivals: &AreRivals) -> bool {
-        let Some(view) = its.place.view.as_ref().filter(|_| its.is_running()) else { return false };
-        let (group, server, mut is_news) = (wire::digest([&**group]), &its.server, false);
-        for Entry { fence, returns, .. } in &mut self.entries {
-            if fence.silent.contains(server)
-                && fence.concerns(group, &view.configuration, are_rivals)
-            {
-                let has_mark = view.marks().any(|it| it == fence.mark);
-                is_news |= returns.insert(Return { group, server: server.clone(), has_mark });
+    ) -> BTreeMap<Name, bool> {
+        let (group, mut servers) = (wire::digest([&**group]), BTreeMap::new());
+        for entry in self.entries.iter().filter(|it| it.fence.concerns(group, its, are_rivals)) {
+            for server in its.roster.iter().filter(|it| entry.fence.silent.contains(*it)) {
+                *servers.entry(server.clone()).or_default() |= entry.awaits(group, server);
             }
         }
-        is_news
+        servers
     }
 
-    /// The fences, each with only those of its silent servers that have not been seen back in its group.
+    /// The latest fences, each with only those of its silent servers that have not been seen back in its group.
     pub fn outstanding(&self) -> Vec<Fence> {
-        let narrowed = self.entries.iter().map(|entry| {
+        let is_followed = |entry: &Entry| {
+            self.entries.iter().any(|it| {
+                it.is_like(&entry.fence)
+                    && entry.passes.contains(&it.fence.mark)
+                    && !it.passes.contains(&entry.fence.mark)
+            })
+        };
+        let narrowed = self.entries.iter().filter(|it| !is_followed(it)).map(|entry| {
             let (mut fence, group) = (entry.fence.clone(), wire::digest([&*entry.fence.group]));
             fence.silent.retain(|it| entry.awaits(group, it));
             fence
@@ -198,58 +366,53 @@ impl Fences {
         (group, its): (GroupKey, &Configuration),
         are_rivals: &AreRivals,
     ) -> Rivals {
-        let against = Vec::from_iter(self.against(server, (group, its), are_rivals));
         // Release 0.2.0 knows of no fences, but does stop for a rival.
-        answer.is_noted |=
-            format < Format::SECOND && against.iter().any(|it| it.awaits(group, server));
+        answer.is_noted |= format < Format::SECOND
+            && self.against(server, (group, its), are_rivals).any(|it| it.awaits(group, server));
+        let orders = Some(self.orders_against(server, (group, its), are_rivals));
         let since_gap = self.since_gap.as_ref().map(|since| {
             let own = since.iter().find(|(name, _)| wire::digest([&***name]) == group);
-            own.map_or(Vec::new(), |(_, marks)| marks.clone())
+            own.map_or(Vec::new(), |(_, passes)| passes.clone())
         });
-        let of_fellows =
-            its.roster.iter().flat_map(|it| self.against(it, (group, its), are_rivals));
-        let of_fellows = of_fellows.filter(|it| !it.fence.silent.contains(server));
-        Rivals {
-            fences: marks_of(against),
-            fences_of_fellows: marks_of(of_fellows),
-            since_gap,
-            ..answer
-        }
+        Rivals { orders, since_gap, ..answer }
     }
 
-    /// Reads another server's answer in the light of this record.
-    pub(crate) fn interpret(&self, answer: &mut Rivals) {
-        // This server answered those orders. If it has forgotten one, its disk is older than that, and it
-        // must not resume and then vouch for the gone.
-        let is_known = |mark: &u64| {
-            self.entries.iter().any(|it| it.fence.mark == *mark || it.follows.contains(mark))
+    fn orders_against(
+        &self,
+        server: &Name,
+        group: (GroupKey, &Configuration),
+        are_rivals: &AreRivals,
+    ) -> Vec<RecordedOrder> {
+        let told = |Entry { fence, passes, part, .. }: &Entry| {
+            let chosen = fence.configuration.roster.iter().filter(|it| !fence.silent.contains(*it));
+            let (chosen, has_failed) = (chosen.cloned().collect(), *part == Part::Failed);
+            RecordedOrder { mark: fence.mark, passes: passes.clone(), chosen, has_failed }
         };
-        let forgotten = answer.fences_of_fellows.iter().flatten().filter(|it| !is_known(it));
-        answer.fences.get_or_insert_default().extend(forgotten);
+        self.against(server, group, are_rivals).map(told).collect()
     }
 
-    /// The latest orders that passed over this server, and started this group or a rival.
+    /// An order holds against the whole roster. One that answered it may have an old disk, and would vouch for the gone.
     fn against<'a>(
         &'a self,
         server: &'a Name,
         (group, its): (GroupKey, &'a Configuration),
         are_rivals: &'a AreRivals,
     ) -> impl Iterator<Item = &'a Entry> {
-        let named = self.entries.iter().filter(move |it| it.fence.silent.contains(server));
-        let all = named.filter(move |it| it.fence.concerns(group, its, are_rivals));
-        all.clone().filter(move |it| {
-            it.holds_against(group, server)
-                && all.clone().all(|later| !later.follows.contains(&it.fence.mark))
+        self.entries.iter().filter(move |entry| {
+            its.roster.iter().chain([server]).any(|it| entry.fence.silent.contains(it))
+                && entry.fence.concerns(group, its, are_rivals)
         })
     }
 
-    fn concerning(
-        &self,
-        group: GroupKey,
-        its: &Configuration,
-        are_rivals: &AreRivals,
-    ) -> impl Iterator<Item = &Entry> {
-        self.entries.iter().filter(move |it| it.fence.concerns(group, its, are_rivals))
+    /// The epochs that are later than all that this server has of the rivals in which it has these standings.
+    pub(crate) fn passes_for_notes(&self, rivals: &[Standing]) -> Vec<u64> {
+        let of_each = rivals.iter().map(|own| {
+            let known = self.since_notes.values().find(|it| Some(it.0) == own.remains());
+            known.map_or(Vec::new(), |it| it.1.clone())
+        });
+        let shared =
+            |all: Vec<u64>, its: Vec<u64>| all.into_iter().filter(|it| its.contains(it)).collect();
+        of_each.reduce(shared).unwrap_or_default()
     }
 }
 
@@ -258,131 +421,21 @@ impl Standing {
     pub fn is_running(&self) -> bool {
         self.place.primary && self.has_state_in_memory()
     }
-}
 
-fn marks_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<Vec<u64>> {
-    let marks = BTreeSet::from_iter(entries.into_iter().map(|it| it.fence.mark));
-    (!marks.is_empty()).then(|| marks.into_iter().collect())
-}
-
-fn keep_mark(marks: &mut Vec<u64>, mark: u64) {
-    marks.retain(|it| *it != mark);
-    marks.push(mark);
-    marks.drain(..marks.len().saturating_sub(MOST_MARKS));
-}
-
-/// Whose consent a durable group needs, if none of its members stayed up.
-///
-/// Each group ranks the fleet in a fixed order of its own. A quorum is four fifths of the first fifteen servers,
-/// or of any longer prefix. So a member of a large fleet mostly asks few, and no fifth of the fleet can hold it up.
-pub struct Quorum(Vec<Name>);
-
-impl Quorum {
-    /// If an order is fenced, one of so many of the first servers has recorded it.
-    pub const SHORTEST_PREFIX: usize = 15;
-
-    /// The quorum of this group in a fleet of these servers, which include its own.
-    pub fn new<'a>(group: &Name, fleet: impl IntoIterator<Item = &'a Name>) -> Quorum {
-        let mut ranked = Vec::from_iter(fleet.into_iter().cloned());
-        ranked.sort_by_cached_key(|server| shuffled_rank(group, server));
-        Quorum(ranked)
+    /// The epoch of its view, and the epochs and orders that are known to be behind that.
+    pub(crate) fn lineage(&self) -> impl Iterator<Item = u64> {
+        let own = self.place.view.iter().flat_map(|it| it.marks().chain([it.id.epoch.nonce]));
+        own.chain(self.earlier_epochs().iter().map(|it| it.nonce))
     }
 
-    /// So many of the first servers in its order.
-    pub fn prefix(&self, length: usize) -> impl Iterator<Item = &Name> {
-        self.0.iter().take(length)
-    }
-
-    /// Whether the servers that pass this test are enough.
-    pub fn is_met_by(&self, consents: impl Fn(&Name) -> bool) -> bool {
-        let (shortest, mut others) = (self.0.len().min(Self::SHORTEST_PREFIX), 0);
-        self.0.is_empty()
-            || (1..).zip(&self.0).any(|(length, server)| {
-                others += usize::from(!consents(server));
-                length >= shortest && 5 * others <= length
-            })
+    fn remains(&self) -> Option<Remains> {
+        let has_stopped = !self.has_state_in_memory() && !self.is_at(Stage::Resumed);
+        Some((self.note.legible().filter(|_| has_stopped)?.as_of.epoch, self.state_as_of()))
     }
 }
 
-/// Sorts servers in an order that differs from group to group, and is the same everywhere.
-pub(crate) fn shuffled_rank(group: &Name, server: &Name) -> u64 {
-    fastrand::Rng::with_seed(wire::digest([&**group, &**server])).u64(..)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::view::tests::configuration;
-
-    fn name(text: impl ToString) -> Name {
-        text.to_string().parse().unwrap()
-    }
-
-    #[test]
-    fn a_small_fleet_can_do_without_a_fifth_of_its_servers_and_no_more() {
-        for size in 1..=15 {
-            let fleet = Vec::from_iter((0..size).map(name));
-            let quorum = Quorum::new(&name("g"), &fleet);
-            assert!(quorum.is_met_by(|it| !fleet[..size / 5].contains(it)));
-            assert!(!quorum.is_met_by(|it| !fleet[..=size / 5].contains(it)));
-        }
-    }
-
-    #[test]
-    fn no_twentieth_of_a_large_fleet_holds_a_group_up_and_no_rack_is_a_quorum() {
-        let fleet = Vec::from_iter((0..600).map(name));
-        for group in 0..150 {
-            let quorum = Quorum::new(&name(group), &fleet);
-            let worst = Vec::from_iter(quorum.prefix(30));
-            assert!(quorum.is_met_by(|it| !worst.contains(&it)));
-            assert!(fleet.chunks(60).all(|rack| !quorum.is_met_by(|it| rack.contains(it))));
-        }
-    }
-
-    #[test]
-    fn a_later_order_keeps_out_those_that_an_earlier_one_for_a_rival_did() {
-        let are_rivals: AreRivals = Arc::new(|_, _| true);
-        let fence = |group, mark, silent: &str| Fence {
-            group: name(group),
-            configuration: configuration("de"),
-            mark,
-            silent: silent.chars().map(name).collect(),
-        };
-        let mut fences = Fences::default();
-        assert!(!fences.add(fence("g", 1, ""), &are_rivals));
-        assert!(fences.add(fence("g", 2, "a"), &are_rivals));
-        assert!(fences.add(fence("h", 3, ""), &are_rivals));
-        let old = (wire::digest(["g"]), &*configuration("ab"));
-        let marks = |it| {
-            Vec::from_iter(fences.against(&name(it), old, &are_rivals).map(|it| it.fence.mark))
-        };
-        assert_eq!([marks("a"), marks("b")], [vec![3], vec![]]);
-    }
-
-    #[test]
-    fn a_fence_still_guards_its_keys_once_the_groups_name_has_gone_to_others() {
-        let are_rivals: AreRivals = Arc::new(|one, other| one.app == other.app);
-        let with = |keys: &'static str| Configuration {
-            app: keys.into(),
-            ..Configuration::clone(&configuration("de"))
-        };
-        let mut fences = Fences::default();
-        for (mark, keys) in [(1, "seat"), (2, "hold")] {
-            let (configuration, silent) = (with(keys).into(), [name("a")].into());
-            fences.add(Fence { group: name("g"), configuration, mark, silent }, &are_rivals);
-        }
-        let rival = (wire::digest(["h"]), &with("seat"));
-        assert_eq!(fences.against(&name("a"), rival, &are_rivals).count(), 1);
-    }
-
-    #[test]
-    fn a_gap_is_closed_only_by_four_fifths_that_have_none_or_by_the_whole_fleet() {
-        let (whole, mut new) = <(Fences, Fences)>::default();
-        new.open_gap();
-        let suffice = |without, with| {
-            let records = [vec![&whole; without], vec![&new; with]].concat();
-            Fences::pool(records.into_iter(), 10).is_some()
-        };
-        assert_eq!([suffice(8, 1), suffice(7, 2), suffice(0, 10)], [true, false, true]);
-    }
+fn keep_pass(passes: &mut Vec<u64>, epoch: u64) {
+    passes.retain(|it| *it != epoch);
+    passes.push(epoch);
+    passes.drain(..passes.len().saturating_sub(MOST_PASSES));
 }

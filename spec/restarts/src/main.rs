@@ -1,10 +1,12 @@
 //! An exhaustive model of groups that restart from their disks. spec/README.md lists its rules.
 //!
 //! `state` is what there is, `steps` is what can happen, and `safety` and `healing` judge each state.
+//! `records` is a second model, of the fleet's consent alone.
 
 mod healing;
 mod mistake;
 mod options;
+mod records;
 mod safety;
 mod search;
 mod set;
@@ -12,6 +14,7 @@ mod state;
 mod steps;
 mod symmetry;
 
+use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -22,16 +25,19 @@ use crate::options::Options;
 use crate::safety::Violation;
 
 const CHECKS: &str = include_str!("../checks.txt");
+const RECORD_CHECKS: &str = include_str!("../record-checks.txt");
 
 /// Searches every order of a few restarts, bad disks, view changes and recoveries.
 #[derive(Parser)]
 enum Command {
-    /// Run the quick searches of checks.txt.
+    /// Run the quick searches of checks.txt and record-checks.txt.
     Quick,
-    /// Run all the searches of checks.txt.
+    /// Run all their searches.
     Full,
     /// Run one search, and print a shortest counterexample.
     One(Check),
+    /// The same, for the model of the fleet's records of orders.
+    Records(records::Search),
 }
 
 #[derive(Parser)]
@@ -43,33 +49,72 @@ struct Check {
     options: Options,
 }
 
-impl Check {
+trait Run: Parser + Send {
+    type Finding: Debug + PartialEq;
+
+    fn must_find(&self) -> Option<Self::Finding>;
+
+    /// What it finds, the number of states, and a shortest way there.
+    fn search(&self) -> (Option<Self::Finding>, usize, Vec<String>);
+
     /// Prints how the search ended, and says whether that was expected.
     fn run(&self, label: &str, always_trace: bool) -> bool {
         let began = Instant::now();
-        let outcome = search::search(&self.options);
-        let is_expected = outcome.violation == self.finds;
+        let (finding, states, trace) = self.search();
+        let is_expected = finding == self.must_find();
         let verdict = if is_expected { "ok" } else { "FAILED" };
-        let found = outcome.violation.map_or("holds".into(), |it| format!("{it:?}"));
-        let (states, seconds) = (outcome.states, began.elapsed().as_secs());
+        let found = finding.map_or("holds".into(), |it| format!("{it:?}"));
+        let seconds = began.elapsed().as_secs();
         let mut lines =
             vec![format!("{verdict:6} {found:13} {states:9} states {seconds:3} s  {label}")];
         if always_trace || !is_expected {
-            lines.extend(outcome.trace);
+            lines.extend(trace);
         }
         println!("{}", lines.join("\n    "));
         is_expected
     }
 }
 
-/// The lines of checks.txt that begin with one of these words.
-fn listed(sets: &[&str]) -> impl Iterator<Item = (&'static str, Check)> + Send {
-    let lines = CHECKS.lines().filter(|line| sets.iter().any(|set| line.starts_with(set)));
-    lines.map(|line| (line, Check::parse_from(line.split_whitespace())))
+impl Run for Check {
+    type Finding = Violation;
+
+    fn must_find(&self) -> Option<Violation> {
+        self.finds
+    }
+
+    fn search(&self) -> (Option<Violation>, usize, Vec<String>) {
+        let outcome = search::search(&self.options);
+        (outcome.violation, outcome.states, outcome.trace)
+    }
+}
+
+impl Run for records::Search {
+    type Finding = records::Flaw;
+
+    fn must_find(&self) -> Option<records::Flaw> {
+        self.finds
+    }
+
+    fn search(&self) -> (Option<records::Flaw>, usize, Vec<String>) {
+        self.find_flaw()
+    }
+}
+
+/// The lines that begin with one of these words.
+fn listed<T: Run>(
+    list: &'static str,
+    sets: &[&str],
+) -> impl Iterator<Item = (&'static str, T)> + Send {
+    let lines = list.lines().filter(|line| sets.iter().any(|set| line.starts_with(set)));
+    lines.map(|line| (line, T::parse_from(line.split_whitespace())))
+}
+
+fn failures<T: Run>(list: &'static str, sets: &[&str]) -> usize {
+    listed::<T>(list, sets).par_bridge().filter(|(line, check)| !check.run(line, false)).count()
 }
 
 fn run_listed(sets: &[&str]) -> bool {
-    listed(sets).par_bridge().filter(|(line, check)| !check.run(line, false)).count() == 0
+    failures::<records::Search>(RECORD_CHECKS, sets) + failures::<Check>(CHECKS, sets) == 0
 }
 
 fn main() -> ExitCode {
@@ -77,6 +122,7 @@ fn main() -> ExitCode {
         Command::Quick => run_listed(&["quick"]),
         Command::Full => run_listed(&["quick", "full"]),
         Command::One(check) => check.run("", true),
+        Command::Records(search) => search.run("", true),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -85,15 +131,22 @@ fn main() -> ExitCode {
 mod tests {
     use clap::ValueEnum;
 
-    use super::listed;
+    use super::*;
     use crate::mistake::Mistake;
 
     #[test]
     fn every_planted_mistake_has_a_search_that_must_catch_it() {
         for &mistake in Mistake::value_variants() {
-            let mut checks = listed(&["quick", "full"]).map(|(_, check)| check);
+            let mut checks = listed::<Check>(CHECKS, &["quick", "full"]).map(|(_, check)| check);
             assert!(
                 checks.any(|it| it.options.makes(mistake) && it.finds.is_some()),
+                "{mistake:?}"
+            );
+        }
+        for &mistake in records::Mistake::value_variants() {
+            let mut searches = listed::<records::Search>(RECORD_CHECKS, &["quick", "full"]);
+            assert!(
+                searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
                 "{mistake:?}"
             );
         }

@@ -8,7 +8,7 @@ pub const MAX_SERVERS: usize = 5;
 
 pub type ServerId = usize;
 
-#[derive(Debug, Clone, Copy, Default, PartialEq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Hash)]
 pub struct Set(u8);
 
 impl Set {

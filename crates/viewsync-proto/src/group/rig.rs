@@ -72,6 +72,8 @@ impl Rig {
         };
         let connections = (0..ROSTER.len()).filter(|&rank| rank != me).map(connect).collect();
         let host = Host {
+            are_rivals: std::sync::Arc::new(|_, _| false),
+            fences: Some(Default::default()),
             format_of_new_groups: crate::Format::FIRST,
             warrants: None,
             server: name(me),

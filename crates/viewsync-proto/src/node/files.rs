@@ -23,7 +23,7 @@ impl Node {
 
     /// No group resumes from its files alone while a server of the fleet knows of a rival. By default there are none.
     pub fn set_rivals(&mut self, are_rivals: AreRivals) {
-        self.are_rivals = are_rivals;
+        self.host.are_rivals = are_rivals;
     }
 
     /// Whether the group's member waits for a roll call, or is pending if it yet may. The driver should ask the

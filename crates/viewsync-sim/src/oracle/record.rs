@@ -17,8 +17,10 @@ pub(crate) struct Oracle {
     pub newest_decided: Option<View>,
     /// Every epoch that any protocol has installed a view of, in the order of founding.
     pub founded: Vec<Epoch>,
-    /// Those whose founders held an operator's order.
-    pub ordered: Vec<Epoch>,
+    /// Those whose founders held an operator's order, with the servers that it passed over.
+    pub ordered: BTreeMap<Epoch, Vec<Name>>,
+    /// Those of the last order that each server was given.
+    pub passed_over: BTreeMap<usize, Vec<Name>>,
     /// For each epoch, the newest roster from before it.
     pub agreed_before: BTreeMap<Epoch, Vec<Name>>,
     /// The members whose places have been resumed from a file.
@@ -97,7 +99,8 @@ impl Oracle {
             starts_by_itself,
             newest_decided: None,
             founded: Vec::new(),
-            ordered: Vec::new(),
+            ordered: BTreeMap::new(),
+            passed_over: BTreeMap::new(),
             agreed_before: BTreeMap::new(),
             resumed: BTreeSet::new(),
             is_harmed: false,

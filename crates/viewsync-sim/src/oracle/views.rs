@@ -34,7 +34,7 @@ impl Oracle {
                 && it.configuration.roster.len() > 1
                 && it.configuration != view.configuration
         });
-        let is_allowed = !is_lone_step || self.ordered.contains(&view.id.epoch);
+        let is_allowed = !is_lone_step || self.ordered.contains_key(&view.id.epoch);
         require!(is_allowed, "one-file", "one server's file has changed the roster in {}", view.id);
         Ok(())
     }

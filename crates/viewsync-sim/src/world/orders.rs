@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use viewsync_proto::{
     Answers, AreRivals, Attendance, Fences, Obstacle, Order, Origin, Plan, Quorum, SavedNote,
-    Standing,
+    Sighting, Standing,
 };
 
 use super::{Process, World, group_name};
@@ -54,6 +54,9 @@ impl World {
         if taken {
             let gone = plan.order.iter().flat_map(Order::excused).cloned().collect();
             self.process(founder).orders.insert(group, gone);
+            let silent = Vec::from_iter(self.servers().filter(|it| !self.is_running(*it)));
+            let silent = self.names(&silent);
+            self.oracles[group].passed_over.insert(founder, silent);
             let is_given_up = |it| {
                 !self.is_running(it)
                     && (self.has_saved_file(it, group) || self.app(it, group).is_some())
@@ -111,6 +114,23 @@ impl World {
         orders.retain(|group, _| apps[*group].as_ref().is_some_and(|it| node.has_order(it.group)));
     }
 
+    /// Records that the epoch of an order begins, or that it never will.
+    pub(super) fn see_orders_through(&mut self, server: usize) {
+        for (group, mark) in std::mem::take(&mut self.process(server).undertaken) {
+            let id = self.app(server, group).map(|it| it.group);
+            let held = id.and_then(|it| self.process(server).node.held_order(it));
+            match id.zip(held.filter(|it| it.0 == mark)) {
+                None => self.servers[server].fences.give_up(&group_name(group), mark),
+                Some((_, (_, false))) => self.process(server).undertaken.push((group, mark)),
+                Some((id, _)) => {
+                    assert!(self.servers[server].fences.begin(&group_name(group), mark));
+                    self.process(server).node.release_order(id, mark);
+                }
+            }
+            self.tell_of_fences(server);
+        }
+    }
+
     fn order(&mut self, group: usize, order: &Order, absent: &[usize]) -> bool {
         let answers = |server| self.is_running(self.server_named(server));
         !order.excused().iter().any(answers)
@@ -127,6 +147,10 @@ impl World {
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
             self.servers[server].fences.add(fence.clone(), &are_rivals);
+            if self.servers[server].name == plan.founder {
+                self.servers[server].fences.undertake(&fence.group, fence.mark);
+                self.process(server).undertaken.push((group, fence.mark));
+            }
             let passed_over = &mut self.servers[server].passed_over;
             let earlier =
                 Vec::from_iter(passed_over.iter().filter(|it| it.0 == group).map(|it| it.2));
@@ -197,28 +221,30 @@ impl World {
             let passes = |from, to| self.network.path(from, to).passes();
             let is_heard = |it: &usize| *it == server || passes(server, *it) && passes(*it, server);
             let heard = Vec::from_iter(running.iter().copied().filter(is_heard));
-            let records = heard.iter().map(|it| &self.servers[*it].fences);
-            if self.servers[server].fences.has_gap()
-                && self.file(server, group).is_some_and(|it| it.durable)
-                && let Some(pool) = Fences::pool(records, self.servers.len())
-            {
+            let Some(file) = self.file(server, group).cloned() else { continue };
+            let mut record = self.servers[server].fences.clone();
+            let catches_up = record.has_gap() && file.durable;
+            let watches = !record.passed_over_on(&name, &file, &are_rivals).is_empty();
+            if !catches_up && !watches {
+                continue;
+            }
+            let asked = Vec::from_iter(file.roster.iter().map(|it| self.server_named(it)));
+            let asked = asked.into_iter().filter(|it| heard.contains(it));
+            let answers = Vec::from_iter(asked.map(|it| self.standing(it, group)));
+            let sighting = Sighting::of(&name, &answers);
+            if catches_up {
+                let records = heard.iter().map(|it| &self.servers[*it].fences);
+                record.catch_up(&Fences::pool(records, self.servers.len(), sighting.as_slice()));
                 let all =
                     heard.iter().flat_map(|it| self.servers[*it].passed_over.clone()).collect();
                 self.servers[server].passed_over = all;
-                self.servers[server].fences.close_gap(&pool);
-                self.tell_of_fences(server);
             }
-            let own = &self.servers[server].fences;
-            let fenced = self.file(server, group).map(|it| own.fenced_on(&name, it, &are_rivals));
-            for other in fenced.into_iter().flatten() {
-                let other = self.server_named(&other);
-                let answer = heard.contains(&other).then(|| self.standing(other, group));
-                if answer
-                    .is_some_and(|it| self.servers[server].fences.welcome(&name, &it, &are_rivals))
-                {
-                    self.tell_of_fences(server);
-                }
+            if watches {
+                sighting.iter().for_each(|it| record.see(it, &are_rivals));
+                answers.iter().for_each(|it| record.welcome(&name, it));
             }
+            self.servers[server].fences = record;
+            self.tell_of_fences(server);
         }
     }
 

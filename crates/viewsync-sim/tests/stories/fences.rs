@@ -278,10 +278,8 @@ fn the_logs_of_the_gone_are_no_second_history() {
     restart_with_one_disk(&mut stage, new);
 }
 
-/// The others cannot tell it from an order whose founder ran, and then lost its disk.
 #[test]
-#[should_panic(expected = "it waits for an operator")]
-fn known_issue_the_record_of_a_failed_order_holds_up_no_later_restart() {
+fn the_record_of_a_failed_order_holds_up_no_later_restart() {
     let ((mut stage, old, _), founder) = (after_a_sale_in_a_fleet_of::<2>(5), 2);
     cut_power(&mut stage, &old);
     [founder, 3].into_iter().for_each(|server| stage.set_roster(server, 0, &[founder, 3]));
@@ -293,4 +291,64 @@ fn known_issue_the_record_of_a_failed_order_holds_up_no_later_restart() {
     stage.wait(20 * SECOND);
     assert_eq!(stage.epochs(), 1);
     assert!(stage.count("resumed its place") > 0, "it waits for an operator");
+}
+
+#[test]
+fn an_order_that_was_carried_out_holds_after_its_epoch_has_been_erased() {
+    let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of::<2>(5), [2, 3]);
+    cut_power(&mut stage, &old);
+    force_onto(&mut stage, new, &old);
+    cut_power(&mut stage, &new);
+    new.into_iter().for_each(|server| stage.scrap_disk(server, 0));
+    stage.edit(&old);
+    stage.start_all(&[0, 1, 2, 3]);
+    stage.wait(10 * SECOND);
+    assert_eq!(["loaded its saved state", "resumed its place"].map(|it| stage.count(it)), [2, 0]);
+}
+
+/// The dead server may have the only record of an order, so the gap stays open.
+#[test]
+fn a_new_disk_that_has_seen_the_group_run_makes_up_a_quorum_beside_a_dead_server() {
+    let (mut stage, roster @ [_, _], _) = after_a_sale_in_a_fleet_of(5);
+    stage.crash(4);
+    replace_disks(&mut stage, 3..4);
+    stage.wait(SECOND);
+    cut_power(&mut stage, &roster);
+    stage.start_all(&roster);
+    stage.until_view_of(&roster);
+    assert_eq!(stage.epochs(), 1);
+}
+
+/// The three that the order passed over would make a quorum with it.
+#[test]
+fn a_survivor_with_an_old_log_and_a_gap_does_not_count_itself() {
+    let (mut stage, [a, b], _) = after_a_sale_in_a_fleet_of(5);
+    let image = stage.copy_disk(a, 0);
+    cut_power(&mut stage, &[b, 2, 3]);
+    stage.force_as_printed(&[b]);
+    stage.until_view_of(&[a]);
+    stage.send_until_stable(a);
+    stage.forget_orders(a);
+    stage.restart(a, image);
+    // The image has taken the gap with it.
+    stage.forget_orders(a);
+    stage.start_all(&[b, 2, 3]);
+    stage.wait(10 * SECOND);
+    assert_eq!(["loaded its saved state", "resumed its place"].map(|it| stage.count(it)), [2, 0]);
+}
+
+#[test]
+fn the_gone_stay_out_beside_new_disks_that_have_seen_the_forced_epoch() {
+    let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of::<2>(5), [2, 3]);
+    cut_power(&mut stage, &old);
+    force_onto(&mut stage, new, &old);
+    stage.crash(4);
+    new.into_iter().for_each(|server| stage.forget_orders(server));
+    stage.wait(SECOND);
+    cut_power(&mut stage, &new);
+    new.into_iter().for_each(|server| stage.scrap_disk(server, 0));
+    stage.edit(&old);
+    stage.start_all(&[0, 1, 2, 3]);
+    stage.wait(10 * SECOND);
+    assert_eq!(["loaded its saved state", "resumed its place"].map(|it| stage.count(it)), [2, 0]);
 }

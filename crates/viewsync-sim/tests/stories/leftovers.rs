@@ -246,6 +246,7 @@ fn the_state_of_another_identity_is_never_overwritten() {
     );
 
     [x, y].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    [x, y].into_iter().for_each(|server| stage.forget_orders(server));
     stage.until_view_of(&[a, b]);
     stage.edit(&[a, x, y]);
     stage.until_view_of(&[a, x, y]);

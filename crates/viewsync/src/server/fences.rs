@@ -1,10 +1,12 @@
 //! The orders that this server has recorded, so that the servers which they passed over get no consent from it.
 
 mod catch_up;
-mod returns;
+mod founding;
+mod sightings;
 
-use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +15,6 @@ use viewsync_proto::{AreRivals, Fence, Fences, Name, Node};
 use viewsync_store::{Dir, small_file};
 
 use super::kept::Kept;
-use super::past_files::ROSTERS_FILE;
 use crate::config::Fleet;
 use crate::data_dir::{DataDir, ORDERS_FILE};
 use crate::error::Error;
@@ -23,40 +24,58 @@ use crate::state::Hold;
 const MOST_UNCHECKED_BYTES: usize = 4 << 20;
 const LOOK_FOR_DELETION_EVERY: Duration = Duration::from_millis(200);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Contents {
     orders: Fences,
     /// The birth of the file that they were written to.
     born: Option<u64>,
 }
 
+/// A file that is missing or unreadable may have held anything.
+impl Default for Contents {
+    fn default() -> Contents {
+        let mut orders = Fences::default();
+        orders.open_gap();
+        Contents { orders, born: None }
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct FenceFile {
+    me: Name,
     kept: Arc<Kept<Contents>>,
     are_rivals: AreRivals,
-    /// An order has been recorded.
+    /// An order has been recorded, or an epoch may be about to begin without one.
     news: Arc<Notify>,
+    /// The marks of the plans that this process has been given. One may come before its fence has been synced.
+    given: Arc<Mutex<BTreeSet<u64>>>,
 }
 
 impl FenceFile {
-    pub fn open(dir: Option<&DataDir>, are_rivals: AreRivals) -> Result<FenceFile, Error> {
+    pub fn open(
+        me: &Name,
+        dir: Option<&DataDir>,
+        are_rivals: AreRivals,
+    ) -> Result<FenceFile, Error> {
         let kept =
             Kept::open_stamped(dir, ORDERS_FILE, |it: &mut Contents, born| it.born = Some(born))?;
-        if !kept.is_unread() {
-            let born = kept.list().born;
-            let is_whole = |dir: &DataDir| {
-                has_forgotten_nothing(&*dir.files, born)
-                    .map_err(|it| Error::UnlistedDataDir(dir.path().into(), it))
-            };
-            if !dir.map_or(Ok(false), is_whole)? {
-                kept.list().orders.open_gap();
-                // Before any other file can show the directory to have been in use. A failure is in the status.
-                _ = kept.save_now();
-            } else if born.is_none() {
-                kept.save_soon();
-            }
+        let born = kept.list().born;
+        let is_whole = |dir: &DataDir| {
+            is_original(&*dir.files, born)
+                .map_err(|it| Error::UnlistedDataDir(dir.path().into(), it))
+        };
+        kept.list().orders.give_up_all();
+        if !dir.map_or(Ok(false), is_whole)? {
+            kept.list().orders.open_gap();
+            kept.save_soon();
         }
-        Ok(FenceFile { kept, are_rivals, news: Arc::default() })
+        Ok(FenceFile {
+            me: me.clone(),
+            kept,
+            are_rivals,
+            news: Arc::default(),
+            given: Arc::default(),
+        })
     }
 
     /// `None` while the file is unreadable.
@@ -79,16 +98,27 @@ impl FenceFile {
 
     /// Returns once they are on disk, if this server has one.
     pub async fn add(&self, hold: &Hold, fences: Vec<Fence>) -> Result<(), Error> {
-        let is_news = |it: &Fence| self.kept.list().orders.add(it.clone(), &self.are_rivals);
-        if fences.into_iter().filter(is_news).count() == 0 {
+        let before = self.kept.list().orders.clone();
+        fences.iter().for_each(|it| self.kept.list().orders.add(it.clone(), &self.are_rivals));
+        if self.kept.list().orders == before && fences.iter().all(|it| it.silent.is_empty()) {
             return Ok(());
         }
         self.brief(&mut hold.lock().ok_or(Error::Stopped)?.node);
         hold.lock().ok_or(Error::Stopped)?.confirm_cluster();
         self.news.notify_one();
+        self.sync().await?;
+        self.undertake(hold, fences).await
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
         let kept = self.kept.clone();
         let saved = tokio::task::spawn_blocking(move || kept.save_now());
         saved.await.map_err(|_| Error::Stopped)?.map_err(Error::NotRecorded)
+    }
+
+    /// An epoch of `auto_init` may know of no earlier one, and then needs passes of its own.
+    pub fn expect_new_epochs(&self) {
+        self.news.notify_one();
     }
 
     /// For a change that would be made again if a crash undid it.
@@ -112,17 +142,11 @@ impl FenceFile {
         self.brief(&mut hold.lock()?.node);
         tokio::select! {
             () = catch_up::run(&self, &hold, &me, fleet.clone()) => None,
-            end = returns::watch(&self, &hold, &me, fleet) => end,
+            end = sightings::watch(&self, &hold, &me, fleet) => end,
         }
     }
 }
 
-/// A directory that has been used, and has no such file, is from 0.2.0, or its operator has deleted the file on purpose.
-fn has_forgotten_nothing(dir: &dyn Dir, born: Option<u64>) -> io::Result<bool> {
-    match small_file::birth(dir, ORDERS_FILE) {
-        Err(it) if it.kind() == ErrorKind::NotFound => {
-            Ok(dir.list()?.iter().any(|it| it == ROSTERS_FILE))
-        }
-        birth => Ok(born == Some(birth?)),
-    }
+fn is_original(dir: &dyn Dir, born: Option<u64>) -> io::Result<bool> {
+    born.map_or(Ok(false), |born| Ok(born == small_file::birth(dir, ORDERS_FILE)?))
 }

@@ -70,7 +70,7 @@ impl Server {
         let (id, earlier_epochs) = {
             let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
             let id = state.find_even_if_leaving(group).ok_or(OrderError::NotJoined)?;
-            state.node.found(self.0.hold.now(), id, plan)?;
+            self.0.fences.give(&self.0.hold, &mut state.node, (id, group), plan)?;
             (id, [noted, state.node.lasting_epoch(id)])
         };
         let deadline = Instant::now() + ORDER_LASTS;

@@ -15,7 +15,7 @@ use crate::config::Fleet;
 use crate::data_dir::DataDir;
 use crate::error::Error;
 
-pub(super) const ROSTERS_FILE: &str = "known-rosters.json";
+const ROSTERS_FILE: &str = "known-rosters.json";
 
 /// Each `app` table that a group has had, with every server that was ever on its roster under that table.
 /// Files are put back one edit at a time, so the last description need not be the one that it runs with.

@@ -95,6 +95,9 @@ impl RollCall {
                     request.reply(Bytes::new());
                 }
                 Ok(Message::YourGroups) => {
+                    if fleet.auto_init() {
+                        self.fences.expect_new_epochs();
+                    }
                     request.reply(encode(&self.own_answer(&fleet, is_from_first)))
                 }
                 Ok(Message::Roll(roll)) if is_from_first => {

@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::answers::Answers;
 use super::survey::Survey;
 use crate::fence::Quorum;
-use crate::format::Format;
 use crate::group::context::Context;
 use crate::name::Name;
 use crate::note::{Note, SavedNote};
@@ -22,7 +21,7 @@ use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::timing::ROLL_WAIT;
 use crate::view::{View, ViewId};
-use crate::wire::{Recovery as Message, Rivals, Standing};
+use crate::wire::{RecordedOrder, Recovery as Message, Rivals, Standing};
 
 /// How many servers it asks at a time, if it needs them all. Each takes a connection.
 const MOST_ASKED: usize = 32;
@@ -32,24 +31,23 @@ const REST_PER_LATENESS: u32 = 8;
 pub(crate) struct Clearance {
     /// The view that it would go on from, as of the last poll.
     subject: Option<Note>,
-    /// Those of the orders behind that view.
-    marks: Vec<u64>,
+    /// That view's epoch, and the epochs and orders behind it.
+    lineage: Vec<u64>,
     /// The servers that have answered, and know of nothing that may have followed the view.
     cleared_by: BTreeSet<Name>,
     /// Those that have answered otherwise.
     objectors: BTreeSet<Name>,
     /// For each server that has said, whether it gives reason to fear that a rival has run.
     fears_rival: BTreeMap<Name, bool>,
-    /// Those with fences against this server, and their marks. An order may have failed, so they only do not consent.
-    fenced_by: BTreeMap<Name, Vec<u64>>,
-    /// Those that may have forgotten an order, with the marks of those that they have recorded since.
+    /// What each has recorded against this roster.
+    orders: BTreeMap<Name, Vec<RecordedOrder>>,
+    /// The marks of those that some answer shows to be earlier than the view, or to have failed.
+    harmless: BTreeSet<u64>,
+    /// Those that may have forgotten an order, with their passes. Any server of 0.2.0 may have.
     gaps: BTreeMap<Name, Vec<u64>>,
-    /// Those whose own log is from the view's epoch. They have forgotten nothing since.
-    fellows: BTreeSet<Name>,
+    has_met_a_gap: bool,
     /// Those whose files put most of the group on servers that this one cannot ask.
     point_elsewhere: BTreeSet<Name>,
-    /// Those that run 0.2.0. They may have been rolled back to it since they recorded an order.
-    old_builds: BTreeSet<Name>,
     /// The rosters that answers' files give the group, or its rivals. It needs a majority of each.
     leads: BTreeSet<Vec<Name>>,
     /// A roll call does not tell of fences, so these are asked whatever it finds.
@@ -74,12 +72,12 @@ impl Clearance {
 
     /// The mark of an order that is said to have passed this server over.
     pub fn missed_order(&self) -> Option<u64> {
-        self.fenced_by.values().flatten().next().copied()
+        self.orders.keys().flat_map(|it| self.fences_at(it)).map(|it| it.mark).next()
     }
 
-    /// Whether a server that has answered may have forgotten an order.
+    /// Whether a server that has answered may have forgotten an order, and the others are no quorum.
     pub fn has_met_a_gap(&self) -> bool {
-        self.gaps.keys().any(|it| !self.remembers(it))
+        self.has_met_a_gap
     }
 
     pub fn pass_over(&mut self, strangers: impl Iterator<Item = Name>) {
@@ -95,7 +93,7 @@ impl Clearance {
     pub fn waiting_for(&self) -> Vec<Wait> {
         let why = |it| match self.fears_rival.get(it) {
             Some(true) => Why::KnowsRival,
-            _ if self.objectors.contains(it) || self.fenced_by.contains_key(it) => Why::Remembers,
+            _ if self.objectors.contains(it) || self.is_fenced_by(it) => Why::Remembers,
             _ if self.point_elsewhere.contains(it) => Why::FileDiffers,
             _ => Why::Silent,
         };
@@ -124,24 +122,62 @@ impl Clearance {
     /// A rival that is only in a file may never have run. Its own servers will say, if this one can ask them.
     fn record_rivals(&mut self, cx: &Context, from: &Name, rivals: &Rivals) {
         let are_all_asked = rivals.servers.iter().all(|it| cx.is_in_fleet(it));
-        self.fears_rival.insert(from.clone(), rivals.is_noted || !are_all_asked);
+        let is_noted = rivals.is_noted && !self.has_pass(rivals.since_notes.iter().flatten());
+        self.fears_rival.insert(from.clone(), is_noted || !are_all_asked);
         self.leads.insert(rivals.servers.iter().cloned().collect());
-        let missed = rivals.fences.iter().flatten().filter(|mark| !self.marks.contains(mark));
-        let missed = Some(Vec::from_iter(missed.copied())).filter(|it| !it.is_empty());
-        self.fenced_by.extend(missed.map(|marks| (from.clone(), marks)));
-        if cx.format_with(from) == Some(Format::FIRST) {
-            self.old_builds.insert(from.clone());
-        }
+        self.keep_record(from, rivals);
+    }
+
+    fn keep_record(&mut self, from: &Name, rivals: &Rivals) {
+        let orders = rivals.orders.clone().filter(|it| !it.is_empty());
+        self.orders.extend(orders.map(|it| (from.clone(), it)));
+        let gap = rivals.since_gap.clone().or(rivals.orders.is_none().then(Vec::new));
         self.gaps.remove(from);
-        self.gaps.extend(rivals.since_gap.clone().map(|marks| (from.clone(), marks)));
+        self.gaps.extend(gap.map(|passes| (from.clone(), passes)));
+    }
+
+    fn has_pass<'a>(&self, mut passes: impl Iterator<Item = &'a u64>) -> bool {
+        passes.any(|it| self.lineage.contains(it))
+    }
+
+    /// What one server knows of an order holds for every record of it.
+    fn weigh_records(&mut self, cx: &Context) {
+        if let Some(own) = self.subject.as_ref().map(|it| cx.own_record(&it.configuration)) {
+            self.keep_record(cx.server(), &own);
+            self.cleared_by.insert(cx.server().clone());
+            self.fears_rival.insert(cx.server().clone(), false);
+        }
+        // The founder's disk may have been rolled back, so the others must know of no such epoch either.
+        let knows_of_none = |it: &Name| self.cleared_by.contains(it);
+        let harmless = self.orders.values().flatten().filter(|it| {
+            self.has_pass(it.passes.iter().chain([&it.mark]))
+                || it.has_failed && it.chosen.iter().all(knows_of_none)
+        });
+        self.harmless = harmless.map(|it| it.mark).collect();
+        let would_know = |it: &Name| self.fears_rival.contains_key(it) && self.remembers(it);
+        self.has_met_a_gap = self.gaps.keys().any(|it| !self.remembers(it))
+            && !Quorum::new(cx.group(), cx.fleet()).is_met_by(would_know);
+    }
+
+    /// An order may have failed, so a server with a fence only does not consent.
+    fn fences_at(&self, server: &Name) -> impl Iterator<Item = &RecordedOrder> + use<'_> {
+        self.orders.get(server).into_iter().flatten().filter(|it| !self.harmless.contains(&it.mark))
+    }
+
+    fn is_fenced_by(&self, server: &Name) -> bool {
+        self.fences_at(server).next().is_some()
     }
 
     fn record(&mut self, cx: &Context, own: &Standing, answer: &Standing) {
         let Some(Note { as_of, configuration, .. }) = &self.subject else { return };
         // A wrong clock can give a later epoch a lower number.
         let is_earlier = |epoch| epoch == as_of.epoch || own.earlier_epochs().contains(&epoch);
+        let is_in_own_past =
+            |id: ViewId| own.state_as_of().is_some_and(|own| own.epoch == id.epoch && own >= id);
         let is_sure = answer.note != SavedNote::Illegible
-            && answer.notes().all(|note| is_earlier(note.as_of.epoch));
+            && answer
+                .notes()
+                .all(|note| is_earlier(note.as_of.epoch) || is_in_own_past(note.as_of));
         let clears = !knows_of_the_end(answer, *as_of) && (is_sure || configuration.durable);
         self.leads.extend(answer.wanted.iter().map(|it| it.roster.clone()));
         let is_unknown = |it: &&Name| !cx.is_in_fleet(it) && !configuration.lists(it);
@@ -153,34 +189,31 @@ impl Clearance {
             true => self.point_elsewhere.insert(answer.server.clone()),
             false => self.point_elsewhere.remove(&answer.server),
         };
-        if answer.reach.as_ref().is_some_and(|it| it.view.id.epoch == as_of.epoch) {
-            self.fellows.insert(answer.server.clone());
-        }
         let those = if clears { &mut self.cleared_by } else { &mut self.objectors };
         those.insert(answer.server.clone());
     }
 
     fn has_no_objection(&self, server: &Name) -> bool {
         // Without a record of orders, a file is the only sign of one.
-        let has_record = self.remembers(server) && !self.old_builds.contains(server);
+        let has_record = self.remembers(server);
         self.cleared_by.contains(server)
             && self.fears_rival.get(server) == Some(&false)
             && (has_record || !self.point_elsewhere.contains(server))
     }
 
     fn consents(&self, server: &Name) -> bool {
-        self.has_no_objection(server) && !self.fenced_by.contains_key(server)
+        self.has_no_objection(server) && !self.is_fenced_by(server)
     }
 
     /// Whether it would remember any order that it has answered since the view.
     fn remembers(&self, server: &Name) -> bool {
-        let is_before_the_view = |since: &Vec<u64>| since.iter().any(|it| self.marks.contains(it));
-        self.gaps.get(server).is_none_or(is_before_the_view) || self.fellows.contains(server)
+        self.gaps.get(server).is_none_or(|passes| self.has_pass(passes.iter()))
     }
 
     /// Returns whether this server may vote in `view`.
     pub fn poll(&mut self, cx: &mut Context, own: &Standing, view: &View, survey: &Survey) -> bool {
-        (self.subject, self.marks) = (Some(Note::of(view)), view.marks().collect());
+        (self.subject, self.lineage) = (Some(Note::of(view)), own.lineage().collect());
+        self.weigh_records(cx);
         let is_barred = own.note.legible().is_none() && !view.configuration.durable
             || survey.answers().chain([own]).any(|it| knows_of_the_end(it, view.id));
         let is_vouched_for = survey.answers().any(|it| vouches_for(it, view));
@@ -219,12 +252,11 @@ impl Clearance {
         if subject != self.subject {
             *self = Clearance { subject, asked: self.asked.clone(), ..Clearance::default() };
         }
-        // The rules have judged every epoch that an answer tells of.
-        let inherited = answers.iter().flat_map(|it| &it.place.view).flat_map(|it| it.marks());
-        let noted = answers.iter().flat_map(Standing::notes).map(|it| it.as_of.epoch.nonce);
-        self.marks = inherited.chain(noted).collect();
-        self.fenced_by.retain(|_, marks| marks.iter().any(|it| !self.marks.contains(it)));
+        // The rules have judged the epoch of every state. A note alone may be later than its number says.
+        let noted = self.subject.as_ref().map(|it| it.as_of.epoch.nonce);
+        self.lineage = answers.iter().flat_map(Standing::lineage).chain(noted).collect();
         self.cleared_by.extend(answers.iter().map(|it| it.server.clone()));
+        self.weigh_records(cx);
         let is_due = self.is_due(cx);
         let unheard = self.unheard(cx, !needs_all, is_due);
         self.ask_all(cx, unheard, is_due);
@@ -245,7 +277,7 @@ impl Clearance {
             let length = self.quorum.as_ref().map_or(Quorum::SHORTEST_PREFIX, |it| it.1 + 1);
             self.quorum = quorum_will_do.then(|| (Quorum::new(cx.group(), cx.fleet()), length));
         }
-        let consents = |it: &Name| it == cx.server() || self.consents(it);
+        let consents = |it: &Name| self.consents(it);
         let Some((quorum, length)) = &self.quorum else {
             return cx.fleet().filter(|it| !consents(it)).cloned().collect();
         };
@@ -262,6 +294,9 @@ impl Clearance {
         let has_enough = quorum.is_met_by(counts) || cx.fleet().all(consents);
         let forgetful = self.gaps.keys().filter(|it| !self.remembers(it)).count();
         let wanted = quorum.prefix(if has_enough { 0 } else { length + forgetful });
+        // The servers that an order chose know best what became of it.
+        let fences = self.orders.keys().filter(|_| !has_enough).flat_map(|it| self.fences_at(it));
+        let wanted = wanted.chain(fences.flat_map(|it| &it.chosen).filter(|it| cx.is_in_fleet(it)));
         let unheard = BTreeSet::from_iter(needed.chain(wanted).filter(|it| !counts(it)));
         unheard.into_iter().cloned().collect()
     }
@@ -270,7 +305,10 @@ impl Clearance {
         if self.quorum.is_none() {
             servers.truncate(MOST_ASKED);
         }
-        for server in servers.iter().filter(|it| is_due || !self.asked.contains(it)) {
+        let me = cx.server().clone();
+        for server in
+            servers.iter().filter(|it| **it != me).filter(|it| is_due || !self.asked.contains(it))
+        {
             self.ask(cx, server);
             cx.watch(server);
         }

@@ -1,0 +1,120 @@
+use super::*;
+use crate::view::tests::configuration;
+
+fn name(text: impl ToString) -> Name {
+    text.to_string().parse().unwrap()
+}
+
+#[test]
+fn a_small_fleet_can_do_without_a_fifth_of_its_servers_and_no_more() {
+    for size in 1..=15 {
+        let fleet = Vec::from_iter((0..size).map(name));
+        let quorum = Quorum::new(&name("g"), &fleet);
+        assert!(quorum.is_met_by(|it| !fleet[..size / 5].contains(it)));
+        assert!(!quorum.is_met_by(|it| !fleet[..=size / 5].contains(it)));
+    }
+}
+
+#[test]
+fn no_twentieth_of_a_large_fleet_holds_a_group_up_and_no_rack_is_a_quorum() {
+    let fleet = Vec::from_iter((0..600).map(name));
+    for group in 0..150 {
+        let quorum = Quorum::new(&name(group), &fleet);
+        let worst = Vec::from_iter(quorum.prefix(30));
+        assert!(quorum.is_met_by(|it| !worst.contains(&it)));
+        assert!(fleet.chunks(60).all(|rack| !quorum.is_met_by(|it| rack.contains(it))));
+    }
+}
+
+fn fence(group: &str, mark: u64, silent: &str) -> Fence {
+    let (configuration, silent) = (configuration("de"), silent.chars().map(name).collect());
+    Fence { group: name(group), configuration, mark, silent, founder: Some(name("d")) }
+}
+
+fn told(
+    fences: &Fences,
+    (group, its): (&str, &Configuration),
+    are_rivals: &AreRivals,
+) -> Vec<RecordedOrder> {
+    let asker = (&its.roster[0], Format::NEWEST);
+    fences
+        .complete(Rivals::default(), asker, (wire::digest([group]), its), are_rivals)
+        .orders
+        .unwrap()
+}
+
+fn all_are_rivals() -> AreRivals {
+    Arc::new(|_, _| true)
+}
+
+#[test]
+fn a_later_order_keeps_out_those_that_an_earlier_one_for_a_rival_did() {
+    let (mut fences, are_rivals) = (Fences::default(), all_are_rivals());
+    fences.add(fence("g", 1, ""), &are_rivals);
+    assert_eq!(fences, Fences::default());
+    fences.add(fence("g", 2, "a"), &are_rivals);
+    fences.add(fence("h", 3, ""), &are_rivals);
+    let marks = |roster| {
+        let orders = told(&fences, ("g", &configuration(roster)), &are_rivals);
+        Vec::from_iter(orders.into_iter().map(|it| (it.mark, it.passes)))
+    };
+    assert_eq!([marks("a"), marks("b")], [vec![(2, vec![3]), (3, vec![])], vec![]]);
+}
+
+#[test]
+fn a_fence_still_guards_its_keys_once_the_groups_name_has_gone_to_others() {
+    let are_rivals: AreRivals = Arc::new(|one, other| one.app == other.app);
+    let with = |keys: &'static str| Configuration {
+        app: keys.into(),
+        ..Configuration::clone(&configuration("ab"))
+    };
+    let mut fences = Fences::default();
+    for (mark, keys) in [(1, "seat"), (2, "hold")] {
+        fences
+            .add(Fence { configuration: with(keys).into(), ..fence("g", mark, "a") }, &are_rivals);
+    }
+    assert_eq!(told(&fences, ("h", &with("seat")), &are_rivals).len(), 1);
+}
+
+#[test]
+fn a_gap_is_closed_only_by_four_fifths_that_have_none_or_by_the_whole_fleet() {
+    let (whole, mut new) = <(Fences, Fences)>::default();
+    new.open_gap();
+    let suffice = |without, with| {
+        let records = [vec![&whole; without], vec![&new; with]].concat();
+        !Fences::pool(records.into_iter(), 10, &[]).has_gap()
+    };
+    assert_eq!([suffice(8, 1), suffice(7, 2), suffice(0, 10)], [true, false, true]);
+}
+
+#[test]
+fn no_number_of_failed_orders_displaces_one_that_was_carried_out() {
+    let (mut fences, are_rivals) = (Fences::default(), all_are_rivals());
+    for mark in 1..100 {
+        fences.add(fence("g", mark, "a"), &are_rivals);
+        fences.undertake(&name("g"), mark);
+        assert!(mark != 2 || fences.begin(&name("g"), mark));
+        fences.give_up_all();
+        let orders = told(&fences, ("g", &configuration("a")), &are_rivals);
+        assert_eq!(orders.iter().any(|it| !it.has_failed), mark >= 2);
+        assert!(orders.len() <= MOST_ORDERS);
+    }
+}
+
+#[test]
+fn an_order_is_begun_or_given_up_but_never_both_and_a_copy_tells_of_no_failure() {
+    let (mut undertaken, are_rivals, group) = (Fences::default(), all_are_rivals(), name("g"));
+    undertaken.add(fence("g", 1, "a"), &are_rivals);
+    undertaken.undertake(&group, 1);
+    let [mut begun, mut failed, mut copy] = [(); 3].map(|()| undertaken.clone());
+    assert!(begun.begin(&group, 1));
+    begun.add(fence("g", 1, "a"), &are_rivals);
+    begun.undertake(&group, 1);
+    copy.open_gap();
+    let has_failed = [&mut begun, &mut failed, &mut copy].map(|it| {
+        it.give_up_all();
+        told(it, ("g", &configuration("a")), &are_rivals)[0].has_failed
+    });
+    assert_eq!(has_failed, [false, true, false]);
+    assert!(!failed.begin(&group, 1));
+}

@@ -1,0 +1,118 @@
+//! Looking at the groups whose restart this server would hold up, by a fence or by its note of a rival.
+//!
+//! An epoch that it sees running is later than either, and gets a pass.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use viewsync_proto::{Configuration, Name, Sighting, Standing};
+
+use super::FenceFile;
+use crate::config::Fleet;
+use crate::server::standings::Standings;
+use crate::state::Hold;
+
+const SHORTEST_REST: Duration = Duration::from_millis(250);
+const LONGEST_REST: Duration = Duration::from_secs(2);
+/// Every server asks the same few, so those of a large fleet ask less often.
+const REST_PER_SERVER: Duration = Duration::from_millis(50);
+
+struct Watch<'a> {
+    file: &'a FenceFile,
+    hold: &'a Hold,
+    standings: Standings,
+    /// The groups that it has seen running since the last news.
+    seen: BTreeSet<Name>,
+}
+
+/// A group that is worth a look.
+struct Subject {
+    group: Name,
+    its: Configuration,
+    /// The servers of its roster that were passed over, and have yet to be seen back.
+    awaited: Vec<Name>,
+    /// The rivals that this server has a note of.
+    rivals: Vec<Name>,
+}
+
+pub(super) async fn watch(
+    file: &FenceFile,
+    hold: &Hold,
+    me: &Name,
+    mut fleet: watch::Receiver<Arc<Fleet>>,
+) -> Option<()> {
+    let standings = Standings::new(hold.clone(), me.clone());
+    let mut watch = Watch { file, hold, standings, seen: BTreeSet::new() };
+    let (mut rest, mut look_at) = (SHORTEST_REST, None);
+    loop {
+        let present = fleet.borrow_and_update().clone();
+        let subjects = watch.subjects(&present)?;
+        let pause = rest + REST_PER_SERVER * present.servers().len() as u32;
+        // News must not put off a look, since it can come at every roll call.
+        let due = look_at.unwrap_or(Instant::now() + pause);
+        look_at = (!subjects.is_empty()).then_some(due);
+        tokio::select! {
+            () = sleep_until(due), if look_at.is_some() => {
+                for subject in subjects {
+                    watch.look_at(subject).await?;
+                }
+                (rest, look_at) = (LONGEST_REST.min(2 * rest), None);
+            }
+            () = file.news.notified() => (watch.seen, rest) = (BTreeSet::new(), SHORTEST_REST),
+            news = fleet.changed() => news.ok()?,
+        }
+    }
+}
+
+impl Watch<'_> {
+    fn subjects(&self, fleet: &Fleet) -> Option<Vec<Subject>> {
+        let (record, are_rivals) = (self.file.record()?, &self.file.are_rivals);
+        let notes = self.hold.lock()?.notes.clone();
+        let subject = |group: &Name| {
+            let its = fleet.configuration(group)?;
+            let passed_over = record.passed_over_on(group, &its, are_rivals);
+            let rivals = notes.iter().filter(|(other, note)| {
+                *other != group
+                    && note.legible().is_some_and(|it| are_rivals(&its, &it.configuration))
+            });
+            let rivals = Vec::from_iter(rivals.map(|it| it.0.clone()));
+            let is_doubted = !passed_over.is_empty() || !rivals.is_empty();
+            let awaited = Vec::from_iter(passed_over.into_iter().filter(|it| it.1).map(|it| it.0));
+            (is_doubted && !self.seen.contains(group) || !awaited.is_empty()).then(|| Subject {
+                group: group.clone(),
+                its,
+                awaited,
+                rivals,
+            })
+        };
+        Some(fleet.groups().iter().filter_map(|it| subject(&it.name)).collect())
+    }
+
+    async fn look_at(&mut self, Subject { group, its, awaited, rivals }: Subject) -> Option<()> {
+        // While the awaited stay dead, the members are left alone.
+        if self.seen.contains(&group) && self.standings.of_each(&awaited, &group).await.is_empty() {
+            return Some(());
+        }
+        let before = self.file.record()?;
+        let own = |it: &Name| Some(self.hold.lock()?.node.standing(self.hold.now(), it));
+        let in_rivals: Vec<Standing> = rivals.iter().map(own).collect::<Option<_>>()?;
+        let answers = self.standings.of_group(&its.roster, &group).await;
+        let mut contents = self.file.kept.list();
+        let record = &mut contents.orders;
+        if let Some(it) = Sighting::of(&group, &answers).filter(|_| *record == before) {
+            record.see(&it, &self.file.are_rivals);
+            rivals
+                .iter()
+                .zip(&in_rivals)
+                .for_each(|(rival, own)| record.see_successor(&it, rival, own));
+            self.seen.insert(group.clone());
+        }
+        answers.iter().for_each(|it| record.welcome(&group, it));
+        let is_news = *record != before;
+        drop(contents);
+        if is_news { self.file.publish(self.hold) } else { Some(()) }
+    }
+}
