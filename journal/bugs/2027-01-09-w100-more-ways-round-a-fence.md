@@ -23,4 +23,5 @@ After these cures 12,000 fresh durable seeds passed, from 97000000, and not the 
 - **P38's cure was undone.** A model tester showed that it ignored a once-absent server's note for ever, even of a rival that began later, and two primaries sold 100 seats twice. `tests/bugs/recovery/an-old-absence-hides-a-later-rival` guards that. A cure must show that the note is older than the order.
 - **P107** came with W102's cure, and is open. Participants that ran 0.2.0 have no record, so `fences_of_fellows` takes them to have forgotten it.
 - The verdict on seed 95302032 was wrong: see [W103](2027-01-09-w103-absent-servers-of-a-later-epoch.md).
-- **The rest of W100 is cured** by [one rule for consent](../2027-01-09-one-rule-for-consent.md), as are P38 and P107. A server of 0.2.0 counts towards no quorum, which `the-gone-resume-beside-outsiders-on-0.2.0` shows. The gone hear just what a group hears after a power cut early in an upgrade, so that group must now wait for the whole fleet too.
+- **Most of the rest of W100 is cured** by [one rule for consent](../2027-01-09-one-rule-for-consent.md), as are P38 and P107. A server of 0.2.0 counts towards no quorum, which `the-gone-resume-beside-outsiders-on-0.2.0` shows. The gone hear just what a group hears after a power cut early in an upgrade, so that group must now wait for the whole fleet too.
+- **One case of W100 stays**, `the-gone-resume-once-every-keeper-runs-0.2.0`: every server in the gone's file answers, and none runs this release or has a sign of the order in its file. They then hear the same bytes as after a power cut that every server came back from. To refuse that too would halt every upgraded group after such a cut.

@@ -267,6 +267,10 @@ impl Fences {
 
     /// Takes note of a silent server whose files have a pass.
     pub fn welcome(&mut self, group: &Name, its: &Standing) {
+        // It may only have heard of that view.
+        if its.state_as_of().map(|it| it.epoch) != its.place.view.as_ref().map(|it| it.id.epoch) {
+            return;
+        }
         for Entry { fence, passes, returned, .. } in &mut self.entries {
             if fence.silent.contains(&its.server)
                 && its.lineage().any(|it| it == fence.mark || passes.contains(&it))
@@ -339,6 +343,12 @@ impl Fences {
             }
         }
         servers
+    }
+
+    /// The name of this group, if one of its orders awaits that server.
+    pub(crate) fn awaiting(&self, group: GroupKey, server: &Name) -> Option<&Name> {
+        let awaiting = self.entries.iter().filter(|it| it.awaits(group, server));
+        awaiting.map(|it| &it.fence.group).find(|it| wire::digest([&***it]) == group)
     }
 
     /// The latest fences, each with only those of its silent servers that have not been seen back in its group.
