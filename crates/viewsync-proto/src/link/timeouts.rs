@@ -64,6 +64,10 @@ impl Links {
         peer.frame_moved_at.filter(|_| peer.owed_since.is_some_and(|at| at <= pinged_by))
     }
 
+    pub fn has_slow_frame_moved_since(&self, server: &Name, since: Uptime) -> bool {
+        self.peers.get(server).is_some_and(|peer| peer.frame_moved_at > Some(since))
+    }
+
     pub fn is_starting(&self, now: Uptime, server: &Name) -> bool {
         self.peers.get(server).is_some_and(|peer| now - peer.met_at < SETTLES_IN)
     }
@@ -113,9 +117,10 @@ impl Links {
         } else if peer.fastest? > LONGEST_ROUND_TRIP {
             Some(Slow::Distant)
         } else {
+            let is_held_up = peer.owed_for(now).max(peer.round_trip) > 2 * peer.fastest?;
             (peer.round_trip.min(peer.earlier_round_trip) > LONGEST_ROUND_TRIP
-                || peer.is_frame_moving(now))
-            .then_some(Slow::Congested)
+                || peer.is_frame_moving(now) && is_held_up)
+                .then_some(Slow::Congested)
         }
     }
 }
