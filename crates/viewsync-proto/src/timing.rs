@@ -217,6 +217,12 @@ impl Timing {
         self.long_wait().max(timeout).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
     }
 
+    /// How long an answer may wait behind frames that keep moving (40 s). That is the largest frame and a
+    /// full socket, at 20 KB a second.
+    pub fn slowest_frame(self) -> Duration {
+        400 * self.tick
+    }
+
     /// How much older than a seek a relay's ping may be, for its pong to bring an offer (25 ms).
     pub fn negligible_head_start(self) -> Duration {
         self.tick / 4

@@ -64,8 +64,8 @@ impl Links {
         peer.frame_moved_at.filter(|_| peer.owed_since.is_some_and(|at| at <= pinged_by))
     }
 
-    pub fn has_slow_frame_moved_since(&self, server: &Name, since: Uptime) -> bool {
-        self.peers.get(server).is_some_and(|peer| peer.frame_moved_at > Some(since))
+    pub fn is_frame_moving(&self, now: Uptime, server: &Name) -> bool {
+        self.peers.get(server).is_some_and(|peer| peer.is_frame_moving(now))
     }
 
     pub fn is_starting(&self, now: Uptime, server: &Name) -> bool {

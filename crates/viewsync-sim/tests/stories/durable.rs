@@ -325,15 +325,18 @@ fn a_group_that_stops_being_durable_says_nothing_until_its_logs_have_gone() {
 /// Its log goes as it installs that view, before it has been cleared to vote.
 #[test]
 fn a_member_of_two_resumes_into_a_view_that_is_no_longer_durable() {
-    let (mut stage, both @ [a, b], sale) = after_a_sale();
-    set_durable(&mut stage, false);
-    let other = a + b - stage.until_anyone("decided");
-    stage.crash(other);
-    stage.isolate(other);
-    stage.start(other, Disk::Kept);
-    stage.wait(SECOND);
-    stage.heal();
-    assert_returns_whole(&mut stage, &both, sale);
+    for later in 0..10 {
+        let (mut stage, both @ [a, b], sale) = after_a_sale();
+        set_durable(&mut stage, false);
+        let other = a + b - stage.until_anyone("decided");
+        stage.crash(other);
+        stage.start(other, Disk::Kept);
+        stage.wait(later * MS / 2);
+        stage.mute(a + b - other, &[other]);
+        stage.wait(500 * MS);
+        stage.heal();
+        assert_returns_whole(&mut stage, &both, sale);
+    }
 }
 
 fn with_two_outsiders() -> (Stage, [usize; 2], MessageId) {

@@ -1,10 +1,10 @@
-//! Serving a fetch that takes more than one frame.
+//! Serving a large fetch.
 //!
 //! A fetcher asks again after each frame, for all that it still lacks. Answered afresh each time, it
-//! would get one frame for each round trip. So a holder remembers how far it has got, and takes each
-//! request as leave to send more. One that is no longer asked soon stops.
+//! would get one frame for each round trip, and on a thin path many copies of it. So a holder remembers how
+//! far it has got, and takes each request as leave to send more. One that is no longer asked soon stops.
 
-use super::repair::send_frame;
+use super::repair::{OFFER_BYTES, send_frame};
 use crate::configuration::MAX_MEMBERS;
 use crate::group::context::Context;
 use crate::group::stream::Streams;
@@ -35,7 +35,7 @@ impl LongFetches {
         self.0.is_empty()
     }
 
-    /// Returns false if one frame is the whole answer. So it is for a search, which asks for one chunk of each.
+    /// Returns false if the whole answer is so small that a second copy would do no harm.
     pub fn take(
         &mut self,
         now: Time,
@@ -45,9 +45,6 @@ impl LongFetches {
         wants: &[Want],
     ) -> bool {
         let mut unsent = wants[..wants.len().min(MAX_MEMBERS)].to_vec();
-        if unsent.iter().all(|want| want.first >= want.last) {
-            return false;
-        }
         let earlier = self.0.extract_if(.., |it| it.fetcher == *from).find(|it| it.view == view);
         let (frames, sent_at) = match earlier {
             Some(earlier) => {
@@ -57,7 +54,7 @@ impl LongFetches {
                 }
                 ((2 * earlier.frames_granted).min(MOST_FRAMES_FOR_A_REQUEST), earlier.sent_at)
             }
-            None if exceeds_a_frame(streams, &unsent) => (1, now),
+            None if is_large(streams, &unsent) => (1, now),
             None => return false,
         };
         let (fetcher, frames_granted, frames_left) = (from.clone(), frames, frames);
@@ -86,18 +83,20 @@ impl LongFetches {
                 }
             }
             // If the fetcher has dropped a frame, its next request after this begins from there.
-            cx.now - fetch.sent_at < cx.timing().long_wait()
+            let timing = cx.timing();
+            cx.now - fetch.sent_at
+                < cx.patience(&fetch.fetcher, timing.long_wait(), timing.unreached_after())
         });
     }
 }
 
-fn exceeds_a_frame(streams: &Streams, wants: &[Want]) -> bool {
+fn is_large(streams: &Streams, wants: &[Want]) -> bool {
     let held = |&Want { sender, first, last }| {
         (first..=last).map_while(move |number| streams.get(sender, number))
     };
     let mut bytes = 0;
     wants.iter().flat_map(held).any(|chunk| {
         bytes += chunk.bytes().len();
-        bytes > FRAME_TARGET_BYTES
+        bytes > OFFER_BYTES
     })
 }

@@ -86,7 +86,7 @@ impl Repair {
         }
         // The sources do not answer. Ask everyone for one chunk of each stream, and go on with
         // whoever has it.
-        if cx.every(cx.tick(), &mut self.search_at) {
+        if cx.every(cx.tick(), &mut self.search_at) && !self.may_be_arriving(cx) {
             debug!("searching for another holder of a cut");
             self.has_searched = true;
             let wants: Vec<_> = missing.map(|want| Want { last: want.first, ..want }).collect();
@@ -96,6 +96,12 @@ impl Repair {
             }
         }
         false
+    }
+
+    /// Each copy that a search brought would then hold up the rest of the cut, and the votes.
+    fn may_be_arriving(&self, cx: &Context) -> bool {
+        self.asked.iter().all(|server| cx.is_frame_moving(server))
+            && self.progressed_at.is_some_and(|at| cx.now - at < cx.timing().unreached_after())
     }
 
     /// A long cut is fetched from all its senders at once, since one connection may be too slow for it.

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use crate::group::flush::{Repair, offer, serve_fetch, take_fetched, take_offer};
+use crate::group::flush::{LongFetches, Repair, offer, serve_fetch, take_fetched, take_offer};
 use crate::group::rig::{self, A, Arrival, B, C, D, E, Rig, chunk, name};
 use crate::group::stream::{Shares, Streams};
 use crate::ranks::Rank;
@@ -112,6 +112,22 @@ fn nothing_is_sent_by_one_that_lacks_the_chunks_or_to_one_that_is_not_reading() 
         (0..10).for_each(|_| serve_fetch(&mut rig.cx(), &view, &streams, &name(B), &wants));
         assert_eq!(rig.take_sent().len(), frames);
     }
+}
+
+#[test]
+fn a_large_chunk_is_not_sent_again_for_each_search() {
+    let (mut rig, mut fetches) = (Rig::new(2, A), LongFetches::default());
+    let (view, mut streams) = (rig.view.clone(), rig.streams(&[]));
+    streams.push(A, chunk(100 << 10));
+    let search = [Want { sender: A, first: 2, last: 2 }];
+    let copies = [100, 100, 400, 0].map(|wait| {
+        assert!(fetches.take(rig.now, view.id, &streams, &name(B), &search));
+        fetches.poll(&mut rig.cx(), |_| Some((&view, &streams)));
+        rig.wait(wait);
+        fetches.poll(&mut rig.cx(), |_| Some((&view, &streams)));
+        rig.take_sent().len()
+    });
+    assert_eq!(copies, [1, 0, 0, 1], "only once it may have been dropped");
 }
 
 #[test]
