@@ -393,6 +393,10 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P241: when a whole group was stopped, a leaver waited 3 s for nobody](2027-01-09-p241-a-leaver-waited-for-nobody.md)
 - [P242: a distant member was dropped when its relay failed](2027-01-09-p242-distant-and-slow-members.md)
 - [H243: a capture of over 3.5 s evicts the donor (open)](2027-01-09-h243-a-long-capture.md)
+- [P244: one large write on a long path made a minority](2027-01-09-p244-a-large-write-on-a-long-path.md)
+- [H245: a server on a thin link never rejoined](2027-01-09-h245-no-rejoin-on-a-thin-link.md)
+- [P246: on a thin link a flush fetched its cut four times (partly open)](2027-01-09-p246-a-cut-fetched-again-and-again.md)
+- [H247: a crash just as `durable` was turned off left a view of two waiting for `force`](2027-01-09-h247-a-crash-as-durable-is-turned-off.md)
 - [P27: a quick return failed after any other view change](2027-01-09-p27-quick-return-after-a-view.md)
 - [P28: the crash of a server at a new address was not noticed at once](2027-01-09-p28-a-crash-at-a-new-address.md)
 - [P34: under total order, commits stopped at 428 KiB and not 512](2027-01-09-p34-commits-under-total-order.md)

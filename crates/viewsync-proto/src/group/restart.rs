@@ -110,7 +110,9 @@ impl Group {
 
     pub(super) fn step_restart(&mut self, cx: &mut Context) -> bool {
         if cx.saved_head().is_none() {
-            return false;
+            // A view that is not durable takes the log away, even from a member that is still asking.
+            let is_asking = self.restart.clearance.is_some() && self.departure.asked_at().is_none();
+            return is_asking && self.step_clearance(cx);
         }
         // For a member that has resumed, only a view that was decided since makes up for a lost write.
         cx.file().let_doubt_end(self.restart.name.is_none());

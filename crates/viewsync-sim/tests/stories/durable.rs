@@ -325,13 +325,17 @@ fn a_group_that_stops_being_durable_says_nothing_until_its_logs_have_gone() {
 /// Its log goes as it installs that view, before it has been cleared to vote.
 #[test]
 fn a_member_of_two_resumes_into_a_view_that_is_no_longer_durable() {
-    for later in 0..10 {
-        let (mut stage, both @ [a, b], sale) = after_a_sale();
+    for later in 0..60 {
+        let mut layout = layout(2);
+        layout.wiring.jitter = 3 * MS;
+        let (mut stage, both @ [a, b]) = Stage::from(layout);
+        stage.chatter(&[a], later * MS);
+        let sale = stage.send_until_stable(a);
         set_durable(&mut stage, false);
         let other = a + b - stage.until_anyone("decided");
         stage.crash(other);
         stage.start(other, Disk::Kept);
-        stage.wait(later * MS / 2);
+        stage.wait(later % 12 * MS);
         stage.mute(a + b - other, &[other]);
         stage.wait(500 * MS);
         stage.heal();
