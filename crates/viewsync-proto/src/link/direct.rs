@@ -25,7 +25,7 @@ use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
 pub enum Reach {
     /// It could, on this connection.
     Open(ConnectionId),
-    /// This connection is being made.
+    /// This connection is being made, or tested.
     Dialling(ConnectionId),
     /// The last dial failed, the server has stopped answering, it has been deleted from the fleet, or it is this one.
     Unreachable,
@@ -84,6 +84,15 @@ impl Links {
             (Some(open), _) => Reach::Open(open),
             (None, Some(dial)) => Reach::Dialling(dial),
             (None, None) => Reach::Unreachable,
+        }
+    }
+
+    /// A request that crossed a guest's hang-up would be in doubt. So one that has long been quiet first answers a ping.
+    pub fn reach_for_request(&mut self, now: Uptime, server: &Name) -> Reach {
+        let may_hang_up = |peer: &Peer| peer.is_guest && now - peer.heard_at >= CALL_LASTS / 2;
+        match self.reach(now, server) {
+            Reach::Open(id) if may_hang_up(&self.peers[server]) => Reach::Dialling(id),
+            reach => reach,
         }
     }
 
@@ -212,6 +221,29 @@ mod tests {
         }
         callee.poll(now + CALL_LASTS);
         assert!(!callee.is_open(back));
+    }
+
+    #[test]
+    fn no_request_crosses_the_closing_of_an_idle_connection() {
+        let path = Duration::from_millis(200);
+        for idle in (0..50).map(|it| CALL_LASTS * it / 50) {
+            let ((mut asker, out), (mut callee, back)) = (with_guest("x", "a"), with_guest("a", "x"));
+            let (name, now) = (callee.me.server.clone(), Uptime::default() + idle);
+            callee.reach(Uptime::default(), &asker.me.server);
+            let is_sent = asker.reach_for_request(now, &name) == Reach::Open(out);
+            callee.end_idle_calls(now + path);
+            assert!(callee.is_open(back) || !is_sent, "lost after {idle:?}");
+            if callee.is_open(back) {
+                callee.handle_bytes(now + path, back, &output(&mut asker, out), |_, _, _, _, _| Ok(()));
+                let now = now + 2 * path;
+                for bytes in output(&mut callee, back).chunks(5000) {
+                    asker.handle_bytes(now, out, bytes, |_, _, _, _, _| Ok(()));
+                }
+                assert_eq!(asker.reach_for_request(now, &name), Reach::Open(out));
+                callee.end_idle_calls(now + path);
+                assert!(callee.is_open(back));
+            }
+        }
     }
 
     /// A member wakes a second after it was dialled afresh. Returns whether the old connection is kept,

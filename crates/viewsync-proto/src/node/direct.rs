@@ -19,6 +19,12 @@ impl Node {
         self.links.reach(self.uptime(now), server)
     }
 
+    /// The same, for a request that has yet to be sent. That also waits while the other side may be hanging up.
+    pub fn reach_for_request(&mut self, now: Time, server: &Name) -> Reach {
+        self.touched = true;
+        self.links.reach_for_request(self.uptime(now), server)
+    }
+
     /// Whether so little waits to go out on this connection that a request may be sent, or taken from it.
     pub fn has_room_for_request(&self, on: ConnectionId) -> bool {
         self.links.has_room_for_request(on)

@@ -107,6 +107,18 @@ fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
     assert!(held < 3 << 20, "a donor exhausted this server's memory");
 }
 
+/// Only the server that a client talks to checks the operator's token.
+#[test]
+#[should_panic(expected = "any server can open a halted group")]
+fn known_issue_an_order_needs_more_than_a_servers_word() {
+    let mut group = Group::new();
+    group.lose_data();
+    assert_eq!(group.halts(), [true; 3]);
+    let epoch = group.view.id.epoch;
+    group.ask(encoded(|out| request::resume(out, epoch)));
+    assert!(group.halts() == [true; 3], "any server can open a halted group");
+}
+
 /// Replaces a few of its bytes with integers that are small, or at the edge of their types.
 fn alter(dice: &mut fastrand::Rng, bytes: &[u8]) -> Vec<u8> {
     let mut bytes = bytes.to_vec();

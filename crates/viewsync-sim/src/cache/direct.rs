@@ -83,7 +83,8 @@ impl Questions {
                 return true;
             }
             question.test_at = now + TEST_EVERY[usize::from(question.on.is_some())];
-            let failure = match (node.reach(now, &question.to), question.on) {
+            let reach = if question.on.is_some() { Node::reach } else { Node::reach_for_request };
+let failure = match (reach(node, now, &question.to), question.on) {
                 (Reach::Open(on), None) => {
                     node.send_direct(
                         now,

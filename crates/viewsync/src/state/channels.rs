@@ -154,7 +154,7 @@ impl State {
             self.channels.own.askers.insert(number, asker);
             return Placed::Sent { on: None, reply };
         }
-        let reach = self.node.reach(now, to);
+        let reach = self.node.reach_for_request(now, to);
         let (Reach::Open(id) | Reach::Dialling(id)) = reach else { return Placed::Unreachable };
         if !self.links.contains_key(&id) {
             // A dial that has just begun has no slot until its action is carried out.
