@@ -8,4 +8,10 @@ A model tester found it, between two servers that share no group.
 
 **Tests.** `a_guest_is_hung_up_on_only_once_it_has_stopped_waiting_for_a_reply`, and the script.
 
-**Left.** A request that crosses the hang-up of a connection which really was idle still gets `NoReply`.
+## A connection that really was idle
+
+A request that crossed its hang-up still got `NoReply`. Now a request waits for a pong if its guest has been quiet for 2.5 s. The ping starts the other side's five seconds again. If the connection ends instead, the request was never sent, and goes on the next.
+
+**Test.** `no_request_crosses_the_closing_of_an_idle_connection` fails without that. It was not staged on real processes.
+
+**Cost.** One round trip, for the first request after such a pause. A server of 0.2.0 hangs up whatever it has heard.

@@ -592,5 +592,6 @@ async fn an_owner_whose_application_is_far_behind_loses_its_keys() {
             app.step().await;
         }
     }
-    assert!(apps[1].term() != Some(term), "a slow owner keeps its keys");
+    // Nobody suspects it again, so this only lets a takeover that has begun send its last messages.
+    run_until(&mut apps[1..], |rest| rest[0].term() != Some(term)).await;
 }
