@@ -32,6 +32,8 @@ It is the second, with one rule for the moment: a connection is closed only whil
 So every request has been answered, no input waits in the server or the socket, and it has no subscription. A pause between two refusals counts as at most one of the five seconds, since a client can be paused in the middle of a pipeline.
 Whatever crosses the close is never started, so a resend runs it once.
 
+Its first form looked only at each refusal. A model tester showed that a pipeline with `WAIT` or `WATCH` is then never at rest: `recovery/a-pipeline-with-wait-or-watch-stays-at-a-cut-off-owner`. It now looks at every change.
+
 **Tests.** The script, and the guard above. `a_stranded_connection_is_not_closed_with_a_request_under_way` and `a_stranded_connection_is_closed_after_six_refusals_however_long_it_pauses` have the two faults of the second cure.
 
 **Cost.** That of the second. A client that asks less than once a second loses six requests before it moves. One that trickles a single pipeline for 5 s into the outage loses its connection, as it would at a crash.

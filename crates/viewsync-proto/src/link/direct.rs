@@ -227,14 +227,17 @@ mod tests {
     fn no_request_crosses_the_closing_of_an_idle_connection() {
         let path = Duration::from_millis(200);
         for idle in (0..50).map(|it| CALL_LASTS * it / 50) {
-            let ((mut asker, out), (mut callee, back)) = (with_guest("x", "a"), with_guest("a", "x"));
+            let ((mut asker, out), (mut callee, back)) =
+                (with_guest("x", "a"), with_guest("a", "x"));
             let (name, now) = (callee.me.server.clone(), Uptime::default() + idle);
             callee.reach(Uptime::default(), &asker.me.server);
             let is_sent = asker.reach_for_request(now, &name) == Reach::Open(out);
             callee.end_idle_calls(now + path);
             assert!(callee.is_open(back) || !is_sent, "lost after {idle:?}");
             if callee.is_open(back) {
-                callee.handle_bytes(now + path, back, &output(&mut asker, out), |_, _, _, _, _| Ok(()));
+                callee.handle_bytes(now + path, back, &output(&mut asker, out), |_, _, _, _, _| {
+                    Ok(())
+                });
                 let now = now + 2 * path;
                 for bytes in output(&mut callee, back).chunks(5000) {
                     asker.handle_bytes(now, out, bytes, |_, _, _, _, _| Ok(()));

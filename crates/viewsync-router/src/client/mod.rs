@@ -277,6 +277,7 @@ impl Clients {
     fn settle(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.judge_reads(feeds);
+        connection.close_if_stranded(net);
         if connection.stage == Stage::Aborted {
             return self.abort(net, id);
         }

@@ -84,7 +84,7 @@ impl Questions {
             }
             question.test_at = now + TEST_EVERY[usize::from(question.on.is_some())];
             let reach = if question.on.is_some() { Node::reach } else { Node::reach_for_request };
-let failure = match (reach(node, now, &question.to), question.on) {
+            let failure = match (reach(node, now, &question.to), question.on) {
                 (Reach::Open(on), None) => {
                     node.send_direct(
                         now,

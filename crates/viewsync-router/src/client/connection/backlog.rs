@@ -178,6 +178,6 @@ impl Connection {
         }
         stats.note_reply(reply);
         self.outbox.fill(request.slot, request.part, stats.keep_reason(reply));
-        self.close_if_stranded(net, id, reply);
+        self.count_refusals(net, id, reply);
     }
 }

@@ -16,21 +16,26 @@ const MOST_SENTINELS: usize = 4;
 #[derive(Clone, Copy)]
 pub struct Refusals {
     last_at: Time,
+    last_group: GroupId,
     /// A pause between two counts only so far, since it may be in the middle of a pipeline.
     lasted: Duration,
 }
 
 impl Connection {
-    /// Sentinel clients look for the owner again only when their connection ends. A library may then resend a whole
-    /// pipeline, so it is ended only while nothing is under way, and long after anything that can have had an effect.
-    pub(super) fn close_if_stranded(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
+    pub(super) fn count_refusals(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
         let now = net.clock.running;
         let so_far = |it: Refusals| it.lasted + (now - it.last_at).min(STRANDED_AFTER / 5);
         let lasted = self.refusals.map(so_far).unwrap_or_default();
-        self.refusals =
-            reply.starts_with(b"-CLUSTERDOWN").then_some(Refusals { last_at: now, lasted });
-        if self.refusals.is_some_and(|it| it.lasted >= STRANDED_AFTER)
-            && net.groups[id].referrals.are_received
+        let refusals = Refusals { last_at: now, last_group: id, lasted };
+        self.refusals = reply.starts_with(b"-CLUSTERDOWN").then_some(refusals);
+    }
+
+    /// Sentinel clients look for the owner again only when their connection ends. A library may then resend a whole
+    /// pipeline, so it is ended only while nothing is under way, and long after anything that can have had an effect.
+    pub fn close_if_stranded(&mut self, net: &Net) {
+        if let Some(Refusals { last_group, lasted, .. }) = self.refusals
+            && lasted >= STRANDED_AFTER
+            && net.groups[last_group].referrals.are_received
             && self.is_at_rest()
         {
             self.stage = Stage::Finishing;
