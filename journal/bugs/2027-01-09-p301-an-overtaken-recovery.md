@@ -8,6 +8,6 @@
 
 This is an argument, and the seeds agree with it. `spec/restarts` does not model this step.
 
-**Test.** `a_recovery_that_was_overtaken_does_not_hinder_a_later_one`, which was an expected failure.
+**Test.** `a_recovery_that_was_overtaken_does_not_hinder_a_later_one`, which was an expected failure. The cure hid planted mistake 256, so that one's story now checks the epoch's number too.
 
 **Cost.** One more record in the log, in that case only.

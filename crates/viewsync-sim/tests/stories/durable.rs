@@ -496,12 +496,14 @@ fn an_epoch_outranks_a_founding_that_was_confirmed_and_cut_short() {
         stage.start(a, Disk::Empty);
         stage.start_all(&everyone);
     };
+    let first = stage.view().id.epoch;
     reboot(&mut stage, 600 * SECOND as i64);
     let founder = stage.until_anyone("began the second round of forming anew");
     everyone.into_iter().for_each(|server| stage.mute(server, &[founder]));
     stage.wait(A_MOMENT);
     reboot(&mut stage, 0);
     assert_returns_whole(&mut stage, &everyone, sale);
+    assert!(stage.view().id.epoch.round > first.round + 600_000);
 
     stage.edit(&[a, b]);
     stage.until_view_of(&[a, b]);
