@@ -24,3 +24,12 @@ A server now reports its doubts with their passes, and the asker judges. So what
 **The model** is `spec/restarts/src/records`, and was written beside the code. Its first two counterexamples were errors in its own demand for progress. It missed that the asker counted itself in spite of a gap, because it rolled a log back only together with the record. Reading seed 120001846 of `--durable` led to that, and the model now has the fault.
 
 **What is left.** An epoch that nobody saw cannot pass. So a server that gets its gap, or comes back with a rival's note, only while the group is down still holds it up. It hears the same as it would beside the gone, as `an-old-absence-hides-a-later-rival` shows for a note. A pass lasts for sixteen later epochs, and is renewed at each start of its keeper.
+
+**The simulator's `epoch-justified`** skipped any member that awaited consent when an ordered epoch began. It now skips only one that an order has passed over since that member's epoch. That order need not be the newest epoch's: in `--durable` seed 131003520 the check counted two gone servers that were still fenced.
+
+**Runs.** 12,000 fresh durable seeds and 5,000 others passed, from 121000000. Of 8,000 earlier ones, two durable seeds failed, and both did before this change too.
+
+| seed | what happened |
+| --- | --- |
+| 120001850 | A recovery took just over 5 s, after two attempts to found timed out. It still fails |
+| 120001846 | An old epoch resumed after a `force` that only two servers of five had recorded, and one of them was then rolled back twice. By reading, the second rollback took its gap too, which the promises exclude. That was not confirmed, and later changes dealt the seed anew |

@@ -2,7 +2,7 @@
 
 [The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and four cures were undone for that, so assume that an untested cure has some too.
 
-**The records of orders have grown rule by rule**: gaps, lifted fences, fellows, and what 0.2.0 leaves out. W100, W104, W105, P37, P38 and P105 to P107 all come from there. Model them in `spec/restarts`, which has none of these rules, and look for a simpler one before adding another.
+**The records of orders** now follow [one rule](2027-01-09-one-rule-for-consent.md). Its cost has not been measured in a large fleet, with `bench/fleet-start`.
 
 **No independent tester has tried:**
 
@@ -12,7 +12,6 @@
 
 **Tests that are weaker than they should be.** [The first review](2027-01-09-review-of-changed-tests.md) and [the second](2027-01-09-review-of-changed-tests-2.md) list them. Of the second, these stand:
 
-- `epoch-justified` skips any member that awaits consent, and not only those that an order passed over.
 - The simulator's old disks come half as often as before, and none takes the last record of an order.
 - H36's script is listed under H134, so it cannot fail. H134 may be cured by bb908611, but that was not tried with `PAUSE=1`.
 - The short outside check leaves out the bouts that meet P109.
