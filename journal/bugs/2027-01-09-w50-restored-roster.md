@@ -41,6 +41,6 @@ A model tester showed it again with a backup that 0.2.0 had written, and with a 
 **Test.** `a-sleeper-founds-beside-a-roster-restored-from-before-the-upgrade`, also with `CASE=sleeper` and `CASE=both`.
 
 **Cost.** If most of a group crashes on 0.2.0 and comes back on this release with no logs, the survivor waits for `force`.
-Two model testers reported that wait. It stays, since those disks have the same bytes as the restored ones. To trust them until `format = 7` would sell the script's seats twice again.
+Two model testers reported that wait, which is P201. It stays, since those disks have the same bytes as the restored ones. To trust them until `format = 7` would sell the script's seats twice again.
 
 **A regression.** A model tester found that `auto_init` never recovered beside a survivor of 0.2.0. That saw good notes in the standings, and so never asked the fleet. A survivor is now shown an illegible note there too, once nothing else is missing. A member that waits to resume is not, since it would take that for an objection. The test is `auto-init-never-recovers-beside-a-survivor-of-0.2.0`.
