@@ -73,9 +73,18 @@ impl Upkeep {
 
     /// What all of the log's files take, with the room that is reserved.
     pub fn disk_bytes(&self) -> u64 {
-        let Shared { files, layout, .. } = &*self.shared;
-        let size = |kind| files.dir.open(&files.name(kind)).and_then(|it| it.size()).unwrap_or(0);
-        size(CHECKPOINT) + size(DRAFT) + self.segments.len() as u64 * layout.segment_bytes
+        let segments = self.segments.len() as u64 * self.shared.layout.segment_bytes;
+        self.size_of(CHECKPOINT) + self.reserved_bytes() + segments
+    }
+
+    /// The room that has been taken for the next checkpoint.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.size_of(DRAFT)
+    }
+
+    fn size_of(&self, kind: &str) -> u64 {
+        let files = &self.shared.files;
+        files.dir.open(&files.name(kind)).and_then(|it| it.size()).unwrap_or(0)
     }
 
     /// Whether a step has failed after which the log must be opened afresh.

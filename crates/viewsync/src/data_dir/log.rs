@@ -14,7 +14,7 @@ use viewsync_store::{Dir, is_full};
 use super::lock;
 use super::meter::Meter;
 use super::reading::Reading;
-use super::sizes::{SEGMENT_BYTES, Sizes};
+use super::sizes::{SEGMENT_BYTES, Sizes, new_log_bytes};
 use crate::state::Store;
 
 /// Its locks are taken in the order of their fields. Only the first two are held while the disk works.
@@ -34,8 +34,13 @@ struct Accounting {
     sizes: Sizes,
     /// As the application last said.
     snapshot_bytes: u64,
-    /// Whether the state had shrunk by the latest mark.
-    has_shrunk: bool,
+    /// Whether the log's length so far says nothing of what is to come: the state had shrunk by the latest mark, or the
+    /// log is an earlier process's.
+    is_length_outdated: bool,
+    /// Reserved for the next checkpoint, or free.
+    checkpoint_room_bytes: u64,
+    /// The next checkpoint will be of a state that fits, and is far smaller than the log's.
+    will_gain_room: bool,
     /// The latest, with the bytes that had been appended by then.
     mark: Option<(Position, u64)>,
     checkpoint: Option<Checkpoint>,
@@ -82,6 +87,7 @@ impl GroupLog {
             return Ok(None);
         }
         lock(&self.accounting).sizes.appended_bytes = bytes;
+        lock(&self.accounting).is_length_outdated = true;
         let (group, doubt) = (&self.group, self.with_upkeep(|it| Ok(it.doubt()))?);
         let qualify = |summary: LogSummary| match doubt {
             None => summary,
@@ -172,7 +178,8 @@ impl GroupLog {
         let mut accounting = lock(&self.accounting);
         accounting.sizes.appended_bytes += bytes_in(&all[..synced]);
         if mark.is_some() {
-            accounting.has_shrunk |= accounting.sizes.has_shrunk_to(accounting.snapshot_bytes);
+            accounting.is_length_outdated |=
+                accounting.sizes.has_shrunk_to(accounting.snapshot_bytes);
             accounting.sizes.peak_snapshot_bytes = accounting.snapshot_bytes;
         }
         accounting.mark = mark.map(|it| (it, accounting.sizes.appended_bytes)).or(accounting.mark);
@@ -212,7 +219,10 @@ impl GroupLog {
             return false;
         }
         let (used_bytes, free_bytes) = (upkeep.disk_bytes(), self.dir.free_bytes().unwrap_or(0));
-        lock(&self.accounting).is_tight = is_tight;
+        let checkpoint_room_bytes = free_bytes.saturating_add(upkeep.reserved_bytes());
+        let mut accounting = lock(&self.accounting);
+        (accounting.is_tight, accounting.checkpoint_room_bytes) = (is_tight, checkpoint_room_bytes);
+        drop(accounting);
         self.set_shortage(shortage.as_ref());
         let totals = &mut lock(&self.meter).totals;
         (totals.used_bytes, totals.free_bytes) = (used_bytes, free_bytes);
@@ -230,6 +240,24 @@ impl GroupLog {
 
     pub fn has_room(&self) -> bool {
         lock(&self.meter).shortage.is_none()
+    }
+
+    /// As the application says, or else the most that it is likely to be.
+    pub fn state_bytes(&self) -> u64 {
+        let Accounting { sizes, snapshot_bytes, .. } = *lock(&self.accounting);
+        if snapshot_bytes > 0 { snapshot_bytes } else { sizes.logged_bytes() }
+    }
+
+    /// A state that is not much smaller would free little, and its server would only join and leave again.
+    pub fn expect_state(&self, bytes: Option<u64>) {
+        let Accounting { sizes, checkpoint_room_bytes, will_gain_room, .. } =
+            &mut *lock(&self.accounting);
+        let most_bytes = sizes.logged_bytes().min(*checkpoint_room_bytes);
+        *will_gain_room = bytes.is_some_and(|it| new_log_bytes(it) <= most_bytes);
+    }
+
+    pub fn will_gain_room(&self) -> bool {
+        lock(&self.accounting).will_gain_room
     }
 
     pub fn wants_a_checkpoint(&self, snapshot_bytes: u64) -> bool {
@@ -267,16 +295,18 @@ impl GroupLog {
         }
         if is_last || written.is_err() {
             self.tend();
+            lock(&self.accounting).will_gain_room = false;
         }
         written
     }
 
     fn finish_checkpoint(&self, upkeep: &mut Upkeep) -> io::Result<()> {
         upkeep.finish_checkpoint()?;
-        let Accounting { sizes, mark, checkpoint, has_shrunk, .. } = &mut *lock(&self.accounting);
+        let Accounting { sizes, mark, checkpoint, is_length_outdated, .. } =
+            &mut *lock(&self.accounting);
         let Checkpoint { covered_bytes, written_bytes } = checkpoint.take().expect("it was begun");
         (sizes.checkpoint_bytes, sizes.overflow_bytes) = (written_bytes, 0);
-        if std::mem::take(has_shrunk) {
+        if std::mem::take(is_length_outdated) {
             sizes.forget_longest_replay();
         }
         sizes.appended_bytes -= covered_bytes;
@@ -292,6 +322,7 @@ impl GroupLog {
         lock(&self.upkeep).iter_mut().for_each(Upkeep::cancel_checkpoint);
         lock(&self.accounting).checkpoint = None;
         self.tend();
+        lock(&self.accounting).will_gain_room = false;
     }
 
     pub fn read(&self) -> io::Result<Reading> {

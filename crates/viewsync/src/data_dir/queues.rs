@@ -145,7 +145,7 @@ impl Lines {
     fn tell_node(&self, news: impl FnOnce(&mut State)) -> Option<()> {
         let mut state = self.shared.lock()?;
         news(&mut state);
-        state.node.set_log_room(&self.group, self.log.has_room());
+        state.node.set_log_room(&self.group, self.log.has_room() || self.log.will_gain_room());
         if self.log.wants_a_checkpoint(state.snapshot_bytes(&self.group)) {
             state.node.want_checkpoint(&self.group);
         }

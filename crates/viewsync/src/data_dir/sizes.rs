@@ -45,9 +45,13 @@ impl Sizes {
         (self.longest_replay_bytes / 4).clamp(LEAST_AHEAD_BYTES, MOST_AHEAD_BYTES)
     }
 
+    pub fn logged_bytes(self) -> u64 {
+        self.checkpoint_bytes + self.appended_bytes
+    }
+
     /// Without this much, the member takes no sends.
     pub fn least_room(self) -> Room {
-        let checkpoint_bytes = self.checkpoint_bytes + self.appended_bytes + self.ahead_bytes();
+        let checkpoint_bytes = self.logged_bytes() + self.ahead_bytes();
         let checkpoint_bytes = checkpoint_bytes.max(self.overflow_bytes + self.overflow_bytes / 4);
         Room { checkpoint_bytes, log_bytes: self.ahead_bytes() }
     }
@@ -58,8 +62,7 @@ impl Sizes {
     /// A log whose records have only made the state grow is no larger than a checkpoint would be. That is known only
     /// if the application gives its `snapshot_bytes`.
     pub fn is_checkpoint_due(self, snapshot_bytes: u64) -> bool {
-        let state_bytes = snapshot_bytes
-            .clamp(self.checkpoint_bytes, self.checkpoint_bytes + self.appended_bytes);
+        let state_bytes = snapshot_bytes.clamp(self.checkpoint_bytes, self.logged_bytes());
         self.replay_bytes.max(self.appended_bytes) + self.appended_bytes
             >= self.most_waste_bytes(state_bytes) + 2 * (state_bytes - self.checkpoint_bytes)
     }

@@ -171,6 +171,21 @@ impl Stores {
         lock(&self.logs).get(group).is_some_and(|it| lock(&it.meter).totals.checkpoints > 0)
     }
 
+    /// About what a checkpoint of the group would take.
+    pub fn state_bytes(&self, group: &Name) -> Option<u64> {
+        lock(&self.logs).get(group).map(|it| it.state_bytes())
+    }
+
+    pub fn short_of_room(&self) -> Vec<Name> {
+        let logs = lock(&self.logs);
+        logs.iter().filter(|(_, it)| !it.has_room()).map(|(group, _)| group.clone()).collect()
+    }
+
+    /// Says how large a state this server would get if it rejoined.
+    pub fn expect_state(&self, group: &Name, bytes: Option<u64>) {
+        self.log(group).expect_state(bytes);
+    }
+
     pub fn set_without_room(&self, groups: Vec<Name>) {
         let before = std::mem::replace(&mut *lock(&self.without_room), groups.clone());
         for group in groups.iter().filter(|it| !before.contains(it)) {

@@ -13,6 +13,7 @@ mod roll_call;
 mod standings;
 mod start;
 mod warrants;
+mod state_sizes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -14,6 +14,7 @@ use super::first_logs::FirstLogs;
 use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
 use super::roll_call::{self, RollCall};
+use super::state_sizes::StateSizes;
 use super::{Inner, Server};
 use crate::alarm::Alarm;
 use crate::answer::Answer;
@@ -173,6 +174,9 @@ impl ServerBuilder {
         if let Some(dir) = data_dir.clone() {
             let hold = Hold::weak(shared.clone());
             tokio::spawn(FirstLogs { hold, dir: dir.clone(), fleet: fleet.subscribe() }.run());
+            tokio::spawn(
+                StateSizes::new(Hold::weak(shared.clone()), name.clone(), dir.clone()).run(),
+            );
             let writer = MoveWriter {
                 me: name.clone(),
                 hold: Hold::weak(shared.clone()),

@@ -202,3 +202,17 @@ async fn a_restored_log_is_a_state_and_proves_nothing() {
         assert_reports_a_loss(&mut cluster, 10).await;
     }
 }
+
+/// The manual's bound for a small state is 65 MiB.
+#[tokio::test]
+#[should_panic(expected = "the log has no bound")]
+async fn known_issue_a_log_has_a_bound_while_its_checkpoint_is_late() {
+    let (cluster, a) = running(Cluster::of(&["a"])).await;
+    a.withhold_snapshots(true);
+    a.send_stable(10..310, 250_000).await;
+    let segments = paths_in(&cluster.path("a"))
+        .into_iter()
+        .filter(|it| it.to_str().unwrap().contains("/g.log-"));
+    let bytes: u64 = segments.flat_map(fs::metadata).map(|it| it.len()).sum();
+    assert!(bytes <= 65 << 20, "the log has no bound");
+}

@@ -170,9 +170,12 @@ impl Saver {
         has_application: bool,
         is_superseded: bool,
     ) -> Option<Unsaved> {
-        let timeout = match is_superseded && inbox.snapshots_untaken() > 0 {
-            true => cx.timing().leave_timeout(),
-            false => cx.timing().catching_up_believed(),
+        let timeout = match self.kind {
+            Kind::Log => cx.timing().snapshot_part_timeout(),
+            Kind::Saved if is_superseded && inbox.snapshots_untaken() > 0 => {
+                cx.timing().leave_timeout()
+            }
+            Kind::Saved => cx.timing().catching_up_believed(),
         };
         let is_stuck = cx.has_come(self.progressed_at + timeout);
         match &self.attempt {
