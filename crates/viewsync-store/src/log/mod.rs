@@ -135,11 +135,6 @@ impl Log {
         Files::groups(dir, |kind| kind == VOID || is_ours(kind))
     }
 
-    /// Whether there is a log, and no later build than 0.2.0 has opened it.
-    pub fn is_of_last_release(&self) -> io::Result<bool> {
-        Ok(self.0.has(CHECKPOINT)? && !self.0.kinds()?.iter().any(|it| is_end_mark(it)))
-    }
-
     /// Whether another process tends it during `wait`. That would replace the room for the next checkpoint, which
     /// is hidden meanwhile.
     pub fn is_tended_during(&self, wait: impl FnOnce()) -> io::Result<bool> {

@@ -43,17 +43,12 @@ impl Lock {
     }
 }
 
-/// Whether a server of 0.2.0, which takes no lock, is waiting to resume one of these groups. It has no file open
-/// meanwhile, so this blocks for seconds if that release was the last to have their logs.
-pub(super) fn has_waiting_server<'a>(
-    dir: &Arc<dyn Dir>,
-    groups: impl Iterator<Item = &'a Name>,
-) -> bool {
-    let mut logs = groups.map(|it| Log::new(dir.clone(), it));
+/// Whether a server of 0.2.0, which takes no lock, is waiting to resume this group. It has no file open meanwhile,
+/// so this blocks for seconds.
+pub(super) fn has_waiting_server(dir: Arc<dyn Dir>, group: &Name) -> bool {
     let wait = || std::thread::sleep(LAST_RELEASE_TENDS_WITHIN);
     // A disk that fails is reported when the log is used.
-    logs.find(|it| it.is_of_last_release().unwrap_or(false))
-        .is_some_and(|it| it.is_tended_during(wait).unwrap_or(false))
+    Log::new(dir, group).is_tended_during(wait).unwrap_or(false)
 }
 
 /// Tells a file from all others, for as long as it is open.

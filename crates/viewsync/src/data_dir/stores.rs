@@ -83,7 +83,9 @@ impl Stores {
     fn groups(&self) -> io::Result<BTreeSet<String>> {
         // The last process may have been killed between a deletion and its sync.
         self.dir.sync()?;
-        Ok(&SavedFile::groups(&*self.dir)? | &Log::groups(&*self.dir)?)
+        let mut saved = SavedFile::groups(&*self.dir)?;
+        saved.remove(super::tripwire::GROUP);
+        Ok(&saved | &Log::groups(&*self.dir)?)
     }
 
     fn find_saved(&self, shared: &Shared, group: &Name, is_noted: bool) -> io::Result<()> {

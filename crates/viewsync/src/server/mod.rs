@@ -12,8 +12,8 @@ mod reload;
 mod roll_call;
 mod standings;
 mod start;
-mod warrants;
 mod state_sizes;
+mod warrants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
