@@ -56,29 +56,12 @@ fn a_lone_survivor_is_replayed_what_its_application_had_not_taken() {
         stage.wait(20 * MS);
         lose(&mut stage, &[a, b]);
         stage.until_it(survivor, "installed a view");
+        assert!(!stage.has(survivor, sale));
 
         stage.set_pace(survivor, 0, 0);
         stage.until_view_of(&everyone);
         assert!(stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
     }
-}
-
-/// Earlier documents promised this. It cannot hold together with the test above.
-#[test]
-#[should_panic(expected = "nothing is replayed")]
-fn known_issue_only_an_epoch_that_lost_nothing_begins_with_replays() {
-    let (mut stage, everyone @ [a, b, survivor]) = Stage::of::<3>();
-    stage.set_pace(survivor, 0, NEVER);
-    let sale = sell(&mut stage, a, b);
-    stage.wait(20 * MS);
-    lose(&mut stage, &[a, b]);
-    stage.until_it(survivor, "installed a view");
-    assert!(!stage.has(survivor, sale));
-
-    stage.set_pace(survivor, 0, 0);
-    stage.until_view_of(&everyone);
-    assert_eq!(stage.view().origin, Origin::MayHaveLost);
-    assert!(!stage.has(survivor, sale), "nothing is replayed");
 }
 
 #[test]
@@ -327,6 +310,24 @@ fn a_survivor_with_no_room_on_disk_is_not_reset_before_it_has_the_whole_snapshot
             stage.wait(SECOND);
             assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}, after {span} µs");
         }
+    }
+}
+
+/// It keeps its old state until it has the whole snapshot, and has no disk for that.
+#[test]
+#[should_panic(expected = "it is over its budget")]
+fn known_issue_a_rejoining_server_with_no_disk_stays_within_its_budget() {
+    let mut layout = Layout { snapshot_ballast: 4 << 20, ..Layout::plain(3, Delivery::OnReceipt) };
+    layout.servers.iter_mut().for_each(|it| it.group_budget_bytes = 1 << 20);
+    let (mut stage, _) = Stage::from::<3>(layout);
+    stage.send_until_stable(0);
+    stage.pause(2, false);
+    stage.until_view_of(&[0, 1]);
+    stage.set_pace(2, 0, 10 * MS);
+    stage.resume(2);
+    for _ in 0..5_000 {
+        stage.wait(MS);
+        assert!(stage.status(2, 0).unwrap().memory_bytes <= 1 << 20, "it is over its budget");
     }
 }
 
