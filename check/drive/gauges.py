@@ -18,7 +18,7 @@ def _usage(pid: int, data_dir: Path) -> dict:
     descriptors = list(Path(f"/proc/{pid}/fd").iterdir())
     # A spill file may have no name, and still takes room.
     unnamed = [fd for fd in descriptors if os.readlink(fd).endswith("(deleted)")]
-    # An end mark is empty, and has a new name after each write.
+    # An end mark has one size, and a new name after each write.
     disk = sum(path.stat().st_size for path in [*data_dir.rglob("*"), *unnamed] if ".end-" not in path.name)
     return {"rss": rss, "peak": peak, "descriptors": len(descriptors), "disk": disk}
 

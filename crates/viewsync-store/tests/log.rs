@@ -21,6 +21,10 @@ fn number(name: &str) -> Option<u64> {
     name.strip_prefix("g.log-")?.parse().ok()
 }
 
+fn page<'a>(image: &'a Image, name: &str, at: usize) -> Option<&'a [u8]> {
+    image[name].chunks(PAGE).nth(at / PAGE)
+}
+
 fn is_end_mark(name: &str) -> bool {
     name.starts_with("g.end-")
 }
@@ -279,13 +283,19 @@ fn damage_to_a_batch_that_has_grown_is_reported_or_harmless() {
     let mut app = play_small(&mut promised, &dir, 1).unwrap();
     promised.sync_each(&mut app, 40).unwrap();
     app.writer.commit().unwrap();
+    app.upkeep.make_room(ROOM).unwrap();
+    let before = dir.image();
     promised.sync_each(&mut app, 1).unwrap();
     let (image, mut reported) = (dir.image(), 0);
     for name in image.keys().filter(|it| number(it).is_some()) {
         for at in (0..SEGMENT).step_by(PAGE) {
             let mut damaged = image.clone();
             damaged.get_mut(name).unwrap()[at + 20] ^= 1;
-            reported += usize::from(is_reported(&promised, damaged));
+            if page(&image, name, at) == page(&before, name, at) {
+                reported += usize::from(is_reported(&promised, damaged));
+            } else {
+                assert!(is_outdated(&damaged));
+            }
         }
     }
     assert!(reported > 15, "{reported}");
@@ -382,25 +392,32 @@ fn the_largest_record_fills_a_segment_and_a_larger_one_is_refused() {
     assert_eq!(batches, [[[1; SEGMENT - 32]]]);
 }
 
-/// A log with reused segments.
-fn used_log() -> (Promised, Image) {
+/// A log with reused segments, and the same just before its last batch.
+fn used_log() -> (Promised, Image, Image) {
     let dir = MemoryDir::default();
     let (mut promised, mut app) = running(&log(&dir), 3);
     for _ in 0..4 {
         promised.commit(&mut app, 2).unwrap();
     }
+    app.upkeep.make_room(ROOM).unwrap();
+    let before = dir.image();
     promised.commit(&mut app, 1).unwrap();
-    (promised, dir.image())
+    (promised, dir.image(), before)
+}
+
+fn is_outdated(image: &Image) -> bool {
+    let dir = MemoryDir::default();
+    dir.restore(image.clone());
+    matches!(log(&dir).open().unwrap(), Opened::Whole(it) if it.1.doubt() == Some(Doubt::Outdated))
 }
 
 /// Says whether damage was reported. If not, nothing may be lost.
 fn is_reported(promised: &Promised, image: Image) -> bool {
     let dir = MemoryDir::default();
     dir.restore(image.clone());
-    let kept_as = match log(&dir).open().unwrap() {
-        Opened::Damaged { kept_as, .. } => kept_as,
-        Opened::Whole(halves) if halves.1.doubt() == Some(Doubt::Outdated) => return true,
-        _ => return promised.clone().start(&log(&dir)).map(|_| false).unwrap(),
+    let Opened::Damaged { kept_as, .. } = log(&dir).open().unwrap() else {
+        promised.clone().start(&log(&dir)).unwrap();
+        return false;
     };
     assert!(matches!(log(&dir).open().unwrap(), Opened::Nothing));
     log(&dir).delete().unwrap();
@@ -412,7 +429,7 @@ fn is_reported(promised: &Promised, image: Image) -> bool {
 
 #[test]
 fn a_scan_sees_the_records_of_a_replay_and_one_that_stops_early_hides_no_damage_to_them() {
-    let (dir, (_, mut image)) = (MemoryDir::default(), used_log());
+    let (dir, (_, mut image, _)) = (MemoryDir::default(), used_log());
     dir.restore(image.clone());
     let mut seen = Vec::new();
     let opened = log(&dir).open_scanning(|_, appended| {
@@ -432,7 +449,7 @@ fn a_scan_sees_the_records_of_a_replay_and_one_that_stops_early_hides_no_damage_
 
 #[test]
 fn a_later_format_is_an_error_and_is_left_where_it_is() {
-    let (dir, (_, mut image)) = (MemoryDir::default(), used_log());
+    let (dir, (_, mut image, _)) = (MemoryDir::default(), used_log());
     let checkpoint = image.get_mut("g.checkpoint").unwrap();
     let mut run = viewsync_store::Run::new(u32::from_le_bytes(*b"view"));
     run.write(&mut checkpoint.as_mut_slice(), b"viewsync 2 g").unwrap();
@@ -443,13 +460,16 @@ fn a_later_format_is_an_error_and_is_left_where_it_is() {
 
 #[test]
 fn a_flipped_bit_is_reported_or_harmless() {
-    let (promised, image) = used_log();
+    let (promised, image, before) = used_log();
     let mut reported = 0;
     for (name, bytes) in &image {
         for at in (0..bytes.len()).filter(|at| at % PAGE < 40 || at % 61 == 0) {
             let mut damaged = image.clone();
             damaged.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
-            reported += usize::from(is_reported(&promised, damaged));
+            let is_in_last_batch = page(&image, name, at) != page(&before, name, at);
+            if !(is_in_last_batch && is_outdated(&damaged)) {
+                reported += usize::from(is_reported(&promised, damaged));
+            }
         }
     }
     assert!(reported > 500, "{reported}");
@@ -457,7 +477,7 @@ fn a_flipped_bit_is_reported_or_harmless() {
 
 #[test]
 fn short_and_missing_files_are_reported_or_harmless() {
-    let (promised, image) = used_log();
+    let (promised, image, _) = used_log();
     let last = image.keys().filter_map(|name| number(name)).max();
     for name in image.keys() {
         let (mut missing, mut short, mut no_end) = (image.clone(), image.clone(), image.clone());
@@ -604,7 +624,7 @@ fn a_copy_that_is_put_back_over_the_same_files_is_in_doubt_until_a_checkpoint() 
 #[test]
 fn a_log_that_only_the_last_release_has_had_is_in_doubt_just_if_the_upgrade_is_over() {
     let dir = MemoryDir::default();
-    let (_, mut image) = used_log();
+    let (_, mut image, _) = used_log();
     image.retain(|name, _| !is_end_mark(name));
     let doubt = |is_past_upgrade| match log(&dir).past_upgrade(is_past_upgrade).open().unwrap() {
         Opened::Whole(halves) => halves.1.doubt(),

@@ -1,7 +1,7 @@
-//! The **end mark**: an empty file whose name says how far the log is synced.
+//! The **end mark**: a file whose name says how far the log is synced.
 //!
 //! Batches alone cannot show that the last of them has been damaged, or undone by a copy. So no write counts until
-//! the mark has followed it. A name changes whole or not at all, takes no room, and outlasts whatever is written over
+//! the mark has followed it. A name changes whole or not at all, and outlasts whatever is written over
 //! the log's files. It has a stamp, in case an older mark takes its place.
 //!
 //! ```text
@@ -9,6 +9,7 @@
 //! ```
 //!
 //! It names its log, since 0.2.0 knows of no marks, and may have made another log beside it.
+//! Its contents are only ballast, since a directory may have to grow to hold the old name and the new.
 
 use std::io;
 
@@ -114,6 +115,12 @@ impl EndMark {
         }
     }
 
+    pub fn take_ballast(&self, bytes: u64) -> io::Result<()> {
+        let Some(MarkFile { kind, .. }) = &self.file else { return Ok(()) };
+        let mut file = self.files.dir.edit(&self.files.name(kind))?;
+        if file.size()? < bytes { file.allocate(bytes) } else { Ok(()) }
+    }
+
     /// Call it once the log is synced so far. Once this has succeeded, no power cut undoes it.
     pub fn set_reach(&mut self, reach: Reach) -> io::Result<()> {
         self.set(reach, self.doubt)
@@ -136,7 +143,17 @@ impl EndMark {
         // Of one length, so that each name fits where an earlier one was, even on a full disk.
         let kind = format!("{}{:020}-{}{word}", self.log_prefix, reach.0, file.stamp);
         if kind != file.kind {
-            self.files.dir.rename(&self.files.name(&file.kind), &self.files.name(&kind))?;
+            let (dir, from, to) =
+                (&self.files.dir, self.files.name(&file.kind), self.files.name(&kind));
+            match dir.rename(&from, &to) {
+                Err(error) if is_full(&error) => {
+                    dir.edit(&from)?.truncate(0)?;
+                    // On ext4, room is free only once its release has been synced.
+                    dir.edit(&from)?.sync()?;
+                    dir.rename(&from, &to)?;
+                }
+                renamed => renamed?,
+            }
             (file.kind, file.is_synced) = (kind, false);
         }
         if !file.is_synced {

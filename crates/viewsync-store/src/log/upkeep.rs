@@ -108,6 +108,11 @@ impl Upkeep {
         }
     }
 
+    /// Takes the room that commits may need on a full disk, if it can at present. Call it from time to time.
+    pub fn take_ballast(&self) {
+        _ = self.shared.end_mark().take_ballast(self.shared.layout.segment_bytes);
+    }
+
     /// Takes room on the disk. Call it first, after each checkpoint, and as the log grows.
     /// After [`ErrorKind::StorageFull`], a checkpoint or a later call may cure that.
     pub fn make_room(&mut self, room: Room) -> io::Result<()> {

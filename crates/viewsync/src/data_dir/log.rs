@@ -209,6 +209,7 @@ impl GroupLog {
         }
         drop(accounting);
 
+        upkeep.take_ballast();
         let error = upkeep.check_files().and_then(|()| upkeep.make_room(ample)).err();
         let is_tight = error.is_some();
         let shortage = is_tight.then(|| upkeep.make_room(least).err()).flatten();
