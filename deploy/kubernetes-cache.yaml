@@ -214,7 +214,7 @@ spec:
               - { key: ca.pem, path: cache-2/ca.pem }
               - { key: cache-2.pem, path: cache-2/cache-2.pem }
               - { key: cache-2.key, path: cache-2/cache-2.key }
-  # Every write is synced here, so choose a class that syncs quickly. Allow three times max_memory_mib, and 1 GiB more.
+  # Every write is synced here, so choose a class that syncs quickly. Allow four times max_memory_mib, or five above 1024.
   volumeClaimTemplates:
     - metadata:
         name: data
