@@ -6,7 +6,7 @@
 
 **Cause.** A rename adds the new name before it removes the old, so the directory may have to grow. I had guessed that names of one length would always fit.
 
-**Fix.** The mark holds 512 KiB, which it frees if a rename finds no room.
+**Fix.** The mark holds 512 KiB, which it lends to a rename that finds no room. It first only freed them. XFS needed room again a few renames later, when the script had taken it.
 
 **Test.** `tests/bugs/disks/a-full-disk-cannot-rename-the-end-mark`, also with `CASE=ext4`.
 

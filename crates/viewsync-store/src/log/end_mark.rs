@@ -16,7 +16,7 @@ use std::io;
 use super::doubt::Doubt;
 use super::layout::{DRAFT, Layout, Position};
 use crate::copies;
-use crate::dir::is_full;
+use crate::dir::{Dir, PAGE_BYTES, is_full};
 use crate::files::{ASIDE, Files};
 
 const PREFIX: &str = "end-";
@@ -72,6 +72,21 @@ impl MarkFile {
         }
         MarkFile::open(files, PREFIX)
     }
+}
+
+/// On a full disk it lends the ballast's room, and takes back what is left before another program does.
+fn rename(dir: &dyn Dir, from: &str, to: &str) -> io::Result<()> {
+    match dir.rename(from, to) {
+        Err(error) if is_full(&error) => {}
+        renamed => return renamed,
+    }
+    let mut file = dir.edit(from)?;
+    let bytes = file.size()?;
+    file.truncate(0)?;
+    // Some file systems free room only once that has been synced.
+    let renamed = dir.rename(from, to).or_else(|_| file.sync().and_then(|()| dir.rename(from, to)));
+    _ = (1..=bytes).rev().step_by(PAGE_BYTES).any(|it| file.allocate(it).is_ok());
+    renamed
 }
 
 pub(super) fn is_end_mark(kind: &str) -> bool {
@@ -143,17 +158,7 @@ impl EndMark {
         // Of one length, so that each name fits where an earlier one was, even on a full disk.
         let kind = format!("{}{:020}-{}{word}", self.log_prefix, reach.0, file.stamp);
         if kind != file.kind {
-            let (dir, from, to) =
-                (&self.files.dir, self.files.name(&file.kind), self.files.name(&kind));
-            match dir.rename(&from, &to) {
-                Err(error) if is_full(&error) => {
-                    dir.edit(&from)?.truncate(0)?;
-                    // On ext4, room is free only once its release has been synced.
-                    dir.edit(&from)?.sync()?;
-                    dir.rename(&from, &to)?;
-                }
-                renamed => renamed?,
-            }
+            rename(&*self.files.dir, &self.files.name(&file.kind), &self.files.name(&kind))?;
             (file.kind, file.is_synced) = (kind, false);
         }
         if !file.is_synced {
