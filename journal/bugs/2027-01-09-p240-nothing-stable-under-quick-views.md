@@ -18,3 +18,5 @@ A model tester found it, and seed 62070591 of an earlier build looked the same. 
 **Cost.** A proposal has a new field, so the rule needs format 7. The simulator's groups had all run in format 6, and now run in the newest.
 
 **Left.** A send that has been applied can still wait until the next flush, or until the applications have caught up, whichever is sooner.
+
+A model tester of the cure found that a member which joins during such views still sends nothing: 0 of 40 in 20 s. It has no share of the window until every application has taken the view before, because those may still hold all that leavers sent. The planted mistake 66 gives it one anyway. A cure needs word of each member's room, and was not tried. `core/a-joiners-sends-never-go-out-while-views-are-quick` shows that, and `known_issue_sends_become_stable_under_quick_views_in_the_first_format` shows the whole bug in format 6.

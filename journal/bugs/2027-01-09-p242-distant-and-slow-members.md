@@ -15,6 +15,7 @@ It was a known issue.
 | test | |
 | --- | --- |
 | `sends_are_stable_in_time_through_view_changes_that_a_distant_member_leads` | [P240's cure](2027-01-09-p240-nothing-stable-under-quick-views.md) makes its 45 cases pass with four seeds of seven, so it now has five times as many, which include those. The distant member's application needs a round trip at the gate of each view. An attempt to keep that member from outbidding a ballot that it had not yet heard of worked, but another case still took over 5 s, so it was not kept |
+| `sends_are_stable_in_time_beside_a_distant_member_with_one_cut_link` | It had only seeds, such as 61329714. At 850 ms a send took up to 6.9 s. No cure was tried |
 | `a_majority_that_is_a_second_apart_has_a_view_in_time`, `servers_that_run_only_every_two_seconds_drop_a_crashed_member_in_time` | To suspect, to promise, to accept and to pass the gate take a round trip each, and a new connection takes two more. No timeout can fit those into 5 s |
 | `a_view_comes_in_time_however_thin_the_path_to_a_survivor` | By promise 2 the survivor must first get every committed byte, and its link can slow down after they were sent |
 | `a_new_durable_epoch_takes_sends_in_time_however_long_its_state_takes_to_copy` | A commit needs a second disk that has the state. `--durable --cache` seed 95101197 was this: 70 KB went to two learners through a budget of 8 KiB, at one small part for each round trip of 30 ms |

@@ -393,6 +393,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P241: when a whole group was stopped, a leaver waited 3 s for nobody](2027-01-09-p241-a-leaver-waited-for-nobody.md)
 - [P242: a distant member was dropped when its relay failed](2027-01-09-p242-distant-and-slow-members.md)
 - [H243: a capture of over 3.5 s evicts the donor (open)](2027-01-09-h243-a-long-capture.md)
+- [The outside check's `slow-links` fails behind a flood (open)](2027-01-09-slow-links-behind-a-flood.md)
 - [P244: one large write on a long path made a minority](2027-01-09-p244-a-large-write-on-a-long-path.md)
 - [H245: a server on a thin link never rejoined](2027-01-09-h245-no-rejoin-on-a-thin-link.md)
 - [P246: on a thin link a flush fetched its cut four times (partly open)](2027-01-09-p246-a-cut-fetched-again-and-again.md)

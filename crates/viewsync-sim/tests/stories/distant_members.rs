@@ -79,3 +79,23 @@ fn known_issue_sends_are_stable_in_time_through_view_changes_that_a_distant_memb
         assert!(stage.is_stable(message), "a send is not stable in time");
     }
 }
+
+/// No majority finds it silent, so it stays, and every send waits for it.
+#[test]
+#[should_panic(expected = "a send is not stable in time")]
+fn known_issue_sends_are_stable_in_time_beside_a_distant_member_with_one_cut_link() {
+    for later in (4..10).map(|it| it * 700 * MS) {
+        let (mut stage, ranks @ [far, near, _]) = Stage::of();
+        stage.set_paths(&ranks, &[far], Path::Slow(425 * MS));
+        stage.wait(later);
+        stage.set_paths(&[near], &[far], Path::Cut);
+        for _ in 0..10 {
+            let (message, due) = (stage.send(near), stage.now() + 5 * SECOND);
+            while !stage.is_stable(message) {
+                assert!(stage.now() < due, "a send is not stable in time");
+                stage.wait(10 * MS);
+            }
+            stage.wait(200 * MS);
+        }
+    }
+}

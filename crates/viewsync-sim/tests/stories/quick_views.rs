@@ -1,6 +1,7 @@
 //! A view change tells nothing of how applications are doing, so it neither costs a member its place
 //! nor saves one.
 
+use viewsync_proto::{Configuration, Format};
 use viewsync_sim::{Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -133,8 +134,13 @@ fn equal_applications_keep_their_places_though_some_clear_a_backlog_sooner() {
 
 /// Seven applications take `pace` over each event, while two quick ones leave and join in turn. Returns the
 /// longest that a send was not stable although all seven had applied it.
-fn longest_wait_for_stable(pace: Micros, send_gap: Micros, gap: Micros) -> Micros {
-    let (mut stage, ranks) = Stage::of::<9>();
+fn longest_wait_for_stable(
+    mut stage: Stage,
+    pace: Micros,
+    send_gap: Micros,
+    gap: Micros,
+) -> Micros {
+    let ranks = stage.servers_of(&stage.view());
     let (stayers, mut restless) = (&ranks[..7], *ranks.last_chunk::<2>().unwrap());
     stayers.iter().for_each(|&server| stage.set_pace(server, 0, pace));
     let (mut sent, mut longest) = (Vec::new(), 0);
@@ -161,9 +167,22 @@ fn longest_wait_for_stable(pace: Micros, send_gap: Micros, gap: Micros) -> Micro
 #[test]
 fn sends_become_stable_beside_busy_applications_while_others_come_and_go() {
     for (pace, send_gap, gap) in [(100, 200, 100), (150, 200, 300), (60, 100, 100)] {
-        let waited = longest_wait_for_stable(pace * MS, send_gap * MS, gap * MS);
+        let waited =
+            longest_wait_for_stable(Stage::of::<9>().0, pace * MS, send_gap * MS, gap * MS);
         assert!(waited <= 5 * SECOND, "{waited} µs, at {pace} ms for each event");
     }
+}
+
+#[test]
+#[should_panic(expected = "no send is stable in time")]
+fn known_issue_sends_become_stable_under_quick_views_in_the_first_format() {
+    let mut stage = Stage::unstarted(9);
+    let file = Configuration { format: Format::FIRST, ..stage.first_file(0) };
+    stage.servers().for_each(|server| stage.set_file(server, 0, Some(file.clone())));
+    stage.init(0, &[]);
+    stage.wait(5 * SECOND);
+    let waited = longest_wait_for_stable(stage, 100 * MS, 200 * MS, 100 * MS);
+    assert!(waited <= 5 * SECOND, "no send is stable in time");
 }
 
 /// Neither of two can be evicted, so the joiner must not wait for the laggard.
