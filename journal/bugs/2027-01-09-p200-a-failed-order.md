@@ -6,6 +6,6 @@
 
 **Fix.** The founder syncs that it is to found the epoch, and syncs again after the second round, before the first view. If it drops the order, restarts, or gets no plan within a minute, it says that the order has failed. That counts once every server that the order chose knows of no such epoch, in case the founder's disk was rolled back. To go by missing notes alone was rejected, since an operator may delete those. See [the rule](../2027-01-09-one-rule-for-consent.md).
 
-**Tests.** `the_record_of_a_failed_order_holds_up_no_later_restart`, which was an expected failure, and `an_order_that_was_carried_out_holds_after_its_epoch_has_been_erased`.
+**Tests.** `a-force-that-failed-stops-a-restart` in both cases, `the_record_of_a_failed_order_holds_up_no_later_restart`, which was an expected failure, and `an_order_that_was_carried_out_holds_after_its_epoch_has_been_erased`.
 
 **Cost.** Two more syncs at the founder, if any server is silent. An order whose founder stays dead, or loses its disk, may have run, and holds until the next `force`.
