@@ -32,4 +32,4 @@ A server now reports its doubts with their passes, and the asker judges. So what
 | seed | what happened |
 | --- | --- |
 | 120001850 | A recovery took just over 5 s, after two attempts to found timed out. It still fails |
-| 120001846 | An old epoch resumed after a `force` that only two servers of five had recorded, and one of them was then rolled back twice. By reading, the second rollback took its gap too, which the promises exclude. That was not confirmed, and later changes dealt the seed anew |
+| 120001846 | An old epoch resumed after a `force` that only two servers of five had recorded, and one of them was then rolled back twice. The second rollback took its gap too, so four of five lacked the record unawares. The promises exclude that, but the simulator's guard looks only at the orders that a server still has. It was left so, and later changes dealt the seed anew |
