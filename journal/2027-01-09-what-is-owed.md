@@ -33,5 +33,4 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - A copy that has no end mark, as just after a checkpoint, may still vote if `rsync --inplace --delete` puts it back.
 - A server of 0.2.0 that waits for a primary may have no log open, and so go unnoticed by the lock.
 - A founder of 0.2.0 also refuses `force` for three disks of five.
-- At `"stable"` with syncs of 250 ms, a request sometimes takes 2 s.
 - `TestAConfirmedCommandThatPanicsAtAReplayHaltsTheGroupAndStaysInItsLog` got `ErrHalted` once, just after the restart that cures the halt, and not in 124 more runs. By reading, the replica had not yet noticed the kill. The test now waits only for that, as a model reviewer advised. Waiting for the halt to end would have hidden a false one.

@@ -22,3 +22,11 @@ The first form let a failed trial end its batch, so brief requests no longer pas
 `a_script_of_a_few_milliseconds_goes_ahead_of_runaway_ones` again has nine sessions and allows two runaways, as in 0.2.0, with real scripts of different texts. It failed with two trials in a rest.
 
 **Cost.** Up to 64 ms more between two long requests, while runaways are new. More than eight that begin at once still delay a modest request, by one run for each seven.
+
+## P283: beside many runaways at one server
+
+**Found by** a model tester. Beside 60 clients of one runaway script, a plain `SET` at their server waited 5 to 7 s.
+
+**Cause.** Each was tried for 0.3 ms in every batch, which ends after 5 ms, and so never came to the sale.
+
+**Fix.** Once a batch has put one request off, it passes over those that are known to be long. The test is `cache/a-sale-waits-behind-many-clients-of-one-runaway-script`.

@@ -103,6 +103,11 @@ impl<'a> Execution<'a> {
                 let version = self.state.engine.version();
                 if put_off == Some(at) {
                     continue;
+                } else if put_off.is_some()
+                    && self.long_requests.lock().awaits_its_turn(digest(request))
+                {
+                    // Even brief tries of many would take the whole batch's time.
+                    put_off = Some(at);
                 } else if self.answer(&runs[at].caller, request) {
                     counts[at] += 1;
                 } else {

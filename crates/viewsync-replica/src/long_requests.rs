@@ -53,7 +53,11 @@ impl LongRequests {
     }
 
     pub fn may_try(&self, digest: impl FnOnce() -> u64) -> bool {
-        self.failed_trials < FAILED_TRIALS_PER_REST && !self.known_long.contains(&digest())
+        self.failed_trials < FAILED_TRIALS_PER_REST && !self.awaits_its_turn(digest())
+    }
+
+    pub fn awaits_its_turn(&self, digest: u64) -> bool {
+        self.known_long.contains(&digest)
     }
 
     /// It is no part of the rest. With no digest, the request may be tried again.

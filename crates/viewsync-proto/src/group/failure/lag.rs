@@ -15,6 +15,8 @@ use crate::wire::Lag;
 pub(crate) struct Progress {
     /// How long it has kept its oldest event waiting.
     pub lag: Duration,
+    /// Whether that is a wait for the disk.
+    pub is_the_disks: bool,
     /// What that will be at least, once the gate opens that it is waiting at.
     pub lag_at_gate: Option<Duration>,
     /// How many events it has ever acknowledged.
@@ -30,6 +32,7 @@ impl Progress {
         let (lag, lag_at_gate) = (inbox.lag(now), inbox.lag_at_gate(now));
         Progress {
             lag,
+            is_the_disks: inbox.lags_by_its_disk(),
             lag_at_gate,
             acknowledged: inbox.acknowledged(),
             captures: inbox.time_in_captures(),
@@ -43,6 +46,7 @@ pub(crate) struct LagMeter {
     behind_since: Option<Time>,
     /// Whether it has reached the limit, and has been behind ever since.
     is_lagging: bool,
+    at_limit_at: Time,
     /// How many events the application had acknowledged at the last review, and since when it has
     /// been behind with no more than that.
     acknowledged: u64,
@@ -93,7 +97,12 @@ impl LagMeter {
         let has_lasted =
             self.behind_since.is_some_and(|since| now - since >= timing.behind_borne());
         let is_at_limit = lag >= timing.lag_limit() || progress.is_window_full && excused.is_zero();
-        self.is_lagging = has_lasted && (self.is_lagging || is_at_limit);
+        if is_at_limit {
+            self.at_limit_at = now;
+        }
+        // A slow disk is always behind, but has no backlog. So one long sync must not mark it out among its equals for good.
+        let is_over = progress.is_the_disks && now - self.at_limit_at >= timing.lag_limit();
+        self.is_lagging = has_lasted && (self.is_lagging && !is_over || is_at_limit);
         match self.behind_since {
             Some(_) if now - stuck_since >= timing.behind_borne() => Lag::Hung,
             // What waits for such a server waits in its sockets, where no lag is measured.
