@@ -246,6 +246,7 @@ fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     let (epoch, mut era) = (group.view.id.epoch, KnownEra::default());
     let reply = group.ask(encoded(|out| request::halt(out, epoch)));
     assert_eq!(reply, format!("+OK {}", group.replicas[0].state.exclusive_halt.unwrap()));
+    assert_ne!(group.replicas[0].state.epoch_of_halt(), Some(epoch));
     let now = group.now.steady();
     era.hear(group.replicas[0].state.era.age(now), now, now);
     let opened = now + std::time::Duration::from_millis(1);
@@ -340,4 +341,19 @@ fn a_script_of_a_few_milliseconds_goes_ahead_of_runaway_ones() {
         }
     }
     assert!(runaways >= 16, "only {runaways} runaways had a turn");
+}
+
+#[test]
+fn a_script_of_a_few_milliseconds_passes_the_runaway_ones_of_its_own_batch() {
+    use crate::execution::{BRIEF, BRIEF_STEPS, Execution};
+    use viewsync_engine::Context;
+
+    let (mut group, long) = (Group::new(), crate::SharedLongRequests::default());
+    let in_a_rest = Context { time_limit: BRIEF, step_limit: BRIEF_STEPS, ..Context::at(0) };
+    let mut runs =
+        Vec::from_iter((0..8).map(|it| run(&format!("EVAL repeat--[[]]until(false) 0 {it}"))));
+    runs.push(encoded(|out| request::command(out, &["EVAL", "for _ = 1, 3e5 do end", "0"])));
+    let (state, name) = (&mut group.replicas[0].state, super::group());
+    let executed = Execution::new(state, &name, in_a_rest, &long, false).run(&runs);
+    assert_eq!(executed.replies.counts, [0, 0, 0, 0, 0, 0, 0, 0, 1]);
 }
