@@ -16,12 +16,12 @@ The first form let a failed trial end its batch, so brief requests no longer pas
 
 **Cause.** One failed trial barred a script for good, whatever its arguments, and even if the thread had only been kept from its processor. And eight new runaways took all the trials of four rests.
 
-**Fix.** A failed trial counts against that one request, until it has had its turn, and not at all if the thread was paused in it. Eight may fail in a rest, which is longer by as much.
+**Fix.** A failed trial counts against that one request, until it has had its turn, and not at all if the thread was paused in it. Nine may fail in a rest, which is longer by as much. With eight, the earlier test of eight runaways in one batch failed.
 
 **Tests.** In `cache/a-short-script-waits-behind-runaway-ones` the script waited for up to 19 runaways, or 1.1 s, and now for two, or 0.1 s.
 `a_script_of_a_few_milliseconds_goes_ahead_of_runaway_ones` again has nine sessions and allows two runaways, as in 0.2.0, with real scripts of different texts. It failed with two trials in a rest.
 
-**Cost.** Up to 64 ms more between two long requests, while runaways are new. More than eight that begin at once still delay a modest request, by one run for each seven.
+**Cost.** Up to 72 ms more between two long requests, while runaways are new. More than eight that begin at once still delay a modest request, by one run for each eight.
 
 ## P283: beside many runaways at one server
 

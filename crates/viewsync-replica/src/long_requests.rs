@@ -18,7 +18,7 @@ const LONG_BATCH: Duration = Duration::from_millis(20);
 const LONGEST_REST: Duration = Duration::from_millis(40);
 const MOST_IN_LINE: usize = 256;
 /// Together they take less than one long request.
-const FAILED_TRIALS_PER_REST: u8 = 8;
+const FAILED_TRIALS_PER_REST: u8 = 9;
 const MISSED_TURN_LASTS: Duration = Duration::from_secs(2);
 
 /// Whose turn it is to run a long request. All of a server's groups run on one thread, so they share one.
