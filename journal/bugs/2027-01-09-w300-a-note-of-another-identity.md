@@ -6,7 +6,7 @@
 
 **Cause.** The proof by two disks looked for a note of another identity only on its own roster. The record of the order did not help: a member that sees a later note asks nobody for consent, and a founder takes every noted epoch as judged by the rules.
 
-**Fix.** Such a note at any participant rules out the proof, unless a log knows its epoch to be an earlier one. No clock is compared.
+**Fix.** Such a note at any participant rules out the proof, unless a log knows its epoch to be an earlier one, or it comes with the file of a server that was called gone. No clock is compared.
 
 **Test.** `a_log_proves_nothing_beside_an_outsiders_note_of_another_identity`.
 

@@ -11,3 +11,5 @@
 **Test.** `a_lone_server_reports_the_loss_of_a_send_that_it_entered_a_view_with_and_never_logged`, and planted mistake 403.
 
 **Cost.** After those two faults, such a group needs `force` and reports a possible loss.
+
+**P308, open.** A model tester found that a graceful stop at that moment has the same cost, and exits with 0: `recovery/a-lone-servers-clean-stop-after-a-failed-write-needs-force`. The fix stays, since the old answer could be false. A cure would have a leaver finish its founding and its first checkpoint, and was not built.

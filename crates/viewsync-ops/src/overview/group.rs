@@ -19,6 +19,8 @@ use crate::words::age_ms;
 
 /// How far behind an application must be before it is called hung.
 const HUNG_AFTER_MS: u64 = 2000;
+/// A log may have been written for this long after the time that it gives.
+const LOG_CLOCK_LAG_MS: u64 = 1000;
 
 /// One group, from the answers of all the servers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -363,8 +365,10 @@ fn is_other_side(server: &Name, status: &GroupStatus, primary: &View) -> bool {
     let is_known = view.is_some() || status.identity != Some(primary.identity);
     // A later epoch may have admitted them, and then forgotten the order.
     let has_replaced_it = |it: &View| it.id > primary.id && it.has_left_behind_members_of(primary);
-    // A file shows no order to be false. Its server sets it aside when it meets the primary.
-    let has_run_on = is_known && status.saved_at_ms.is_none();
+    // An epoch is numbered by the clock. A file from before the order is what a true one leaves.
+    let times = status.saved_at_ms.zip(primary.first_without(server));
+    let has_run_on = is_known
+        && times.is_none_or(|(at_ms, order)| at_ms.saturating_add(LOG_CLOCK_LAG_MS) >= order.round);
     status.state_as_of.is_some()
         && (has_run_on && primary.has_left_behind(server, view)
             || view.is_some_and(has_replaced_it))

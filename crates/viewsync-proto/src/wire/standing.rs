@@ -278,17 +278,30 @@ impl Standing {
         self.saved().is_some() && self.split.is_none() && (is_older || was_called_gone)
     }
 
+    /// Whether its state is a file, and an order behind this view called it gone. It was then stopped, so the file is from before.
+    pub(crate) fn has_a_file_from_before(&self, view: &View) -> bool {
+        let own = self.place.view.as_deref();
+        self.saved().is_some()
+            && view.has_left_behind(&self.server, own)
+            && !own.is_some_and(|own| own.has_left_behind_members_of(view))
+    }
+
     /// Whether its state is a file that is known, without a clock, to be from before the other's.
     ///
-    /// The other was a member of the file's view. A server's state in memory is its latest, and its own
+    /// Either an order says so, or the other was a member of the file's view. A server's state in memory is its latest, and its own
     /// file is later than a copy of anybody's from a view that it has left.
     pub(crate) fn is_outlived_by(&self, other: &Standing) -> bool {
         let Some((own, its)) = self.state_as_of().zip(other.state_as_of()) else { return false };
         let view = self.place.view.as_deref().filter(|view| view.id.epoch == own.epoch);
         let is_a_copy = self.note.legible().is_some_and(|it| it.is_restored.is_some());
-        self.gives_way_to(its.epoch, false)
-            && view.is_some_and(|view| view.rank_of_server(&other.server).is_some())
-            && (other.has_state_in_memory() || is_a_copy && other.note.rules_out_a_move())
+        let has_gone_on = view.is_some_and(|view| view.rank_of_server(&other.server).is_some())
+            && (other.has_state_in_memory() || is_a_copy && other.note.rules_out_a_move());
+        let was_gone = other
+            .place
+            .view
+            .iter()
+            .any(|view| view.id.epoch == its.epoch && self.has_a_file_from_before(view));
+        self.gives_way_to(its.epoch, false) && (has_gone_on || was_gone)
     }
 
     pub(crate) fn has_another_history_than(&self, view: &View) -> bool {

@@ -270,7 +270,14 @@ fn the_state_of_another_identity_off_the_live_roster_needs_a_choice_and_not_admi
 
 #[test]
 fn a_split_on_disjoint_rosters_waits_for_an_operator() {
+    [false, true].into_iter().for_each(split_on_disjoint_rosters);
+}
+
+fn split_on_disjoint_rosters(has_warrants: bool) {
     let (mut stage, [a, b, stale], new @ [x, y]) = Stage::with_spares();
+    if !has_warrants {
+        [a, b, stale, x, y].into_iter().for_each(|server| stage.take_operator_token(server));
+    }
     stage.isolate(stale);
     stage.edit(&new);
     stage.set_roster(stale, 0, &[a, b, stale]);
@@ -287,10 +294,13 @@ fn a_split_on_disjoint_rosters_waits_for_an_operator() {
     stage.set_paths(&[stale], &new, Path::Open);
     stage.set_roster(stale, 0, &[stale, x, y]);
     stage.wait(5 * SECOND);
-    // It names the others, so their word stops it. They have never named it, and go by its warrant.
+    // It names the others, so their word stops it. To them it is an outsider, without a warrant or a file that has it.
     assert_eq!(stage.status(stale, 0).unwrap().needs, Some(Need::Choice));
-    assert!(stage.try_send(stale, false).is_err() && stage.try_send(y, false).is_err());
+    assert!(stage.try_send(stale, false).is_err());
+    assert_eq!(stage.status(y, 0).unwrap().needs, has_warrants.then_some(Need::Choice));
+    stage.set_roster(x, 0, &[stale, x, y]);
     stage.wait(25 * SECOND);
+    stage.set_roster(x, 0, &new);
     for server in [stale, x, y] {
         assert_eq!(stage.status(server, 0).unwrap().needs, Some(Need::Choice));
     }

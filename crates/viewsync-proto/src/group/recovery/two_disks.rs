@@ -48,7 +48,8 @@ impl<'a> Answers<'a> {
             let logs = self.iter().filter(|it| reach_of(it, note).is_some());
             let mut earlier = logs.flat_map(Standing::earlier_epochs);
             !keepers.contains(&it.server)
-                && it.note.legible().is_some_and(|its| earlier.any(|it| *it == its.as_of.epoch))
+                && (it.note.legible().is_some_and(|its| earlier.any(|it| *it == its.as_of.epoch))
+                    || it.has_a_file_from_before(last))
         };
         is_latest
             && self.iter().all(|it| !is_of_another(it) || is_known_to_be_earlier(it))
