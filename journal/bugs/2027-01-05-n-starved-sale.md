@@ -16,3 +16,5 @@ Nine in ten of the failures were timeouts, and not `BUSY`: with a quarter of a c
 
 **Why it is open.** No fix was tried this time. [Several other ways of shedding](../cache-shedding.md) were, and were no better. What is left is to make a refusal cheaper, or for buyers to back off, as the manual asks them to.
 `tests/known-issues/owners/a-starved-sale-leaves-buyers-unanswered.py` is the expected failure.
+
+It still shows at 4ae88e49: in one run of a debug build, on a busy machine, 284,316 buyers were never answered, and no seat was sold twice or lost. No new cure was tried.
