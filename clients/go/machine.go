@@ -345,6 +345,7 @@ func decode[T any](data []byte, lost *patch) (value T, err error) {
 		if err := json.Unmarshal(data, &value); err != nil {
 			return err
 		}
+		changeEach(reflect.ValueOf(&value).Elem(), shareZone)
 		return lost.apply(&value)
 	})
 	return value, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"reflect"
 	"strconv"
+	"sync"
 	"time"
 	"unicode/utf8"
 )
@@ -79,7 +80,7 @@ func (p *patch) apply(root any) error {
 	}
 	r := restorer{map[int]reflect.Value{}, map[string]*time.Location{}, map[int]int{}, map[*patch]bool{}}
 	r.survey(p)
-	clip(reflect.ValueOf(root).Elem())
+	changeEach(reflect.ValueOf(root).Elem(), clip)
 	return editor(r.putBack).edit(reflect.ValueOf(root).Elem(), p, 0)
 }
 
@@ -104,26 +105,58 @@ func (r restorer) survey(p *patch) {
 }
 
 func clip(v reflect.Value) {
-	switch v.Kind() {
-	case reflect.Pointer:
-		clip(v.Elem())
-	case reflect.Array, reflect.Slice:
-		if v.Kind() == reflect.Slice {
-			v.SetCap(v.Len())
+	if v.Kind() == reflect.Slice {
+		v.SetCap(v.Len())
+	}
+}
+
+// JSON makes a zone for each time whose offset is no whole hour, so a snapshot would part times that were equal.
+func shareZone(v reflect.Value) {
+	if v.Type() == timeType && v.CanSet() {
+		if moment := v.Interface().(time.Time); moment.Location() != time.Local && moment.Location().String() == "" {
+			v.Set(reflect.ValueOf(inOffset(moment, "")))
 		}
+	}
+}
+
+var offsets sync.Map
+
+// As keys, times are equal only if their zones are one object.
+func inOffset(moment time.Time, name string) time.Time {
+	_, offset := moment.Zone()
+	var zone any = time.FixedZone(name, offset)
+	if name == "" {
+		zone, _ = offsets.LoadOrStore(offset, zone)
+	}
+	return moment.In(zone.(*time.Location))
+}
+
+// changeEach visits every part of a value that has just been decoded.
+func changeEach(v reflect.Value, change func(reflect.Value)) {
+	if !v.IsValid() {
+		return
+	}
+	switch change(v); v.Kind() {
+	case reflect.Pointer:
+		changeEach(v.Elem(), change)
+	case reflect.Array, reflect.Slice:
 		for i := 0; i < v.Len() && !isBytes(v.Type()); i++ {
-			clip(v.Index(i))
+			changeEach(v.Index(i), change)
 		}
 	case reflect.Struct:
 		for _, field := range fieldsOf(v.Type()) {
-			clip(v.Field(field.index))
+			changeEach(v.Field(field.index), change)
 		}
 	case reflect.Map:
-		item := reflect.New(v.Type().Elem()).Elem()
-		for entry := v.MapRange(); entry.Next(); {
-			item.SetIterValue(entry)
-			clip(item)
-			v.SetMapIndex(entry.Key(), item)
+		newKey, item := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		for _, key := range v.MapKeys() {
+			newKey.Set(key)
+			item.Set(v.MapIndex(key))
+			changeEach(item, change)
+			if changeEach(newKey, change); !newKey.Equal(key) {
+				v.SetMapIndex(key, reflect.Value{})
+			}
+			v.SetMapIndex(newKey, item)
 		}
 	}
 }
@@ -131,16 +164,14 @@ func clip(v reflect.Value) {
 func (r restorer) putBack(v reflect.Value, p *patch, level int) (err error) {
 	switch {
 	case v.Type() == timeType && p.OffsetName != nil:
-		moment := v.Interface().(time.Time)
-		_, offset := moment.Zone()
-		v.Set(reflect.ValueOf(moment.In(time.FixedZone(*p.OffsetName, offset))))
+		v.Set(reflect.ValueOf(inOffset(v.Interface().(time.Time), *p.OffsetName)))
 	case v.Type() == timeType && p.Zone != "":
 		if r.zones[p.Zone] == nil {
 			if r.zones[p.Zone], err = time.LoadLocation(p.Zone); err != nil {
 				return err
 			}
 		}
-		// Local is another zone on another machine, and JSON gives it to any time that has its offset.
+		// Local is another zone on another machine.
 		moment := v.Interface().(time.Time)
 		if moved := moment.In(r.zones[p.Zone]); p.Zone != "Local" || moved.Format(time.RFC3339) == moment.Format(time.RFC3339) {
 			v.Set(reflect.ValueOf(moved))

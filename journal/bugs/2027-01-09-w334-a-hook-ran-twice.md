@@ -12,3 +12,4 @@
 
 **The first fix** also refused a `msgspec.Raw` with spaces beside any hook, as a model tester showed with `clients/python-a-hook-that-only-checks-gets-a-sale-rejected`. Both values now come from the same text.
 The subclass with no hook also ran the program's `__init_subclass__`, and replicas differed: `clients/python-a-registry-of-structs-loses-its-checks-at-one-replica`.
+A second model tester found that the mend refused a `Struct` with no fields, and took 0 for other than 0.0: `clients/python-a-struct-with-no-fields-is-refused-beside-a-check` and `clients/python-a-hook-that-sums-nothing-gets-a-sale-rejected`.

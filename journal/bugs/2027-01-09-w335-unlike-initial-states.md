@@ -13,3 +13,5 @@
 **Cost.** One pass over the initial state at the start.
 
 **The first fix** overlooked the order of a Python dict, as a model tester showed with `clients/python-initial-dicts-in-unlike-orders-sell-a-seat-twice`. This digest now covers it.
+
+**H332 is its price, and is open.** A program that never uses that order now has replicas replaced too, and in a view of two none can be. The double sale was worse, so the cure stays.

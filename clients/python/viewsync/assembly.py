@@ -75,6 +75,8 @@ def _record(kind: Any, written: dict[str, Any], path: str) -> Any:
     if isinstance(kind, kinds.StructType):
         if kind.forbid_unknown_fields and (unknown := written.keys() - names.keys() - {kind.tag_field}):
             raise ValidationError(f"Object contains unknown field `{unknown.pop()}` - at `{path}`")
+        if not kind.fields:
+            return cls()
         record = _unchecked(cls)(**given)
         vars(object)["__class__"].__set__(record, cls)
     else:

@@ -3,7 +3,7 @@
 import dis
 import re
 from contextlib import suppress
-from json import JSONEncoder
+from json import JSONEncoder, loads
 from typing import Any, get_origin
 
 from msgspec import Raw, ValidationError, json, to_builtins
@@ -44,7 +44,8 @@ class Codec:
             whole, assembly = self._schema.whole, Assembly(self._schema, is_final=True, runs_hooks=False)
             written = _from_go(UNTYPED.decode(data), whole)
             with suppress(AttributeError):  # A record's hash may need what its hook works out.
-                if self.canonical(self.decode_own(json.encode(written))) != self.canonical(assembly.read(written, whole, NO_PATCH)):
+                hooked, plain = self.decode_own(json.encode(written)), assembly.read(written, whole, NO_PATCH)
+                if loads(self.canonical(hooked)) != loads(self.canonical(plain)):
                     raise TypeError(f"a __post_init__ changes the value again when it is read: {MOVE_ASSIGNMENTS}")
 
     def decode_state(self, data: Raw, patch: Patch | None, *, is_final: bool = True) -> tuple[Any, Orders]:
