@@ -207,6 +207,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [A second look at the cache](2027-01-05-second-look-at-the-cache.md)
 - [A second look at the core and the sidecar](2027-01-05-second-look-at-the-core.md)
 - [A second look at the library](2027-01-05-second-look-at-the-library.md)
+- [What the cures since 0.2.0 cost](2027-01-09-what-the-cures-cost.md)
 - [What the fixes cost, and how they were checked together](2027-01-05-the-fixes-together.md)
 - [The promises, then and now](2027-01-05-the-promises-then-and-now.md)
 - [What closing the remainders cost, and how the changes were checked together](2027-01-05-the-remainders-together.md)
