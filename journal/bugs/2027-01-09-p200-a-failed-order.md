@@ -9,3 +9,5 @@
 **Tests.** `a-force-that-failed-stops-a-restart` in both cases, `the_record_of_a_failed_order_holds_up_no_later_restart`, which was an expected failure, and `an_order_that_was_carried_out_holds_after_its_epoch_has_been_erased`.
 
 **Cost.** Two more syncs at the founder, if any server is silent. An order whose founder stays dead, or loses its disk, may have run, and holds until the next `force`.
+
+**A regression.** A model tester found that an order for 60 groups with one founder ran out of time on a slow disk, since each group synced the record in turn. Those that wait now share one write. The test is `an-order-for-many-groups-fails-on-a-slow-disk`.

@@ -1,7 +1,7 @@
 //! A list that a server keeps in its data directory, beside its notes.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -24,7 +24,9 @@ pub(super) struct Kept<T> {
     /// The file could not be read, and is still there. It is not replaced, since it may know more.
     is_unread: AtomicBool,
     /// Held while the disk is written, so that an older list never lands on top of a newer one.
-    writing: Mutex<()>,
+    /// It has the number of the last write that succeeded.
+    writing: Mutex<u64>,
+    writes_begun: AtomicU64,
     /// Why the list is not on the disk, if an attempt to put it there has failed.
     problem: Mutex<Option<String>>,
 }
@@ -60,6 +62,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
             stamp,
             is_unread: AtomicBool::new(error.is_some()),
             writing: Mutex::default(),
+            writes_begun: AtomicU64::default(),
             problem: Mutex::default(),
         });
         if let Some(error) = error {
@@ -126,15 +129,21 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
 
     fn try_saving(&self) -> bool {
         let Some(dir) = &self.dir else { return true };
-        let _writing = lock(&self.writing);
+        let earlier_writes = self.writes_begun.load(Ordering::SeqCst);
+        let mut last_saved = lock(&self.writing);
+        // A write that began during the wait has this caller's changes too.
+        if *last_saved > earlier_writes {
+            return true;
+        }
         let is_deleted = || dir.list().is_ok_and(|all| !all.iter().any(|it| it == self.file_name));
         if self.is_unread() && !is_deleted() {
             return false;
         }
         self.is_unread.store(false, Ordering::Relaxed);
+        let number = self.writes_begun.fetch_add(1, Ordering::SeqCst) + 1;
         let saved = self.save(&**dir);
         match &saved {
-            Ok(()) => *lock(&self.problem) = None,
+            Ok(()) => (*last_saved, *lock(&self.problem)) = (number, None),
             Err(error) => self.note_problem(error),
         }
         saved.is_ok()
