@@ -415,6 +415,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P37, P106 and P107. Outdated records of orders held up restarts](2027-01-09-p37-outdated-records.md)
 - [P38. A gone server's note stopped the group that took over its keys](2027-01-09-p38-a-gone-servers-note.md)
 - [P200. The record of an order that failed held up a restart](2027-01-09-p200-a-failed-order.md)
+- [P202. A founder of 0.2.0 leaves the others a useless pass](2027-01-09-p202-a-useless-pass.md)
 - [W105. Under `auto_init`, the gone started again beside a first server of 0.2.0](2027-01-09-w105-a-roll-of-0.2.0.md)
 - [W130: `CLIENT CACHING NO` outlasted the next command](2027-01-09-w130-client-caching-outlasted-its-command.md)
 - [W170. The advice of `force` gave a log that was set aside its vote back](2027-01-09-w170-advice-gives-a-set-aside-log-its-vote.md)
