@@ -12,8 +12,7 @@
 
 **Tests that are weaker than they should be.** [The first review](2027-01-09-review-of-changed-tests.md) and [the second](2027-01-09-review-of-changed-tests-2.md) list them. Of the second, these stand:
 
-- The simulator's old disks come half as often as before, and none takes the last record of an order.
-- H36's script is listed under H134, so it cannot fail. H134 may be cured by bb908611, but that was not tried with `PAUSE=1`.
+- None of the simulator's old disks takes the last record of an order.
 - The short outside check leaves out the bouts that meet P109.
 
 Many Rust tests were not run without their fix. For most, the bug's script was. Each bug's file has the details. The known issues still have a section with no tests.
@@ -24,13 +23,9 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - About 50,000 fresh seeds ran, on several commits, and not hundreds of thousands. `--durable --cache` 95101197 fails `recovery` at dad2af4a, and is not traced.
 - The full models, the full outside check and all the planted mistakes have not run since these cures. Nothing ran on two cores.
 - `hot-churn`, `hot-silent`, `hiccups` and a starved fleet have not been compared with 0.2.0, so the cost of the new limit on lag is not measured.
-- `tests/upgrade/samples` has no sample of format 7. Make it when the format is final. Once unpacked it will count as a copy.
 - The limits of the peer port and the sidecar are untried.
 
 **Leads.**
 
-- A write that was answered 50 ms after a SIGHUP that turns `durable` on was not served after a kill of all.
-- A copy that has no end mark, as just after a checkpoint, may still vote if `rsync --inplace --delete` puts it back.
-- A server of 0.2.0 that waits for a primary may have no log open, and so go unnoticed by the lock.
 - A founder of 0.2.0 also refuses `force` for three disks of five.
 - `TestAConfirmedCommandThatPanicsAtAReplayHaltsTheGroupAndStaysInItsLog` got `ErrHalted` once, just after the restart that cures the halt, and not in 124 more runs. By reading, the replica had not yet noticed the kill. The test now waits only for that, as a model reviewer advised. Waiting for the halt to end would have hidden a false one.

@@ -13,6 +13,13 @@ for sample in "$root"/tests/upgrade/samples/format-*.tar.gz; do
   new_fleet "target/stored-formats/$(basename "$sample" .tar.gz)"
   tar --extract --file "$sample"
   start "$bin/viewsync-cache"
+  # From format 7 on, unpacked files give themselves away as copies. They have their states, and no votes.
+  if [[ $sample != */format-6.tar.gz ]]; then
+    eventually offers_force 2
+    "$bin/viewsync" force --all --yes >last.txt
+    eventually halts 2
+    resume_halts
+  fi
   counts_as_unchanged
   for key in {logged,saved}:{early,late}; do
     found=$(printf '%s\n' "MGET $key:string $key:held $key:count" "PEXPIRETIME $key:held" "HGETALL $key:hash" "SMEMBERS $key:set" \

@@ -48,6 +48,7 @@ operator() { REDISCLI_AUTH=$(cat operator.token) redis-cli --tls --cacert certs/
 status() { "$bin/viewsync" status "$@" || true; }
 offers_force() { [ "$(status --json | grep -c '"viewsync force ')" = "$1" ]; }
 halts() { status | grep -oE 'REFILL [^ ]+ [0-9]+-[0-9a-f]+' | sort -u >halts.txt && [ "$(wc -l <halts.txt)" = "$1" ]; }
+resume_halts() { while read -r _ group epoch; do [ "$(operator RESUME "$group" EPOCH "$epoch")" = OK ]; done <halts.txt; }
 
 counts_as_unchanged() {
   eventually "$bin/viewsync" status
@@ -65,7 +66,7 @@ upgrade_cache_of_first_release() {
   eventually halts 2
   [[ $(client 7001 SET seat:1 bob NX) == HALTED* && $(client 7001 SET session:1 x) == OK ]]
   { cat halts.txt; printf 'SET seat:%s ann\n' {1..100}; } | operator --pipe >last.txt
-  while read -r _ group epoch; do [ "$(operator RESUME "$group" EPOCH "$epoch")" = OK ]; done <halts.txt
+  resume_halts
   counts_as_unchanged
   sha256sum --quiet --check lists.sha256
 

@@ -1,0 +1,15 @@
+# P225: a durable cache server's memory doubles under faults
+
+**Found by** [the outside check](../2027-01-09-checking-listeners-and-durable-caches.md). It is traced, and open.
+
+**How it shows.** `check/run full --only cache-small-durable --seconds 480 --seed 207390736` breaks `no-creep`. These are the figures of a server in three groups that is never killed, from a debug build.
+
+| run | MiB resident at the end | also |
+| --- | --- | --- |
+| as it is, twice | 52 | 19 of them are the program's code. The rest went from 17 to 34 as its threads went from 12 to 20 |
+| under jemalloc's profiler | 54 | what was in use went from 3.2 MB to 5.8 |
+| with at most four threads for blocking calls | 37 | `no-creep` held |
+
+**Cause.** It is no leak. Slow disk calls add threads to the runtime's pool, none of which ended while the logs were busy, and each kept about a megabyte, presumably in the allocator.
+
+**Why that cap was not kept.** Four calls that hang would stop every log, [as lookups once did](2027-01-09-h45-lookups-fill-the-pool.md). A thread of its own for each log's appends would let the pool's threads end. That was not built.
