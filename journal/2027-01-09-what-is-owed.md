@@ -2,7 +2,7 @@
 
 [The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and four cures were undone for that, so assume that an untested cure has some too.
 
-**The records of orders** now follow [one rule](2027-01-09-one-rule-for-consent.md). Its cost has not been measured in a large fleet, with `bench/fleet-start`.
+**The records of orders** now follow [one rule](2027-01-09-one-rule-for-consent.md). `bench/fleet-start` has since run [only on a starved host](2027-01-09-what-the-cures-cost.md), where two first starts of three took 19 and 32 s, for an unknown cause.
 
 **No independent tester has tried:**
 
@@ -22,7 +22,7 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - [A tester's verdicts](2027-01-09-every-promise.md) cover 210 of 344 promises, at 228678b9. [The older promise check](2027-01-09-promise-check.md) still has a rule that is too lenient, and cannot judge durable groups.
 - About 50,000 fresh seeds ran, on several commits, and not hundreds of thousands. `--durable --cache` 95101197 fails `recovery` at dad2af4a, and is not traced.
 - The full models, the full outside check and all the planted mistakes have not run since these cures. Nothing ran on two cores.
-- `hot-churn`, `hot-silent`, `hiccups` and a starved fleet have not been compared with 0.2.0, so the cost of the new limit on lag is not measured.
+- `hot-churn`, `hot-silent` and `hiccups` were compared with 0.2.0 [only in short runs on a starved host](2027-01-09-what-the-cures-cost.md), and a starved fleet under load not at all, so the cost of the new limit on lag is not known.
 - The limits of the peer port and the sidecar are untried.
 
 **Leads.**
