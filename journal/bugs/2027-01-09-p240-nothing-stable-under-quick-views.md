@@ -15,7 +15,7 @@ A model tester found it, and seed 62070591 of an earlier build looked the same. 
 
 **Tests.** `sends_become_stable_beside_busy_applications_while_others_come_and_go` was the expected failure, and passes unchanged. Seed 91 catches the planted mistake 290. Seed 62070591 already passed before this fix, since the simulator's draws had changed, so it proves nothing.
 
-**Cost.** A proposal has a new field, so the rule needs format 7. The simulator's groups had all run in format 6, and now run in the newest.
+**Cost.** A proposal has a new field, so the rule needs format 7. The simulator's groups had all run in format 6, and five seeds of seven now run in the newest.
 
 **Left.** A send that has been applied can still wait until the next flush, or until the applications have caught up, whichever is sooner.
 

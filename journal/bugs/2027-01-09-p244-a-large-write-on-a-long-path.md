@@ -8,4 +8,6 @@ A model tester found it, in 0.2.0 too. Servers were 100 ms apart, and a value of
 
 **Test.** `core/a-large-write-on-a-long-path-makes-a-minority` passed at 45, 60, 90, 100 and 120 ms.
 
-**Left.** A receiver that runs 0.2.0 still sends its word late.
+**A mend.** CI then failed `slow-links` in a starved fleet, where one link of three was relayed only after 4.4 s. Its logs cannot show why. But by reading, a connection that was made over a slow path now always seemed to have a moving frame, and so was left alone for its first four seconds. A new connection therefore keeps the old rule.
+
+**Left.** A receiver that runs 0.2.0 still sends its word late, and so does any in those four seconds.

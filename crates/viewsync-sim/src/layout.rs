@@ -70,6 +70,8 @@ pub struct Layout {
     pub durable: bool,
     /// How long a log may grow.
     pub records_between_checkpoints: usize,
+    /// The format that groups run in.
+    pub format: Format,
 }
 
 impl Layout {
@@ -96,6 +98,7 @@ impl Layout {
             cache: None,
             durable: false,
             records_between_checkpoints: 200,
+            format: Format::NEWEST,
         }
     }
 
@@ -111,7 +114,7 @@ impl Layout {
             order: self.order_with(*delivery),
             evict_after,
             durable: self.durable,
-            format: Format::NEWEST,
+            format: self.format,
             ..Configuration::new(names(roster))
         }
     }

@@ -1,8 +1,8 @@
 //! A view change tells nothing of how applications are doing, so it neither costs a member its place
 //! nor saves one.
 
-use viewsync_proto::{Configuration, Format};
-use viewsync_sim::{Load, MS, Micros, NEVER, Path, SECOND};
+use viewsync_proto::{Delivery, Format};
+use viewsync_sim::{Layout, Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -176,11 +176,8 @@ fn sends_become_stable_beside_busy_applications_while_others_come_and_go() {
 #[test]
 #[should_panic(expected = "no send is stable in time")]
 fn known_issue_sends_become_stable_under_quick_views_in_the_first_format() {
-    let mut stage = Stage::unstarted(9);
-    let file = Configuration { format: Format::FIRST, ..stage.first_file(0) };
-    stage.servers().for_each(|server| stage.set_file(server, 0, Some(file.clone())));
-    stage.init(0, &[]);
-    stage.wait(5 * SECOND);
+    let (stage, _) =
+        Stage::from::<9>(Layout { format: Format::FIRST, ..Layout::plain(9, Delivery::OnReceipt) });
     let waited = longest_wait_for_stable(stage, 100 * MS, 200 * MS, 100 * MS);
     assert!(waited <= 5 * SECOND, "no send is stable in time");
 }

@@ -225,3 +225,14 @@ fn a_leaver_does_not_wait_for_a_next_view_whose_members_have_all_ended() {
     stage.wait(SECOND / 2);
     assert!(!stage.is_alive(a), "it waits for nobody");
 }
+
+#[test]
+fn a_ready_learner_does_not_wait_for_the_end_of_a_view_whose_members_have_all_ended() {
+    let (mut stage, [a, b, c], []) = Stage::with_spares();
+    stage.restart(c, Disk::Kept);
+    stage.until_it(c, "a learner is ready to be admitted");
+    [a, b].into_iter().for_each(|server| stage.crash(server));
+    stage.stop(c);
+    stage.wait(SECOND / 2);
+    assert!(!stage.is_alive(c), "it waits for nobody");
+}
