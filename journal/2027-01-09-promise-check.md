@@ -23,4 +23,8 @@ The check judges 114 ids. The rest of the list was judged only as far as storm a
 | `harness/slow-fuzz`, 14 runs | cache, round trips of 5 to 480 ms; stops, kills, pauses, moves, mixed builds | nothing lost, doubled, stale or out of order. Needless errors: P36 |
 | `harness/owners-fuzz`, 6 runs of 80 s | Rust `Owners` in separate processes; 1 to 5 servers, both stages; leave, drop, shutdown, kill, pause | clean |
 
-A model reviewer found that one of the two rules is still too lenient. `saved.go` exempts a view of one, where it should exempt a roster of one. Mend that before the next run.
+In those runs `saved.go` exempted a view of one, which a model reviewer found too lenient. The patch now has no exemption, and another model has checked it.
+
+**At 93de34f8**, at the full load on six cores, seed 695173078 had 3,310,698 operations and 186 faults: 113 held, O13 was not seen, and none was broken. It caught 154 of 154 doctored histories.
+
+At 0dbc9934, 22 of the reviewers' 24 older cases passed. The group of 128 had only two free cores and failed, and passed on six at 93de34f8. `stale-address-evicts` [could not be played](2027-01-09-review-of-changed-tests-3.md#as-strict).

@@ -1,31 +1,41 @@
 # What the cures since 0.2.0 still owe
 
-[The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and four cures were undone for that, so assume that an untested cure has some too.
+[The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and five cures were undone for that, so assume that an untested cure has some too.
 
-**The records of orders** now follow [one rule](2027-01-09-one-rule-for-consent.md). `bench/fleet-start` has since run [only on a starved host](2027-01-09-what-the-cures-cost.md), where two first starts of three took 19 and 32 s, for an unknown cause.
+**Cures that are left to try:** [W337](bugs/2027-01-09-w337-the-only-right-replica-leaves.md) and [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md). Then the regressions from 0.2.0: P224, P202, P308 and H332.
+
+**A fleet's first start may have become much slower.** [On a starved host](2027-01-09-what-the-cures-cost.md), two of three took 19 and 32 s, where 0.2.0 took 6 to 10.
 
 **No independent tester has tried:**
 
-- the cures of P24 to P26, P28, P34, P36, H120, H121, H170 and H171, and the two rules that were deleted with P24;
-- freeing a log's room after a shrink, and the limit on long keys in format 6;
-- an owner's slow disk, the epoch of a `HALT` in a mixed fleet, and `deploy/rollout`.
+- the last mends of P241, P244, W334 and W336, and of an order for many groups on a slow disk;
+- `deploy/rollout`, warrants under TLS, and the log's end mark under power cuts that drop blocks.
 
-**Tests that are weaker than they should be.** [The first review](2027-01-09-review-of-changed-tests.md) and [the second](2027-01-09-review-of-changed-tests-2.md) list them. Of the second, these stand:
+**Tests that are weaker than they should be.** [The first review](2027-01-09-review-of-changed-tests.md), [the second](2027-01-09-review-of-changed-tests-2.md) and [the third](2027-01-09-review-of-changed-tests-3.md) list them. Beside the third's, these stand:
 
 - None of the simulator's old disks takes the last record of an order.
-- The short outside check leaves out the bouts that meet P109.
+- The short outside check still leaves out the bouts that met P109, which is cured.
 
-Many Rust tests were not run without their fix. For most, the bug's script was. Each bug's file has the details. The known issues still have a section with no tests.
+Many Rust tests were not run without their fix. For most, the bug's script was. Each bug's file has the details.
 
 **Runs.**
 
-- [A tester's verdicts](2027-01-09-every-promise.md) cover 210 of 344 promises, at 228678b9. [The older promise check](2027-01-09-promise-check.md) still has a rule that is too lenient, and cannot judge durable groups.
-- About 50,000 fresh seeds ran, on several commits, and not hundreds of thousands. `--durable --cache` 95101197 fails `recovery` at dad2af4a, and is not traced.
-- The full models, the full outside check and all the planted mistakes have not run since these cures. Nothing ran on two cores.
-- `hot-churn`, `hot-silent` and `hiccups` were compared with 0.2.0 [only in short runs on a starved host](2027-01-09-what-the-cures-cost.md), and a starved fleet under load not at all, so the cost of the new limit on lag is not known.
-- The limits of the peer port and the sidecar are untried.
+- [A tester's verdicts](2027-01-09-every-promise-2.md) cover 253 of 344 promises, at 0dbc9934. [The older promise check](2027-01-09-promise-check.md) cannot judge durable groups.
+- Tens of thousands of fresh seeds have run on each of several commits, and not hundreds of thousands on one.
+- [The full set of the models](2027-01-09-acceptors-in-every-search.md) ran only in part. No model has the rules of W300, W303 or warrants.
+- The full outside check and all the planted mistakes have not run since these cures, nor the original scripts of the first 104 bugs. Nothing ran on two cores.
+- `hot-churn`, `hot-silent` and `hiccups` were compared with 0.2.0 only in short runs on a starved host, and a starved fleet under load not at all.
+- The sidecar's limits on bytes are untried, and so are the peer port's under TLS.
 
 **Leads.**
 
-- A founder of 0.2.0 also refuses `force` for three disks of five.
-- `TestAConfirmedCommandThatPanicsAtAReplayHaltsTheGroupAndStaysInItsLog` got `ErrHalted` once, just after the restart that cures the halt, and not in 124 more runs. By reading, the replica had not yet noticed the kill. The test now waits only for that, as a model reviewer advised. Waiting for the halt to end would have hidden a false one.
+- A server that answers a `force` while it is rolled back to 0.2.0 may keep a record that looks whole once it is upgraded again.
+- An order's `chosen` can be empty, and then its founder's word alone makes it a failed order.
+- `--durable` 120001846 failed `one-epoch` through two rolled-back disks, and was then dealt anew. Plain 130003021 and `--durable` 120001850 also failed on 0dbc9934.
+- Repeated `remove` and `init --absent`, and then a restart of all, twice left a group in `two_primaries`.
+- `init` after the removal of an upgraded fleet's only group may take format 7, and end its rollback.
+- `has_more_in_its_log` drops the state in memory before the log is known to be readable.
+- At 600 servers, every census asks the same half of the fleet at once.
+- Lettuce and Redisson ignore the null invalidation that `BCAST`, or a script with over 256 KiB of keys, still gets.
+- Adjacent Go slices share memory only until a restore. JSON that only Go can parse, in a state, makes a snapshot that Python cannot read.
+- `a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs` failed in 2 of 160 runs, at least once on disk room, before logs had end marks.
