@@ -335,12 +335,13 @@ impl<'a> Execution<'a> {
     }
 }
 
-/// Stands for its last command's name and first arguments.
+/// Stands for its last commands' names and first arguments.
 fn digest(request: &Request) -> u64 {
-    let words = match request {
-        Request::Command(words) | Request::Watch(words) => Some(words),
-        Request::Transaction { commands, .. } => commands.last(),
-        Request::Order(..) => None,
+    let (commands, seed) = match request {
+        Request::Command(words) | Request::Watch(words) => (std::slice::from_ref(words), 0),
+        Request::Transaction { commands, .. } => (&commands[..], 1),
+        Request::Order(..) => return 0,
     };
-    words.into_iter().flatten().take(16).fold(0, |so_far, word| xxh3_64_with_seed(word, so_far))
+    let words = commands.iter().rev().take(16).flat_map(|words| words.iter().take(16));
+    words.fold(seed, |so_far, word| xxh3_64_with_seed(word, so_far))
 }
