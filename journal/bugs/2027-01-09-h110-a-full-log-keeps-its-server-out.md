@@ -12,3 +12,5 @@ Deleting the log was rejected on paper, since a group tolerates only one empty d
 **What is left.** Members that run 0.2.0 do not answer. An application that gives no size is judged by the members' logs.
 
 **Test.** `tests/bugs/disks/a-server-whose-own-log-filled-its-disk-stays-out`. It showed the bug in three runs of five before, and in none of ten after.
+
+**Left open.** A model tester showed that it remains beside peers of 0.2.0, or if another program takes the freed room: `recovery/a-full-server-stays-out-beside-0.2.0`.

@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/disks/a-full-disk-cannot-rename-the-end-mark`, also with `CASE=ext4`.
 
 **Cost, and what is left.** That much for each log. Another program can take the room first, and the log then fails as before.
+
+**Left open.** A model tester showed that a program which retries every 0.2 ms takes the lent room first: `disks/another-program-takes-the-end-marks-ballast`.
