@@ -8,6 +8,7 @@ Model testers judged the tests that changed after 0dbc9934, each beside the cure
 | --- | --- |
 | `the_state_of_another_identity_is_never_overwritten` also erases the records of orders | It no longer tests a recovery with the records kept |
 | `an_owner_whose_application_is_far_behind_loses_its_keys` lets a takeover finish | An assertion became a bounded wait |
+| `epoch-justified` skips a server that any order passed over since its epoch | Narrower than skipping all that await consent, but looser for an epoch with no order. It followed seed 131003520 |
 | Every simulated server has a warrant | Only one story runs without |
 | `a-refill-through-0.2.0-outlives-a-restore` has its old server outside the group | `restore` now refuses the first form. No script has an old member that is not the owner |
 | `a-deleted-record-still-withholds-consent` demands a wait | Stricter on safety, but it no longer demands a restart beside a dead server |

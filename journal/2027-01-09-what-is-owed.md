@@ -2,13 +2,13 @@
 
 [The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and five cures were undone for that, so assume that an untested cure has some too.
 
-**Cures that are left to try:** [W337](bugs/2027-01-09-w337-the-only-right-replica-leaves.md) and [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md). Then the regressions from 0.2.0: P224, P202, P308 and H332.
+**Cures that are left to try:** [W337](bugs/2027-01-09-w337-the-only-right-replica-leaves.md) and [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md). Then the regressions from 0.2.0: P333, P224, P202, P308, H221 and H332.
 
 **A fleet's first start may have become much slower.** [On a starved host](2027-01-09-what-the-cures-cost.md), two of three took 19 and 32 s, where 0.2.0 took 6 to 10.
 
 **No independent tester has tried:**
 
-- the last mends of P241, P244, W334 and W336, and of an order for many groups on a slow disk;
+- the last mends of P241, P244, P332, W334 and W336, and of an order for many groups on a slow disk;
 - `deploy/rollout`, warrants under TLS, and the log's end mark under power cuts that drop blocks.
 
 **Tests that are weaker than they should be.** [The first review](2027-01-09-review-of-changed-tests.md), [the second](2027-01-09-review-of-changed-tests-2.md) and [the third](2027-01-09-review-of-changed-tests-3.md) list them. Beside the third's, these stand:
