@@ -4,7 +4,7 @@
 
 **Cures that are left to try:** [W337](bugs/2027-01-09-w337-the-only-right-replica-leaves.md) and [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md). Then the regressions from 0.2.0: P333, P224, P202, P308, H221 and H332.
 
-**A fleet's first start may have become much slower.** [On a starved host](2027-01-09-what-the-cures-cost.md), two of three took 19 and 32 s, where 0.2.0 took 6 to 10.
+**A fleet's first start** was [much slower on a starved host](2027-01-09-what-the-cures-cost.md), and a little on a quiet one. The cause is not traced.
 
 **No independent tester has tried:**
 

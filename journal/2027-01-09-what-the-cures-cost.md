@@ -91,3 +91,12 @@ and no send was refused or unanswered. Times are in ms.
 | | after | 5.12, 8.19, 8.64 | 211, 3, 0 | 818, 254, 295 | 358, 295, 269 |
 | `hiccups` | before | 4.57, 5.46, 8.76 | 0, 0, 0 | | |
 | | after | 5.26, 8.46, 8.26 | 0, 0, 0 | | |
+
+## On a quiet machine
+
+`bench/fleet-start BINARIES kill` ran again on 32 idle cores, in turn, with db4aa7e8 built without LTO. These are the seconds until every group sold.
+
+| build | first start | after a kill |
+| --- | --- | --- |
+| 0.2.0 | 4.27, 7.91, 7.36 | 1.24, 1.10, 1.28 |
+| db4aa7e8 | 7.99, 8.52, 8.70 | 1.93, 1.56, 2.28 |
