@@ -9,3 +9,5 @@ The promise check found it. The requests failed at servers that the move took ou
 **Tests.** `a_server_that_a_move_takes_out_holds_requests_while_it_finds_the_owner`, and both scripts.
 
 **Cost.** If a running group comes to have neither a view nor a minority, its first requests fail after 10 s and not 3.
+
+**Open again.** The script failed in CI at fef340e7. With 60 copies at once it showed in 10 of 30 runs at 0dbc9934, and 15 of 30 at fef340e7. So the cure was never whole. The cause is not traced.
