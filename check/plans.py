@@ -194,12 +194,10 @@ _SHORT = (
     Plan("ordered", False, _ORDERED, 40, bouts=_REORDERING, batch=7),
     Plan("ordered-durable", False, _ORDERED_LOGS, 40, bouts=_CUTS, batch=7),
 )
-# Only the full form has a durable majority that restarts on any disks, which meets the known issue P109.
 _DURABLE_CACHES = (
-    replace(_LISTENING[0], batch=8),
-    replace(_LISTENING[1], batch=8, without=("blackout",)),
+    *(replace(plan, batch=8) for plan in _LISTENING),
     _durable(replace(_UNOPERATED[-1], batch=9)),
-    _durable(replace(_CACHES, batch=9, name="cache-edits", bouts=_EDITS, without=("edit_and_disaster",))),
+    _durable(replace(_CACHES, batch=9, name="cache-edits", bouts=_EDITS, without=())),
     _durable(replace(_CACHES, batch=9, groups=_STABLE_MISFORCED, bouts=_MISTAKES, without=())),
 )
 # Other tests share the short form's disk, and their syncs would be faults that no judge knows of.
