@@ -28,6 +28,7 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 	var history string
 	var position uint64
 	var problem error
+	var pause time.Duration
 	for failure := ErrUnavailable; ; {
 		r.lock.Lock()
 		l, view, obstacle, changed := r.machine.Ledger, r.view, r.obstacle(sent), r.changed
@@ -45,6 +46,7 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 		}
 		loss, isRepair := r.loss, sent.DespiteHalt || sent.Review
 		r.acceptsLoss = r.acceptsLoss || loss != "" && isRepair && !sent.inspects()
+		objection := r.doubters.objection(l.trusted(), time.Time{})
 		r.lock.Unlock()
 		if loss != "" && !isRepair && failure == ErrInDoubt {
 			return nil, fmt.Errorf("%w: %s", ErrInDoubt, loss)
@@ -54,10 +56,14 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 			problem = cmp.Or(obstacle, problem, ctx.Err())
 		} else if isForgotten {
 			return nil, fmt.Errorf("%w: the group may have lost its record of this call", ErrInDoubt)
+		} else if objection != nil && !sent.inspects() { // It could not be answered, so it is better not sent.
+			problem, pause = objection, r.doubters.ask(ctx, r.pool, r.group, pause)
+			continue
 		} else {
 			var told *answer
+			sentAt := time.Now()
 			if problem = r.send(ctx, sent, view); problem == nil {
-				told, problem = r.conclude(ctx, sent, view, look), errors.New("this replica could not confirm its answer")
+				told, problem = r.conclude(ctx, sent, sentAt, view, look), errors.New("this replica could not confirm its answer")
 			}
 			isCode := func(code string) bool { return redis.HasErrorPrefix(problem, code) }
 			switch {
@@ -111,7 +117,7 @@ func (r *Replica[State, Command, Result]) send(ctx context.Context, sent message
 	payload, _ := encode(sent)
 	// go-redis heeds a context's deadline, but not its cancellation.
 	done := make(chan error, 1)
-	go func() { done <- r.pool.do(ctx, "SEND", r.group, payload, "VIEW", view) }()
+	go func() { done <- r.pool.do(ctx, "SEND", r.group, payload, "VIEW", view).Err() }()
 	select {
 	case err := <-done:
 		return err
@@ -134,7 +140,7 @@ func (r *Replica[State, Command, Result]) hear(sent message, told *answer) {
 	isHalted := l.Halted || l.hasOldDoubts()
 	if sent.Client == r.client {
 		if _, isOpen := r.open[sent.Number]; isOpen {
-			r.open[sent.Number] = heard{told, l}
+			r.open[sent.Number] = heard{told, l, l.Commands}
 		}
 		if sent.DespiteHalt && isHalted {
 			r.repair = cmp.Or(r.repair, l.History)
@@ -145,24 +151,36 @@ func (r *Replica[State, Command, Result]) hear(sent message, told *answer) {
 	}
 }
 
-// conclude gives the answer to a stable message, once the copy that gave it is known to be like the others, and runs
+// conclude gives the answer to a stable message, once every copy is known to be like the one that gave it, and runs
 // its read. With none, it must be sent again.
-func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent message, view string, look func()) *answer {
+func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent message, sentAt time.Time, view string, look func()) *answer {
+	var since time.Time
+	var pause time.Duration
+	if time.Since(sentAt) > lateAfter {
+		since = time.Now()
+	}
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	got := r.open[sent.Number]
 	if got.answer == nil {
 		return nil
 	}
-	for len(got.ledger.Doubts) > 0 && !sent.inspects() {
-		if got.ledger != r.machine.Ledger || r.obstacle(sent) != nil || ctx.Err() != nil {
+	for !sent.inspects() {
+		isCurrent, hasDoubts := got.ledger == r.machine.Ledger, len(got.ledger.Doubts) > 0
+		if isCurrent && !hasDoubts && r.doubters.objection(got.position, since) == nil {
+			break
+		} else if !isCurrent || r.obstacle(sent) != nil || ctx.Err() != nil {
 			return nil
 		}
 		changed := r.changed
 		r.lock.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if hasDoubts {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		} else {
+			pause = r.doubters.ask(ctx, r.pool, r.group, pause)
 		}
 		r.lock.Lock()
 	}

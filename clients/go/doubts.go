@@ -16,6 +16,8 @@ import (
 
 type question struct {
 	FailedAt []uint64 `json:"failed_at"`
+	// The first command whose effect the asker may lack.
+	Lacks uint64 `json:"lacks"`
 }
 
 type reply struct {
@@ -26,6 +28,7 @@ type reply struct {
 	Trusted   uint64 `json:"trusted"`
 	Inherited uint64 `json:"inherited"`
 	Differs   bool   `json:"differs"`
+	Lacks     uint64 `json:"lacks"`
 
 	member   string
 	isSilent bool
@@ -37,15 +40,15 @@ func (l *ledger) question() question {
 	if end := slices.IndexFunc(positions, l.isUndescribed); end >= 0 {
 		positions = positions[:end]
 	}
-	return question{positions}
+	return question{positions, l.lacks()}
 }
 
-// The reply is nil if the request is not a replica's.
-func (l *ledger) reply(request []byte) []byte {
-	var asked question
-	if json.Unmarshal(request, &asked) != nil || asked.FailedAt == nil {
-		return nil
-	}
+func readQuestion(request []byte) (asked question, isAReplicas bool) {
+	err := json.Unmarshal(request, &asked)
+	return asked, err == nil && asked.FailedAt != nil
+}
+
+func (l *ledger) reply(asked question) []byte {
 	// A question can overtake messages.
 	failures, described := map[uint64]string{}, slices.Min(append([]uint64{l.Commands + 1}, l.Undescribed...))-1
 	for _, position := range asked.FailedAt {
@@ -53,7 +56,7 @@ func (l *ledger) reply(request []byte) []byte {
 			failures[position] = failure
 		}
 	}
-	data, _ := json.Marshal(reply{Failures: failures, Commands: described, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != ""})
+	data, _ := json.Marshal(reply{Failures: failures, Commands: described, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != "", Lacks: l.lacks()})
 	return data
 }
 
@@ -155,7 +158,7 @@ func (l *ledger) loss(found verdict, heard []reply) string {
 // mayRejoin says whether this copy must be replaced, and the group can spare this member meanwhile.
 // Without a majority of right copies they go one at a time, from a view that still has all its members.
 func (l *ledger) mayRejoin(found verdict, me string, heard []reply, members int) bool {
-	isWhole := len(heard) >= max(members, 3) && !slices.ContainsFunc(heard, isSilent)
+	isWhole := len(heard) >= members && !slices.ContainsFunc(heard, isSilent)
 	if found.yielding != "" {
 		return found.yielding == me && isWhole && !found.needsNote
 	}

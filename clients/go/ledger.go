@@ -191,6 +191,14 @@ func (l *ledger) trusted() uint64 {
 	return count
 }
 
+// lacks gives the first command that the group might lose if it went on from this copy, or 0. It never does from one that cannot read.
+func (l *ledger) lacks() uint64 {
+	if len(l.Doubts) == 0 || strings.HasPrefix(l.Differs, unreadable) {
+		return 0
+	}
+	return l.trusted() + 1
+}
+
 func (l *ledger) hasOldDoubts() bool { return l.trusted() < l.Inherited }
 
 // mayBeLost says whether a command that fails at every member now may have succeeded at one that has gone.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -32,7 +33,13 @@ var (
 type membership struct {
 	joined *redis.Conn
 	// Connections that calls cannot use up. They stay open, since the token may change.
-	giving, asking *redis.Client
+	giving, asking, warning *redis.Client
+	// Whether a message has yet to be acknowledged, and whether a warning is on its way.
+	owesAcknowledgement bool
+	isWarning           atomic.Bool
+	// In which view it last warned, and of which command.
+	warnedIn string
+	warnedOf uint64
 	// The outcomes of the snapshots under way, by id.
 	given map[int64]chan error
 	// The snapshot that would be the saved one, if it left now.
@@ -69,16 +76,17 @@ func (r *Replica[State, Command, Result]) run() {
 func (r *Replica[State, Command, Result]) takePart() error {
 	// A client of its own, since a connection that has joined must not go back into a pool.
 	client := r.connect()
-	m := &membership{joined: client.Conn(), giving: r.connect(), asking: r.connect(), given: map[int64]chan error{}}
+	m := &membership{joined: client.Conn(), giving: r.connect(), asking: r.connect(), warning: r.connect(), given: map[int64]chan error{}}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer client.Close()
 	defer m.giving.Close()
 	defer m.asking.Close()
+	defer m.warning.Close()
 	if err := m.giving.Ping(ctx).Err(); err != nil {
 		return err
 	}
-	err := cmp.Or(m.asking.Ping(ctx).Err(), m.joined.Do(ctx, "JOIN", r.group, "QUICKRETURN", "WITHORDER").Err())
+	err := cmp.Or(m.asking.Ping(ctx).Err(), m.warning.Ping(ctx).Err(), m.joined.Do(ctx, "JOIN", r.group, "QUICKRETURN", "WITHORDER").Err())
 	if err == nil {
 		r.change(func() { r.problem = errors.New("it is in no view yet: see `viewsync status`") })
 	}
@@ -92,16 +100,43 @@ func (r *Replica[State, Command, Result]) takePart() error {
 				slog.Error("viewsync's replica is failing", "group", r.group, "error", health[1])
 			}
 		default:
-			// This acknowledges the events before.
 			var events []any
 			r.pool.closeSpare()
-			if events, err = m.joined.Do(ctx, "NEXT", r.group, "TIMEOUT", pollMillis).Slice(); err == nil {
+			if events, err = r.nextEvents(ctx, m); err == nil {
 				r.change(func() { err = r.handleAll(ctx, m, events) })
 				r.collectSnapshots(ctx, m, err == errLeft)
 			}
 		}
 	}
 	return err
+}
+
+// nextEvents acknowledges the events before, unless the others have yet to be warned that this copy is in doubt.
+func (r *Replica[State, Command, Result]) nextEvents(ctx context.Context, m *membership) ([]any, error) {
+	isWarning := m.isWarning.Load()
+	if m.owesAcknowledgement && !isWarning {
+		r.lock.Lock()
+		view, lacks, isInView := r.view, r.machine.Ledger.lacks(), r.machine.isInView
+		r.lock.Unlock()
+		if isWarning = isInView && lacks != 0 && (m.warnedIn != view || m.warnedOf != lacks); isWarning {
+			m.warnedIn, m.warnedOf = view, lacks
+			m.isWarning.Store(true)
+			go func() {
+				defer m.isWarning.Store(false)
+				warn(ctx, m.warning, r.group, lacks)
+			}()
+		}
+	}
+	if !isWarning {
+		m.owesAcknowledgement = false
+		return m.joined.Do(ctx, "NEXT", r.group, "TIMEOUT", pollMillis).Slice()
+	}
+	// It reads on, since the others may be waiting for its reply to their own warnings.
+	read, err := m.joined.Do(ctx, "READ", r.group, "TIMEOUT", 1).Slice()
+	if err != nil {
+		return nil, err
+	}
+	return read[1].([]any), nil
 }
 
 func (r *Replica[State, Command, Result]) health(m *membership) []any {
@@ -150,6 +185,7 @@ func (r *Replica[State, Command, Result]) handleAll(ctx context.Context, m *memb
 func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *membership, kind string, fields []any) (err error) {
 	switch kind {
 	case "message", "replay":
+		m.owesAcknowledgement = true
 		r.hear(r.machine.deliver([]byte(fields[1].(string))))
 	case "view":
 		members := fields[3].([]any)
@@ -180,8 +216,11 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 		m.latest, m.given[id] = id, given
 		go func() { given <- r.give(ctx, m.giving, id, checked) }()
 	case "request":
-		if reply := r.machine.Ledger.reply([]byte(fields[2].(string))); reply != nil {
-			m.joined.Do(ctx, "REPLY", r.group, fields[0], reply)
+		if asked, is := readQuestion([]byte(fields[2].(string))); is {
+			if asked.Lacks != 0 {
+				r.doubters.hear(fields[1].(string), asked.Lacks)
+			}
+			m.joined.Do(ctx, "REPLY", r.group, fields[0], r.machine.Ledger.reply(asked))
 		}
 	case "left":
 		err = errLeft

@@ -36,18 +36,18 @@ func newPool(size int, connect func() *redis.Client) *pool {
 	return &pool{connect: connect, inUse: make(chan struct{}, size), all: map[*redis.Client]bool{}}
 }
 
-func (p *pool) do(ctx context.Context, command ...any) error {
+func (p *pool) do(ctx context.Context, command ...any) *redis.Cmd {
 	select {
 	case p.inUse <- struct{}{}:
 		defer func() { <-p.inUse }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return redis.NewCmdResult(nil, ctx.Err())
 	}
 	client := p.take()
 	if client == nil {
-		return redis.ErrClosed
+		return redis.NewCmdResult(nil, redis.ErrClosed)
 	}
-	err := client.Do(ctx, command...).Err()
+	done := client.Do(ctx, command...)
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	if client.PoolStats().IdleConns == 0 {
@@ -56,7 +56,7 @@ func (p *pool) do(ctx context.Context, command ...any) error {
 	} else {
 		p.idle = append(p.idle, idleClient{client, time.Now()})
 	}
-	return err
+	return done
 }
 
 func (p *pool) take() (client *redis.Client) {

@@ -43,6 +43,7 @@ const (
 type Replica[State, Command, Result any] struct {
 	options       redis.Options
 	pool          *pool
+	doubters      *doubters
 	group, client string
 	closing       context.Context
 	close         context.CancelFunc
@@ -72,10 +73,11 @@ type Replica[State, Command, Result any] struct {
 	repair string
 }
 
-// An answer, and the copy that gave it.
+// An answer, with the copy that gave it and its position.
 type heard struct {
-	answer *answer
-	ledger *ledger
+	answer   *answer
+	ledger   *ledger
+	position uint64
 }
 
 // Join takes part in a group through the sidecar at a URL, which is as for go-redis. It returns at once, and
@@ -97,7 +99,7 @@ func Join[State, Command, Result any](
 	options.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
 	r := &Replica[State, Command, Result]{
 		options: *options, group: group, client: rand.Text(), left: make(chan struct{}),
-		problem: errors.New("it has not joined yet"), changed: make(chan struct{}), open: map[uint64]heard{},
+		problem: errors.New("it has not joined yet"), changed: make(chan struct{}), open: map[uint64]heard{}, doubters: newDoubters(),
 	}
 	r.machine.apply = apply
 	if err = r.machine.start(initial); err != nil {

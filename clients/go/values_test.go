@@ -208,8 +208,7 @@ func TestACopyThatLacksACommandKnowsItAndGivesNoSnapshot(t *testing.T) {
 	for _, m := range []*machine[int, int, int]{wrong, right, right} {
 		m.deliver([]byte(`{"client": "a", "number": 1, "command": 1}`))
 		m.deliver([]byte(`{"client": "note", "compare": 1}`))
-		request, _ := json.Marshal(wrong.Ledger.question())
-		outcomes = append(outcomes, []any{"member", "reply", string(m.Ledger.reply(request))})
+		outcomes = append(outcomes, []any{"member", "reply", string(m.Ledger.reply(wrong.Ledger.question()))})
 	}
 	found := wrong.Ledger.judge(wrong.Ledger.question(), replies(outcomes), 3)
 	if !wrong.Ledger.mayRejoin(found, "member", replies(outcomes), 3) || errorOf(wrong.capture()()) == nil {

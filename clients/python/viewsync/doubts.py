@@ -16,6 +16,7 @@ from .ledger import MOST_FAILURES, UNREADABLE, Ledger
 
 class Question(Struct):
     failed_at: list[int]
+    lacks: int = 0  # the first command whose effect the asker may lack
 
 
 class Reply(Struct):
@@ -24,6 +25,7 @@ class Reply(Struct):
     trusted: int  # how many of those commands come before its first doubt
     inherited: int
     differs: bool
+    lacks: int = 0
 
 
 class Verdict(NamedTuple):
@@ -35,17 +37,20 @@ class Verdict(NamedTuple):
 
 def question(ledger: Ledger) -> Question:
     """It is empty until the first doubt has been described."""
-    return Question(list(takewhile(lambda at: at not in ledger.undescribed, sorted(ledger.doubts)[:MOST_FAILURES])))
+    return Question(list(takewhile(lambda at: at not in ledger.undescribed, sorted(ledger.doubts)[:MOST_FAILURES])), ledger.lacks())
 
 
-def reply(ledger: Ledger, request: bytes) -> bytes | None:
+def read_question(request: bytes) -> Question | None:
     try:
-        positions = json.decode(request, type=Question).failed_at
+        return json.decode(request, type=Question)
     except (DecodeError, UnicodeError, RecursionError):
         return None
-    failures = {at: failure for at in positions if (failure := ledger.failure(at))}
+
+
+def reply(ledger: Ledger, asked: Question) -> bytes:
+    failures = {at: failure for at in asked.failed_at if (failure := ledger.failure(at))}
     described = min(ledger.undescribed, default=ledger.commands + 1) - 1  # A question can overtake messages.
-    return json.encode(Reply(failures, described, ledger.trusted(), ledger.inherited, bool(ledger.differs)))
+    return json.encode(Reply(failures, described, ledger.trusted(), ledger.inherited, bool(ledger.differs), ledger.lacks()))
 
 
 def replies(outcomes: list[Any]) -> dict[bytes, Reply | None]:
@@ -100,7 +105,7 @@ def may_rejoin(ledger: Ledger, verdict: Verdict, me: bytes, heard: dict[bytes, R
 
     Without a majority of right copies they go one at a time, from a view that still has all its `members`.
     """
-    is_whole = len(heard) >= max(members, 3) and None not in heard.values()
+    is_whole = len(heard) >= members and None not in heard.values()
     if verdict.yielding:
         return verdict.yielding == me and is_whole and not verdict.needs_note
     wrong = [member for member, it in heard.items() if not it or it.differs or it.trusted <= ledger.trusted()]

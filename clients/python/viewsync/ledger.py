@@ -139,6 +139,10 @@ class Ledger(Struct):
         """How many commands come before the first doubt."""
         return min(self.doubts, default=self.commands + 1) - 1
 
+    def lacks(self) -> int:
+        """The first command that the group might lose if it went on from this copy, or 0. It never does from one that cannot read."""
+        return 0 if self.differs.startswith(UNREADABLE) else min(self.doubts, default=0)
+
     def has_old_doubts(self) -> bool:
         return self.trusted() < self.inherited
 

@@ -11,6 +11,7 @@ import redis
 from msgspec import DecodeError, json
 
 from . import doubts
+from .doubters import Doubters, warn
 from .ledger import Answer, Ledger, Message
 from .machine import Machine, describe, log
 from .sidecar import MAX_PAYLOAD_BYTES, Sidecar, call
@@ -32,7 +33,7 @@ class Member:
         on_poll: Callable[[], None],
     ) -> None:
         # Connections that calls cannot use up. They stay open, since the token may change.
-        self._sidecar, self._asking = Sidecar(url), Sidecar(url)
+        self._sidecar, self._asking, self._warning = Sidecar(url), Sidecar(url), Sidecar(url)
         self._group, self._machine, self._on_answer, self._on_poll = group, machine, on_answer, on_poll
         self.changed = threading.Condition()  # guards the machine, and the next three
         self.view = b""
@@ -48,6 +49,10 @@ class Member:
         self.loss = ""  # what no member could restore, and so halts the group
         self.accepts_loss = False  # the application has begun to repair that
         self._settler: threading.Thread | None = None
+        self.doubters = Doubters(group)
+        self._warner: threading.Thread | None = None
+        self._warned = b"", 0  # in which view, and of which command
+        self._owes_acknowledgement = False  # of a message
         self.unsaved: BaseException | None = None  # why the sidecar lacks the state that this member last had
         self.closing = threading.Event()
         self.thread = threading.Thread(target=self._run, name=f"viewsync {group}", daemon=True)
@@ -71,11 +76,11 @@ class Member:
                 self._machine.is_in_view = False
                 self.changed.notify_all()
             self.closing.wait(REJOIN_AFTER_S)
-        for sidecar in self._sidecar, self._asking:
+        for sidecar in self._sidecar, self._asking, self._warning:
             sidecar.close_idle()
 
     def _take_part(self, connection: Any) -> None:
-        for sidecar in self._sidecar, self._asking:
+        for sidecar in self._sidecar, self._asking, self._warning:
             sidecar.call("PING")
         call(connection, "JOIN", self._group, "QUICKRETURN", "WITHORDER")
         self.problem = "it is in no view yet: see `viewsync status`"
@@ -85,8 +90,7 @@ class Member:
                 is_leaving = True
                 call(connection, "LEAVE", self._group)
             self._on_poll()
-            # This acknowledges the events before.
-            events = call(connection, "NEXT", self._group, "TIMEOUT", POLL_MS)
+            events = self._next_events(connection)
             has_left = any(kind == b"left" for kind, *_ in events[-1:])
             with self.changed:
                 for kind, *fields in events:
@@ -106,6 +110,22 @@ class Member:
                 if health[0] == "FAILING":
                     log.error("the replica of %s is failing: %s", self._group, health[1])
 
+    def _next_events(self, connection: Any) -> Any:
+        """Acknowledges the events before, unless the others have yet to be warned that this copy is in doubt."""
+        if self._warner and not self._warner.is_alive():
+            self._warner = None
+        if self._owes_acknowledgement and not self._warner:
+            with self.changed:
+                lacks = self._machine.ledger.lacks() if self._machine.is_in_view else 0
+            if lacks and self._warned != (self.view, lacks):
+                self._warned = self.view, lacks
+                self._warner = threading.Thread(target=warn, args=(self._warning, self._group, lacks), daemon=True)
+                self._warner.start()
+        if self._warner:  # It reads on, since the others may be waiting for its reply to their own warnings.
+            return call(connection, "READ", self._group, "TIMEOUT", 1)[1]
+        self._owes_acknowledgement = False
+        return call(connection, "NEXT", self._group, "TIMEOUT", POLL_MS)
+
     def _health(self) -> list[str]:
         if failure := self._machine.ledger.differs or self._refusal:
             return ["FAILING", failure[:400]]
@@ -114,6 +134,7 @@ class Member:
     def _handle(self, connection: Any, kind: bytes, fields: list[Any]) -> None:
         match kind:
             case b"message" | b"replay":
+                self._owes_acknowledgement = True
                 if answered := self._machine.deliver(fields[1]):
                     self._on_answer(*answered)
                     self.loss = "" if answered[0].failed else self.loss
@@ -151,9 +172,11 @@ class Member:
                 except BaseException as error:
                     given.set_exception(error)
             case b"request":
-                if reply := doubts.reply(self._machine.ledger, fields[2]):
+                if asked := doubts.read_question(fields[2]):
+                    if asked.lacks:
+                        self.doubters.hear(fields[1], asked.lacks)
                     with suppress(redis.ResponseError):
-                        call(connection, "REPLY", self._group, fields[0], reply)
+                        call(connection, "REPLY", self._group, fields[0], doubts.reply(self._machine.ledger, asked))
 
     def _capture(self) -> Callable[[], bytes]:
         """In a view, no snapshot leaves a copy that may have failed alone: its readers would seem to have failed too."""

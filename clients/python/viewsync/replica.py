@@ -5,12 +5,13 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Generic, Self, TypeVar
 
 import redis
 from msgspec import json
 
+from .doubters import LATE_AFTER_S
 from .errors import Halted, InDoubt, NotSaved, Rejected, Unavailable
 from .ledger import Answer, Ledger, Message
 from .machine import UNCARRIED, Command, Machine, Result, State, describe, encode, log
@@ -46,7 +47,7 @@ class Replica(Generic[State, Command, Result]):
         self._sidecar, self._group, self._machine = Sidecar(url), group, Machine(initial, apply)
         self._client, self._numbers = secrets.token_hex(12), itertools.count(1)
         self._process = os.getpid()
-        self._open: dict[int, tuple[Answer, Ledger] | None] = {}  # oldest first
+        self._open: dict[int, tuple[Answer, Ledger, int] | None] = {}  # oldest first, with the copy that answered and its position
         self._repair = ""  # the history in which this replica's own calls began to inspect or repair a halt
         self._member = Member(url, group, self._machine, self._hear, self._sidecar.close_spare)
         self._member.thread.start()
@@ -132,7 +133,7 @@ class Replica(Generic[State, Command, Result]):
         is_halted = ledger.halted or ledger.has_old_doubts()
         if message.client == self._client:
             if message.number in self._open:
-                self._open[message.number] = answer, ledger
+                self._open[message.number] = answer, ledger, ledger.commands
             if message.despite_halt and is_halted:
                 self._repair = self._repair or ledger.history
         if not is_halted and not self._member.problem:
@@ -162,6 +163,7 @@ class Replica(Generic[State, Command, Result]):
         if len(json.encode(message)) + REPAIR_BYTES * (message.despite_halt + bool(self._machine.ledger.initial)) > MAX_PAYLOAD_BYTES:
             raise ValueError(f"a command and its header must fit in {MAX_PAYLOAD_BYTES} bytes")
         has_effect, is_in_doubt = bool(message.command or message.resume), False
+        waits = pauses()
         while True:
             with member.changed:
                 while self._obstacle(message) and left(deadline) and not member.closing.is_set():
@@ -176,6 +178,12 @@ class Replica(Generic[State, Command, Result]):
                     first_sent = ledger.history, ledger.commands
                 elif not ledger.remembers(*first_sent, member.size):
                     raise InDoubt(FORGOTTEN)
+                objection = "" if inspects(message) else member.doubters.objection(ledger.trusted(), 0)
+            if objection:  # It could not be answered, so it is better not sent.
+                problem = objection
+                member.doubters.ask(self._sidecar, next(waits), left(deadline))
+                continue
+            sent_at = time.monotonic()
             try:
                 # Tied to a view that is known to have total order, and to remember any earlier copy.
                 self._sidecar.call("SEND", self._group, payload, "VIEW", view, timeout=left(deadline))
@@ -183,7 +191,7 @@ class Replica(Generic[State, Command, Result]):
                 problem = str(error)
                 is_in_doubt |= has_effect and not problem.startswith(NOT_SENT)
             else:
-                answer = self._sound_answer(message, deadline)
+                answer = self._sound_answer(message, sent_at, deadline)
                 if answer and answer.halted:
                     raise InDoubt(HALTED) if is_in_doubt else Halted(HALTED)
                 if answer:
@@ -206,17 +214,29 @@ class Replica(Generic[State, Command, Result]):
             message.repair = self._machine.ledger.earliest(self._machine.repair_seen, self._repair if message.review else "")
         return json.encode(message)
 
-    def _sound_answer(self, message: Message, deadline: float) -> Answer | None:
-        """The answer to a stable message, once the copy that gave it is known to be like the others."""
-        with self._member.changed:
-            if not (heard := self._open[message.number]):
-                return None
-            answer, ledger = heard
-            while ledger.doubts and not inspects(message):
-                if ledger is not self._machine.ledger or self._obstacle(message) or not left(deadline):
+    def _sound_answer(self, message: Message, sent_at: float, deadline: float) -> Answer | None:
+        """The answer to a stable message, once every copy is known to be like the one that gave it."""
+        member, now, waits = self._member, time.monotonic(), pauses()
+        since = now if now - sent_at > LATE_AFTER_S else 0
+        while True:
+            with member.changed:
+                if not (heard := self._open[message.number]):
                     return None
-                self._member.changed.wait(left(deadline))
-            return answer
+                answer, ledger, position = heard
+                is_current = ledger is self._machine.ledger
+                if inspects(message) or is_current and not ledger.doubts and not member.doubters.objection(position, since):
+                    return answer
+                if not is_current or self._obstacle(message) or not left(deadline):
+                    return None
+                if ledger.doubts:
+                    member.changed.wait(left(deadline))
+                    continue
+            member.doubters.ask(self._sidecar, next(waits), left(deadline))
+
+
+def pauses() -> Iterator[float]:
+    """The others mostly settle a doubt within a moment of this replica."""
+    return itertools.chain((0, 0.001, 0.004, 0.016), itertools.repeat(RETRY_AFTER_S))
 
 
 def inspects(message: Message) -> bool:
