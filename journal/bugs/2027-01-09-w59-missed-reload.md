@@ -51,3 +51,21 @@ Later pages of a `SCAN` make do with such a round from the last 3 s. The owner o
 **Cost.** None in a fleet of up to nine, or with a group that has no prefix. In any other of 600, a round takes 308 small questions where it took eight.
 
 **What no census can do.** If most servers in a file were absent, their answers look just like those of a fleet with no new group and a dead minority. A listener whose eight were all absent is told only at the next large round.
+
+## Most servers were absent
+
+**How it showed.** Two servers of three were down at the `init`, and came back with their old file. Each took the other's answer for a majority, so `FLUSHDB` said `OK` and left the new group's keys. The third had only to be 100 ms slower.
+
+**Fix.** There are two rules.
+
+1. `init` refuses to add a cache group beside others while most of the fleet is silent. Every majority of those servers then has one that was told.
+2. That proves nothing for a file from before the fleet grew. So after its majority, a command also waits up to 500 ms for each server that has never answered this process. An absent server was stopped, so one answer in its next life is enough.
+
+**Tests.** `operator/most-servers-were-absent-and-omit-a-group` and `operator/the-absent-answer-first-and-omit-a-group` both failed before.
+
+**Cost.** Such an `init` needs half of the fleet, or a file without the dead. Where every group has a prefix, a process's first such command asks the whole fleet. Beside a silent server that has never answered it, one can take 500 ms more. Later pages of a `SCAN` do not wait.
+
+**What is left.** The fleet has grown, most servers of the old file were absent, and the rest of them are silent: `operator/only-the-absent-are-left-of-an-old-file`. Scripts and listeners do not follow the second rule, so for them it is enough that the rest are slow, until a later round hears one. `force` does not follow the first, since it must work when most servers are gone.
+
+Those servers see exactly what they would if the old fleet had restarted beside a dead server. So the only cure is to fail `KEYS`, `SCAN` and `DBSIZE` after every such restart, until the file drops the dead.
+That was designed and not built. A process would count only once it had heard from every server, or from another that counts. To pass that on before the next crash, it needs a census at every start, and one of the whole fleet after a power cut or an upgrade.

@@ -99,6 +99,8 @@ struct Plan<'a> {
     planned: Vec<(&'a Name, Share)>,
     /// What each group holds or, if it has not started, would hold.
     shares: BTreeMap<Name, Share>,
+    /// Over half of the file's servers did not answer.
+    is_mostly_silent: bool,
 }
 
 impl<'a> Plan<'a> {
@@ -119,7 +121,9 @@ impl<'a> Plan<'a> {
             let share = settings::agreed(configuration)?.share;
             planned.push((group, share));
         }
-        Ok(Plan { file, census, prefixes, held, planned, shares })
+        let silent = census.silent.iter().filter(|it| file.server(it).is_some());
+        let is_mostly_silent = 2 * silent.count() > file.servers().len();
+        Ok(Plan { file, census, prefixes, held, planned, shares, is_mostly_silent })
     }
 
     /// The file, with each group's share in its `app` table, and `answer_at` spelt out so that every build
@@ -176,10 +180,31 @@ impl<'a> Plan<'a> {
                 // It takes no key that it did not have, and the order vouches for the silent servers.
                 return None;
             }
-            doubt(&silent, group, share).or_else(|| rivalry(&rivals, group, share))
+            doubt(&silent, group, share)
+                .or_else(|| rivalry(&rivals, group, share))
+                .or_else(|| self.too_few_to_tell(group))
         };
         let vetoes = shares.into_iter().map(|(group, share)| (group, veto(group, share)));
         Ok(vetoes.filter_map(|(group, why)| Some((group.clone(), why?))).collect())
+    }
+
+    /// A server whose file lacks a group asks a majority of the fleet, so at least half must hear of its start.
+    /// That matters only beside an older group, whose keys such a server would take for all that there are.
+    fn too_few_to_tell(&self, group: &Name) -> Option<String> {
+        let Census { order: Some(Order::Init { .. }), silent, starting, .. } = self.census else {
+            return None;
+        };
+        let may_be_older = |spec: &GroupSpec| {
+            !starting.contains(&spec.name)
+                && (self.census.has_started(&spec.name)
+                    || spec.roster.iter().any(|server| silent.contains(server)))
+        };
+        (self.is_mostly_silent && self.file.groups().iter().any(may_be_older)).then(|| {
+            format!(
+                "most servers do not answer, and could later leave {group} out of KEYS and FLUSHDB: \
+                 bring some back or, if they are gone for good, take them out of the fleet file"
+            )
+        })
     }
 
     /// The groups that may have started on servers that do not answer, with their prefixes. This

@@ -22,11 +22,16 @@ pub enum Extent {
     Sample,
     /// Every other server in the file. That finds any group whose start most of the fleet was told of.
     Fleet,
+    /// Those that have never answered this process, and so may alone know of a group that is older than it.
+    /// It follows a round of the fleet, and waits for all of these, but needs none.
+    Unheard,
 }
 
 #[derive(Default)]
 pub struct Census {
-    by_extent: [Rounds; 2],
+    by_extent: [Rounds; 3],
+    /// The servers that have answered any round.
+    heard: BTreeSet<Name>,
     /// The groups whose start the whole fleet has been told of.
     announced: BTreeSet<GroupId>,
 }
@@ -119,24 +124,38 @@ impl Net {
 
     fn enough_for(&self, extent: Extent) -> Extent {
         let are_more_of_use = self.has_keys_left && self.paths.other_servers > NEIGHBOURS;
-        if are_more_of_use { extent } else { Extent::Sample }
+        if are_more_of_use || extent == Extent::Unheard { extent } else { Extent::Sample }
     }
 
     fn begin_census(&mut self, extent: Extent) {
         let mut unasked = match extent {
             Extent::Sample => self.paths.sample.clone(),
             Extent::Fleet => self.servers.names().into_iter().cloned().collect(),
+            Extent::Unheard => self.unheard_servers(),
         };
         unasked.retain(|it| *it != self.config.server);
-        let inquiries = BTreeSet::from_iter(self.doubted_groups());
+        let (inquiries, spared) = match extent {
+            Extent::Unheard => (BTreeSet::new(), 0),
+            _ => (BTreeSet::from_iter(self.doubted_groups()), unasked.len() / 2),
+        };
         inquiries.iter().for_each(|id| self.inquire(*id, None));
-        let (began, missing_answers) = (self.clock.running, unasked.len().div_ceil(2));
+        let (began, missing_answers) = (self.clock.running, unasked.len() - spared);
         self.census.by_extent[extent as usize].under_way =
             Some(Round { began, unasked, missing_answers, inquiries, ..Round::default() });
     }
 
+    /// One that has yet to answer an earlier round is not waited for again.
+    fn unheard_servers(&self) -> Vec<Name> {
+        let silent = &self.rounds(Extent::Unheard).being_asked;
+        let names = self.servers.names().into_iter().filter(|_| self.has_keys_left);
+        names
+            .filter(|it| !self.census.heard.contains(*it) && !silent.contains(*it))
+            .cloned()
+            .collect()
+    }
+
     pub fn poll_census(&mut self) {
-        for extent in [Extent::Sample, Extent::Fleet] {
+        for extent in [Extent::Sample, Extent::Fleet, Extent::Unheard] {
             let under_way = self.census.by_extent[extent as usize].under_way.take();
             let Some(mut round) = under_way else { continue };
             let is_over = self.poll_round(extent, &mut round);
@@ -152,7 +171,9 @@ impl Net {
 
     /// Returns whether it is over.
     fn poll_round(&mut self, extent: Extent, round: &mut Round) -> bool {
-        let would_fail = self.has_keys_left && round.missing_answers > round.declined;
+        let would_fail = extent != Extent::Unheard
+            && self.has_keys_left
+            && round.missing_answers > round.declined;
         let wait = if would_fail { BELIEVE_CUT_OFF } else { LOOKUP_WAIT };
         let has_heard = round.missing_answers == 0
             || round.unasked.is_empty() && round.awaited.is_empty()
@@ -189,6 +210,7 @@ impl Net {
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
         new.retain(|id| !self.groups[*id].may_hold_keys());
         new.iter().for_each(|id| self.inquire(*id, Some(asked.to.clone())));
+        self.census.heard.extend((is_answer || is_declined).then(|| asked.to.clone()));
         let rounds = &mut self.census.by_extent[extent as usize];
         rounds.being_asked.remove(&asked.to);
         let Some(round) = &mut rounds.under_way else { return };

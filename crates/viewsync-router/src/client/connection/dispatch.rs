@@ -130,7 +130,10 @@ impl Connection {
                 cx.net.has_census(Extent::Sample, self.read_at)
                     && cx.net.has_census(Extent::Fleet, self.read_at - CENSUS_EVERY)
             }
-            _ => cx.net.has_census(Extent::Fleet, self.read_at),
+            _ => {
+                cx.net.has_census(Extent::Fleet, self.read_at)
+                    && cx.net.has_census(Extent::Unheard, self.read_at)
+            }
         }
     }
 
