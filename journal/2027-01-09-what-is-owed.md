@@ -36,6 +36,5 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - `init` after the removal of an upgraded fleet's only group may take format 7, and end its rollback.
 - `has_more_in_its_log` drops the state in memory before the log is known to be readable.
 - At 600 servers, every census asks the same half of the fleet at once.
-- Lettuce and Redisson ignore the null invalidation that `BCAST`, or a script with over 256 KiB of keys, still gets.
 - Adjacent Go slices share memory only until a restore. JSON that only Go can parse, in a state, makes a snapshot that Python cannot read.
 - `a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs` failed in 2 of 160 runs, at least once on disk room, before logs had end marks.

@@ -9,4 +9,4 @@ Closing the connection was dropped on paper: a near cache answers without it.
 
 **Tests.** `clients/lettuce-keeps-a-sold-seat-after-a-null-invalidation` and its twin for Redisson, which failed for the tester.
 
-**Cost.** One more message for each tracked key, at each loss. `BCAST` clients have no list of keys, and get only the null. So does a script that touches over 256 KiB of keys.
+**Cost.** One more message for each tracked key, at each loss. `BCAST` clients, and scripts that touch over 256 KiB of keys, got only the null until [W460](2027-01-09-w460-bcast-got-only-a-null-invalidation.md).

@@ -55,6 +55,8 @@ pub(crate) const ALL_TOPICS_BYTES: usize = 8 << 20;
 pub(crate) const COPIED_TOPICS_BYTES: usize = 32 << 20;
 /// The keys that one server tracks, counted likewise. Beyond it some are invalidated early.
 pub(crate) const TRACKED_BYTES: usize = 64 << 20;
+/// The same for the keys that `BCAST` clients have read.
+pub(crate) const BROADCAST_READ_BYTES: usize = 64 << 20;
 /// The latest changes that every member keeps, so that followers miss nothing when it becomes the owner.
 pub(crate) const KEPT_CHANGES_BYTES: usize = 512 << 10;
 /// What a member keeps while it is followed.

@@ -11,6 +11,7 @@
 
 mod keyspace;
 mod patterns;
+mod recent_reads;
 mod source;
 mod topics;
 mod tracking;

@@ -7,6 +7,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use viewsync_replica::Position;
 
+use super::recent_reads::{Read, RecentReads};
 use super::{Push, Sink, topics};
 use crate::ClientId;
 use crate::limits::TRACKED_BYTES;
@@ -32,6 +33,7 @@ pub struct Tracking {
     /// The keys that the present decision has changed, if there are broadcasts. Each has its author, if it had only one.
     changed: BTreeMap<Bytes, Option<u64>>,
     broadcasts: BTreeMap<Bytes, BTreeSet<ClientId>>,
+    broadcast_reads: RecentReads,
     /// Each group's latest change to any key of a [bucket], for reads that are known only from their replies.
     latest: BTreeMap<(GroupId, u64), Position>,
     /// Those that may have missed a change, and wait for the next [`Recall`].
@@ -45,7 +47,17 @@ pub struct Tracking {
 /// and some libraries ignore one.
 struct Recall {
     clients: BTreeSet<ClientId>,
-    from: Bound<Bytes>,
+    from: Cursor,
+}
+
+/// It goes through one, and then the other.
+enum Cursor {
+    Readers(Bound<Bytes>),
+    BroadcastReads(Bound<Read>),
+}
+
+fn steps_to_recall(key: &[u8]) -> usize {
+    10 * STEPS_PER_ITEM + key.len() / 8
 }
 
 fn bucket(key: &[u8]) -> u64 {
@@ -80,6 +92,16 @@ fn is_own(authors: &BTreeMap<ClientId, u64>, client: ClientId, author: Option<u6
     author.is_some_and(|it| authors.get(&client) == Some(&it))
 }
 
+/// The clients that may hold a key of this group.
+fn followers(
+    trackers: &BTreeMap<ClientId, Tracker>,
+    id: GroupId,
+) -> impl Iterator<Item = ClientId> {
+    let follows =
+        move |it: &Tracker| !matches!(it, Tracker::Reads(groups) if !groups.contains(&id));
+    trackers.iter().filter(move |it| follows(it.1)).map(|it| *it.0)
+}
+
 impl Reader {
     /// Returns whether to tell the client now.
     fn note_change(&mut self, change: Position) -> bool {
@@ -111,6 +133,9 @@ impl Tracking {
         }
         let Some(tracker) = tracker else {
             self.authors.remove(&client);
+            if self.broadcasts.is_empty() {
+                self.broadcast_reads = RecentReads::default();
+            }
             return old.is_some();
         };
         if let Tracker::Broadcast(prefixes) = &tracker {
@@ -135,7 +160,14 @@ impl Tracking {
         self.prefix_bytes
     }
 
+    pub fn is_broadcast(&self, client: ClientId) -> bool {
+        matches!(self.trackers.get(&client), Some(Tracker::Broadcast(_)))
+    }
+
     pub fn note_read(&mut self, client: ClientId, key: Bytes) {
+        if self.is_broadcast(client) {
+            return self.broadcast_reads.add((client, key));
+        }
         let bytes = key.len() + OVERHEAD_BYTES;
         let reader = self.readers.entry(key).or_default().entry(client).or_insert_with(|| {
             self.bytes += bytes;
@@ -198,7 +230,7 @@ impl Tracking {
     }
 
     /// Call it at the end of each decision. Its keys share one message for each prefix.
-    /// Returns the steps that it took. Once those are too many, the other clients are told to drop everything.
+    /// Returns the steps that it took. Once those are too many, the other clients are treated as after a loss.
     pub fn broadcast(&mut self, sink: Sink) -> usize {
         let (changed, mut steps) = (std::mem::take(&mut self.changed), 0);
         for (prefix, clients) in self.broadcasts.iter().take_while(|_| !changed.is_empty()) {
@@ -213,6 +245,7 @@ impl Tracking {
                 if news.peek().is_none() {
                 } else if steps >= MOST_STEPS {
                     sink(client, Push::Invalidate(&[]));
+                    self.misinformed.insert(client);
                 } else {
                     let news = Vec::from_iter(news.map(|(key, _)| key.clone()));
                     steps += news.iter().map(|key| STEPS_PER_ITEM + key.len() / 8).sum::<usize>();
@@ -225,37 +258,63 @@ impl Tracking {
 
     /// Tells all that may hold any key of this group to drop everything.
     pub fn invalidate_group(&self, id: GroupId, sink: Sink) {
-        for (&client, tracker) in &self.trackers {
-            if !matches!(tracker, Tracker::Reads(groups) if !groups.contains(&id)) {
-                sink(client, Push::Invalidate(&[]));
-            }
-        }
+        followers(&self.trackers, id).for_each(|client| sink(client, Push::Invalidate(&[])));
     }
 
     /// The same, and each is then [told its keys](Tracking::recall_next) too.
     pub fn note_loss(&mut self, id: GroupId, sink: Sink) {
         self.invalidate_group(id, sink);
-        let has_read = |it: &Tracker| matches!(it, Tracker::Reads(groups) if groups.contains(&id));
-        self.misinformed.extend(self.trackers.iter().filter(|it| has_read(it.1)).map(|it| it.0));
+        self.misinformed.extend(followers(&self.trackers, id));
     }
 
     /// Names one more key, and returns the steps that it took. It stays tracked, in case its library keeps it.
     pub fn recall_next(&mut self, sink: Sink) -> Option<usize> {
         if self.recall.is_none() && !self.misinformed.is_empty() {
             let clients = std::mem::take(&mut self.misinformed);
-            self.recall = Some(Recall { clients, from: Bound::Unbounded });
+            self.recall = Some(Recall { clients, from: Cursor::Readers(Bound::Unbounded) });
         }
         let Recall { clients, from } = self.recall.take()?;
+        let (next, steps) = match from {
+            Cursor::Readers(from) => self.recall_from_readers(&clients, from, sink),
+            Cursor::BroadcastReads(from) => self.recall_broadcast_read(&clients, from, sink),
+        };
+        self.recall = next.map(|from| Recall { clients, from });
+        Some(steps)
+    }
+
+    fn recall_from_readers(
+        &self,
+        clients: &BTreeSet<ClientId>,
+        from: Bound<Bytes>,
+        sink: Sink,
+    ) -> (Option<Cursor>, usize) {
         let Some((key, readers)) = self.readers.range((from, Bound::Unbounded)).next() else {
-            return Some(0);
+            return (Some(Cursor::BroadcastReads(Bound::Unbounded)), 0);
         };
         let holders = readers.iter().filter(|it| it.1.copies.is_some() && clients.contains(it.0));
         holders.for_each(|it| sink(*it.0, Push::Invalidate(std::slice::from_ref(key))));
-        self.recall = Some(Recall { clients, from: Bound::Excluded(key.clone()) });
-        Some(readers.len() * (10 * STEPS_PER_ITEM + key.len() / 8))
+        (Some(Cursor::Readers(Bound::Excluded(key.clone()))), readers.len() * steps_to_recall(key))
+    }
+
+    fn recall_broadcast_read(
+        &self,
+        clients: &BTreeSet<ClientId>,
+        from: Bound<Read>,
+        sink: Sink,
+    ) -> (Option<Cursor>, usize) {
+        let Some(read @ (client, key)) = self.broadcast_reads.first_from(from) else {
+            return (None, 0);
+        };
+        if clients.contains(client) {
+            sink(*client, Push::Invalidate(std::slice::from_ref(key)));
+        }
+        (Some(Cursor::BroadcastReads(Bound::Excluded(read.clone()))), steps_to_recall(key))
     }
 
     pub fn make_room(&mut self, sink: Sink) {
+        while let Some((client, key)) = self.broadcast_reads.pop_excess() {
+            sink(client, Push::Invalidate(&[key]));
+        }
         while self.bytes > TRACKED_BYTES
             && let Some((key, readers)) = self.readers.pop_first()
         {

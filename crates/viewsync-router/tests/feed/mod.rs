@@ -52,15 +52,32 @@ fn news_is_taken_although_clients_have_subscribed_since_it_was_asked_for() {
 
 #[test]
 fn a_read_that_is_answered_while_the_feed_is_lost_is_invalidated_at_once() {
-    for (mode, invalidation) in [("", SEAT_IS_STALE), ("BCAST", ALL_IS_STALE)] {
+    for (mode, null) in [("", ""), ("BCAST", ALL_IS_STALE)] {
         let mut it = Outsider::tracking(mode);
         it.wait(4000);
-        let by_name = if mode.is_empty() { OTHER_IS_STALE } else { "" };
-        assert_eq!(it.heard(), [ALL_IS_STALE, by_name].concat());
+        assert_eq!(it.heard(), [ALL_IS_STALE, OTHER_IS_STALE].concat());
         it.say("GET seat\n");
         it.serve();
-        assert_eq!(it.heard(), format!("+OK\r\n{invalidation}"));
+        assert_eq!(it.heard(), format!("+OK\r\n{null}{SEAT_IS_STALE}"));
     }
+}
+
+#[test]
+fn a_bcast_client_is_told_of_no_key_outside_its_prefixes() {
+    let mut it = Outsider::tracking("BCAST PREFIX seat");
+    it.wait(4000);
+    assert_eq!(it.heard(), ALL_IS_STALE);
+}
+
+#[test]
+fn a_stale_key_is_named_although_its_script_touched_too_many_to_list() {
+    let mut it = Outsider::tracking("");
+    it.say("EVAL script 1 seat\n");
+    it.tell_of_sale();
+    let seat_and_more = b"\xa3\x00\x81\x01\x01\x81\x0e\x02\x4e\0\x82\x81\x44seat\xf5+OK\r\n";
+    let answer = Answer::Replies(minicbor::decode(seat_and_more).unwrap(), EraAge::default());
+    it.end(Reply::AnswerAfter(answer, position(4)));
+    assert_eq!(it.heard(), format!("+OK\r\n{ALL_IS_STALE}{SEAT_IS_STALE}"));
 }
 
 #[test]

@@ -104,7 +104,15 @@ impl Listening {
 
     /// Whether the owner should say which keys this connection's scripts touch.
     pub fn has_tracked_reads(&self) -> bool {
-        !self.reads.is_empty()
+        !self.reads.is_empty() && !self.is_broadcast()
+    }
+
+    fn is_broadcast(&self) -> bool {
+        self.tracking.as_ref().is_some_and(|it| it.mode == Mode::Broadcast)
+    }
+
+    fn has_prefix_of(&self, key: &[u8]) -> bool {
+        self.tracking.iter().flat_map(|it| &it.prefixes).any(|it| key.starts_with(it))
     }
 
     /// Returns the reply for the client.
@@ -116,7 +124,7 @@ impl Listening {
         reply: &'a [u8],
     ) -> &'a [u8] {
         let (touched, reply) = Touched::split(reply);
-        let is_broadcast = self.tracking.as_ref().is_some_and(|it| it.mode == Mode::Broadcast);
+        let is_broadcast = self.is_broadcast();
         let of_any_key = || (is_broadcast && !reply.starts_with(b"-")).then(Reads::default);
         if let Some(reads) = self.reads.remove(&(slot, id)).or_else(of_any_key) {
             self.answered_reads.push((
@@ -389,16 +397,20 @@ impl Connection {
             let (is_deaf, tracking) =
                 (reads.is_uncovered || feeds.is_lost(id), &mut feeds.tracking);
             let (mut keys, mut unnamed) = (reads.named, reads.touched.unwrap_or_default());
-            keys.iter().for_each(|key| _ = unnamed.keys.remove(key));
-            keys.retain(|key| tracking.note_reply(client, key, seen) || is_deaf);
-            let is_stale =
-                |key: &Bytes| tracking.note_unnamed_read(client, id, key, seen) || is_deaf;
-            keys.extend(unnamed.keys.into_iter().filter(is_stale));
-            let is_broadcast =
-                matches!(tracking.trackers.get(&client), Some(Tracker::Broadcast(_)));
+            let is_broadcast = tracking.is_broadcast(client);
+            if is_broadcast {
+                keys.retain(|_| is_deaf);
+            } else {
+                keys.iter().for_each(|key| _ = unnamed.keys.remove(key));
+                keys.retain(|key| tracking.note_reply(client, key, seen) || is_deaf);
+                let is_stale =
+                    |key: &Bytes| tracking.note_unnamed_read(client, id, key, seen) || is_deaf;
+                keys.extend(unnamed.keys.into_iter().filter(is_stale));
+            }
             if unnamed.has_more || is_deaf && is_broadcast {
                 self.receive_push(Push::Invalidate(&[]));
-            } else if !keys.is_empty() {
+            }
+            if !keys.is_empty() {
                 self.receive_push(Push::Invalidate(&keys));
             }
         }
@@ -445,8 +457,8 @@ impl Connection {
         words: &Words,
     ) -> Outcome {
         let is_tracked = match self.listening.tracking.as_ref().map(|it| it.mode) {
-            None | Some(Mode::Broadcast) => return Ok(()),
-            Some(Mode::EveryRead) => true,
+            None => return Ok(()),
+            Some(Mode::EveryRead | Mode::Broadcast) => true,
             Some(mode) => self.listening.is_excepted == (mode == Mode::OptIn),
         };
         if !self.transaction.is_open() || self.transaction.is_doomed() {
@@ -454,9 +466,13 @@ impl Connection {
         }
         let mut reads = Vec::new();
         let is_script = command.name.starts_with("eval");
-        self.listening.next_has_script |= is_tracked && is_script;
+        let is_broadcast = self.listening.is_broadcast();
+        self.listening.next_has_script |= is_tracked && is_script && !is_broadcast;
         if is_tracked && (!command.writes || is_script) {
             for key in command.keys(words) {
+                if is_broadcast && !self.listening.has_prefix_of(key) {
+                    continue;
+                }
                 let id = self.group_of(cx, key)?;
                 reads.push(cx.feeds.covers(self.id(), id).then_some((id, key)).ok_or(Halt::Later)?);
             }
