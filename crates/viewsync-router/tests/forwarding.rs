@@ -530,3 +530,32 @@ fn a_stranded_connection_is_not_closed_with_a_request_under_way() {
         assert_eq!(it.router.flow(1), Flow::Read, "{input}");
     }
 }
+
+/// Under load a search pauses between its questions, and the load may pass during that pause.
+#[test]
+fn a_group_is_not_taken_for_cut_off_while_nobody_is_asking_it() {
+    let mut it = Outsider::new();
+    it.router.set_slowness(Duration::from_millis(450));
+    it.say("SET seat ann\n");
+    it.wait(2000);
+    it.router.set_slowness(Duration::ZERO);
+    it.placement = None;
+    it.wait(3000);
+    assert_eq!(it.heard(), "");
+    it.wait(1000);
+    assert!(it.heard().starts_with("-INDOUBT"));
+}
+
+#[test]
+fn a_group_is_not_taken_for_cut_off_while_its_last_owner_answers() {
+    let mut it = Outsider::new();
+    it.say("GET seat\n");
+    it.placement = None;
+    for _ in 0..10 {
+        it.end(Reply::Answer(Answer::NotOwner));
+        it.wait(450);
+        assert_eq!(it.heard(), "");
+    }
+    it.wait(2000);
+    assert!(it.heard().starts_with("-CLUSTERDOWN"));
+}

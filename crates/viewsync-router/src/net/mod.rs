@@ -318,6 +318,10 @@ impl Net {
                 return None;
             }
         };
+        // A relay may decline too.
+        if !matches!(reply, Reply::Failed(_) | Reply::Declined) {
+            self.note_owners_reply(id);
+        }
         if matches!(reply, Reply::Failed(AskFailure::NotDelivered))
             && !has_relay_failed
             && self.groups[id].placement().is_some_and(|it| *it.owner() == asked.to)

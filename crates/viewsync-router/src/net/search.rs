@@ -38,6 +38,8 @@ pub struct Search {
     wanted_at: Time,
     /// When a member last gave a view, or else when it began.
     vouched_at: Time,
+    /// When it first asked, since a member last gave a view or the owner answered anything.
+    unanswered_since: Option<Time>,
     asked_at: Time,
     next_at: Time,
     is_overdue: bool,
@@ -63,6 +65,7 @@ impl Search {
             began,
             wanted_at,
             vouched_at,
+            unanswered_since: None,
             asked_at: now,
             next_at,
             is_overdue,
@@ -102,11 +105,14 @@ impl Search {
     fn verdict(&self, clock: &Clock) -> Option<Reach> {
         let members = || self.candidates.iter().filter(|it| !it.is_neighbour);
         let is_said = |reach: &Reach| members().any(|it| it.said.as_ref() == Some(reach));
-        let (verdict, wait) = match [Reach::Minority, Reach::Loading].into_iter().find(is_said) {
-            Some(said) => (said, BELIEVE_NO_VIEW),
-            None => (members().next().map(|_| Reach::CutOff)?, BELIEVE_CUT_OFF),
+        let (verdict, since, wait) = match [Reach::Minority, Reach::Loading]
+            .into_iter()
+            .find(is_said)
+        {
+            Some(said) => (said, self.vouched_at, BELIEVE_NO_VIEW),
+            None => (Reach::CutOff, members().next().and(self.unanswered_since)?, BELIEVE_CUT_OFF),
         };
-        (clock.running - self.vouched_at >= clock.paced(wait)).then_some(verdict)
+        (clock.running - since >= clock.paced(wait)).then_some(verdict)
     }
 }
 
@@ -129,6 +135,11 @@ impl Net {
         if self.clock.has_reached(since + self.clock.paced(wait)) {
             self.want_owner(id).is_overdue = true;
         }
+    }
+
+    /// Even a refusal shows that this server is not cut off from the group.
+    pub(super) fn note_owners_reply(&mut self, id: GroupId) {
+        self.searches.entry(Goal::Owner(id)).and_modify(|it| it.unanswered_since = None);
     }
 
     fn want_owner(&mut self, id: GroupId) -> &mut Search {
@@ -275,6 +286,7 @@ impl Net {
             return;
         }
         search.asked_at = now;
+        search.unanswered_since.get_or_insert(now);
         let Some(server) = search.take_turn(is_for_owner) else { return };
         let question = match goal {
             Goal::Key(_) => Question::LocateKey(search.key.clone().unwrap_or_default()),
@@ -329,7 +341,7 @@ impl Net {
             search.candidates.push_back(candidate);
         } else if let Goal::Owner(_) = goal {
             // It is asked again, since any other might need a dial.
-            search.vouched_at = self.clock.running;
+            (search.vouched_at, search.unanswered_since) = (self.clock.running, None);
             search.candidates.iter_mut().for_each(|it| it.said = None);
             search.candidates.push_front(candidate);
         } else {
