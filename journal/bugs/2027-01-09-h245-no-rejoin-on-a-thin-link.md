@@ -10,4 +10,15 @@ A model tester found it, in 0.2.0 too. At 2 Mbit/s a state of 5 MB needs 21 s, a
 
 **Cost.** A donor that falls silent in one group, while it fills a thin link for another, is given up later.
 
-**Left open.** A model tester's `core/a-server-behind-a-deep-queue-never-rejoins` still shows it. [One attempt](../2027-01-09-h245-deep-queue.patch) passes that, but fails `force_keeps_the_state_of_a_holder_whose_own_file_has_retired_it`, for a cause that was not traced.
+## Behind a deep queue
+
+A model tester's `core/a-server-behind-a-deep-queue-never-rejoins` still showed it. With a queue of a second, one retransmission stops the frame for several, and the learner took that for silence.
+
+| attempt | result |
+| --- | --- |
+| [Wait 4 s more after any slow frame](../2027-01-09-h245-deep-queue.patch) | Fails `force_keeps_the_state_of_a_holder_whose_own_file_has_retired_it`. There a learner that is ready waits for a donor that has left, and misses the 5 s |
+| Wait twice as long as slow frames have moved in this attempt, up to 40 s, but only for a snapshot that is still arriving from a donor that is still in the view | Chosen |
+
+The script then passed in 17 runs of 17. The first attempt still ends once in a durable group: the members' answers lapse, and the server reads its own log in case no primary is left. Promise 5 needs that, so it stays.
+
+**Cost.** A learner on a thin link whose donor falls silent waits that much longer, unless another member tells it of a view without the donor.
