@@ -10,4 +10,4 @@ A model tester found it, in 0.2.0 too. Servers were 100 ms apart, and a value of
 
 **A mend.** CI then failed `slow-links` in a starved fleet, where one link of three was relayed only after 4.4 s. Its logs cannot show why. But by reading, a connection that was made over a slow path now always seemed to have a moving frame, and so was left alone for its first four seconds. A new connection therefore keeps the old rule.
 
-**Left.** A receiver that runs 0.2.0 still sends its word late, and so does any in those four seconds.
+**Left.** A receiver that runs 0.2.0 still sends its word late, and so does any in those four seconds. `core/a-large-write-makes-a-minority-beside-0.2.0` shows the first. `known_issue_a_new_connection_reports_a_frame_from_afar_at_once` shows only the late word of the second: with real processes, a write 1.5 s after a reset failed no request in six runs.

@@ -1,6 +1,6 @@
 //! Servers that share a processor with something far greedier, and so run for a moment each, in turn.
 
-use viewsync_sim::{Load, MS, Micros, SECOND};
+use viewsync_sim::{Load, MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -47,4 +47,26 @@ fn a_crashed_member_is_dropped_in_time_though_every_server_is_starved() {
 #[should_panic(expected = "there is no view in time")]
 fn known_issue_servers_that_run_only_every_two_seconds_drop_a_crashed_member_in_time() {
     assert!(is_a_crash_got_over_in_time(2 * SECOND), "there is no view in time");
+}
+
+/// Under a CPU quota, which stops every server for a while, several times a second.
+#[test]
+fn a_slow_path_is_gone_around_though_every_server_is_starved() {
+    for (stall, round_trip) in [60, 80].into_iter().flat_map(|it| [(it, 400), (it, 800)]) {
+        let (mut stage, everyone @ [a, b, ..]) = Stage::of::<5>();
+        let throttle = |stage: &mut Stage, span: Micros| {
+            for _ in 0..span / (150 * MS) {
+                everyone.into_iter().for_each(|server| stage.pause(server, false));
+                stage.wait(stall * MS);
+                everyone.into_iter().for_each(|server| stage.resume(server));
+                stage.wait((150 - stall) * MS);
+            }
+        };
+        stage.set_load(Some(Load { gap: 5 * MS, burst: 1, bytes: 16 }));
+        throttle(&mut stage, 3 * SECOND);
+        stage.set_paths(&[a], &[b], Path::Slow(round_trip / 2 * MS));
+        throttle(&mut stage, 3 * SECOND);
+        assert!(stage.relay_between(a, b).is_some(), "{round_trip} ms, with stalls of {stall}");
+        assert_eq!(stage.views().len(), 1);
+    }
 }
