@@ -16,4 +16,4 @@ In that case, this was the longest wait of the sends made in each second. The li
 
 So the backlog drained as fast with the slow link as before it, as [in the last full run](../2027-01-08-making-the-outside-check-hold.md#a-flood-was-blamed-on-a-slow-link-seed-2297911049). A sender's messages stay in order, and no handling of links can get one past its own flood. The promises exclude that case, and the judge does not.
 
-**Nothing was changed.** Reviewers have rejected a drain and an excuse. What remains is to keep the link slow until the flood has drained, and to judge a further second then.
+**Nothing was changed.** Reviewers have rejected a drain and an excuse. What remains is to keep the link slow until the flood has drained, and to judge a further second then. The README lists it. The short form plays no flood in a fleet with slow links, so its failures had [another cause](2027-01-09-p440-a-starved-server-keeps-a-slow-link.md).
