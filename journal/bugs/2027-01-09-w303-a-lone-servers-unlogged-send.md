@@ -12,4 +12,4 @@
 
 **Cost.** After those two faults, such a group needs `force` and reports a possible loss.
 
-**P308, open.** A model tester found that a graceful stop at that moment has the same cost, and exits with 0: `recovery/a-lone-servers-clean-stop-after-a-failed-write-needs-force`. The fix stays, since the old answer could be false. A cure would have a leaver finish its founding and its first checkpoint, and was not built.
+A graceful stop at that moment had the same cost, which was [P308](2027-01-09-p308-a-stop-after-a-failed-write.md).

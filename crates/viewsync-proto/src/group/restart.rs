@@ -11,7 +11,7 @@ use super::flush::Repair;
 use super::installer::Installer;
 use super::membership::Membership;
 use super::recovery::{Clearance, Salvage};
-use super::saved::{Loaded, Loader, Place};
+use super::saved::{Loaded, Loader, Place, TrialRead};
 use super::seeker::Seeker;
 use super::store::Head;
 use super::tail::Learnt;
@@ -27,7 +27,8 @@ use crate::wire::{Reach, Saved, Stage, Standing};
 #[derive(Default)]
 pub(super) struct Restart {
     loader: Option<Box<Loader>>,
-    /// When to begin again, if the disk has failed during a load.
+    trial_read: Option<TrialRead>,
+    /// When to begin again, if the disk has failed during either.
     load_at: Option<Time>,
     /// When the application's state was saved, if it is from the file and has entered no view since.
     pub saved_at_ms: Option<u64>,
@@ -95,7 +96,7 @@ impl Group {
     }
 
     pub(super) fn has_failed_to_load(&self, cx: &Context) -> bool {
-        self.restart.load_at.is_some() && self.has_yet_to_load(cx)
+        self.restart.load_at.is_some() && (self.has_yet_to_load(cx) || self.has_more_in_its_log(cx))
     }
 
     /// What a standing says of a state that the application has loaded.
@@ -109,6 +110,7 @@ impl Group {
     }
 
     pub(super) fn step_restart(&mut self, cx: &mut Context) -> bool {
+        let trial_read = self.restart.trial_read.take();
         if cx.saved_head().is_none() {
             // A view that is not durable takes the log away, even from a member that is still asking.
             let is_asking = self.restart.clearance.is_some() && self.departure.asked_at().is_none();
@@ -127,9 +129,7 @@ impl Group {
         } else if self.restart.clearance.is_some() {
             return self.step_clearance(cx);
         } else if self.recovery.survey.has_found_no_primary() && self.has_more_in_its_log(cx) {
-            info!(group = %cx.group(), "goes back to its log, which has views that the application never read");
-            self.drop_state(cx);
-            return true;
+            return self.go_back_to_log(cx, trial_read.unwrap_or_default());
         } else if self.recovery.survey.has_found_no_primary()
             && self.held_state(cx).is_none()
             && let Role::Learner(learner, _) = &mut self.role
@@ -154,6 +154,31 @@ impl Group {
             && !cx.is_disk_failing()
             && self.app.inbox.is_drained()
             && self.reach(cx).is_some_and(is_needed)
+    }
+
+    /// The state in memory may be the last copy, so it goes only once the whole log has been read.
+    fn go_back_to_log(&mut self, cx: &mut Context, mut trial_read: TrialRead) -> bool {
+        if self.restart.load_at.is_some_and(|at| !cx.has_come(at)) {
+            return false;
+        }
+        self.cancel_checkpoint(cx);
+        match trial_read.poll(cx) {
+            Ok(false) => {
+                self.restart.trial_read = Some(trial_read);
+                return false;
+            }
+            Ok(true) => {
+                info!(group = %cx.group(), "goes back to its log, which has views that the application never read");
+                self.drop_state(cx);
+            }
+            Err(FileError::Damaged(why)) => {
+                error!(group = %cx.group(), why, "sets its damaged log aside, and keeps the state in memory");
+                self.forget_retained_log(cx);
+                cx.file().set_aside();
+            }
+            Err(FileError::Failed(_)) => self.restart.load_at = Some(cx.now + FILE_RETRY_INTERVAL),
+        }
+        true
     }
 
     fn step_load(&mut self, cx: &mut Context) -> bool {

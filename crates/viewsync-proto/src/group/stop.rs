@@ -139,7 +139,12 @@ impl Group {
         self.cancel_checkpoint(cx);
         // A log has all that this server has ever said. Its first checkpoint may only just have been finished.
         if cx.has_logged_state() {
-            self.forgo_save(cx);
+            let has_failed = self.unsaved().is_some();
+            if !cx.file().owes_a_checkpoint() || cx.is_disk_failing() {
+                self.forgo_save(cx);
+            } else if !has_failed {
+                self.save = Save::failed(cx, Unsaved::WriteFailed);
+            }
         } else if let Save::NotBegun = self.save {
             self.save = self.begin_save(cx, None);
         }

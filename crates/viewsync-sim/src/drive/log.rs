@@ -48,6 +48,11 @@ impl Log {
         self.files.appended.len()
     }
 
+    /// Its last record can no longer be read.
+    pub fn damage(&mut self) {
+        self.files.appended.last_mut().expect("it has a record").clear();
+    }
+
     pub fn summary(&self, server: &Name) -> Option<LogSummary> {
         let summary = LogSummary::of(server, self.files.checkpoint.first()?, &self.files.appended);
         Some(summary.expect("a whole log has the records that this server wrote"))

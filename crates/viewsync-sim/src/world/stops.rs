@@ -49,6 +49,13 @@ impl World {
         }
     }
 
+    /// Damages a log under a living server, which finds out only if it reads it.
+    pub fn damage_log(&mut self, server: usize, group: usize) {
+        self.announce(server, format_args!("has a damaged log"));
+        self.servers[server].slots[group].drive.log.damage();
+        self.oracles[group].is_harmed = true;
+    }
+
     pub(super) fn begin_stop(&mut self, server: usize) {
         if self.is_running(server) && self.is_stopping(server) {
             self.groups().for_each(|group| self.leave(server, group));

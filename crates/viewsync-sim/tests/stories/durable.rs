@@ -670,12 +670,14 @@ fn known_issue_a_group_resumes_in_time_however_long_its_logs_take_to_read() {
     assert!(is_in_time, "there is no view in time");
 }
 
-/// They all give up their places, with states that lead to none of the later views.
-#[test]
-fn views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
+fn with_small_budgets() -> (Stage, [usize; 12]) {
     let mut layout = layout(12);
     layout.servers.iter_mut().for_each(|it| it.group_budget_bytes = 8 << 10);
-    let (mut stage, everyone) = Stage::from::<12>(layout);
+    Stage::from(layout)
+}
+
+/// Five crash. The rest give up their places, with states that lead to none of the later views.
+fn overflow_with_views(stage: &mut Stage, everyone: &[usize]) {
     everyone.iter().for_each(|server| stage.set_pace(*server, 0, NEVER));
     for &server in &everyone[..5] {
         stage.send(server);
@@ -684,6 +686,59 @@ fn views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
         stage.wait(100 * MS);
     }
     assert!(stage.count("gave up its place: the application is too many views behind") > 0);
+}
+
+#[test]
+fn a_state_in_memory_is_not_given_up_for_a_log_that_is_damaged() {
+    let (mut stage, everyone) = with_small_budgets();
+    let sale = stage.send_until_stable(everyone[0]);
+    overflow_with_views(&mut stage, &everyone);
+    let (crashed, survivors) = everyone.split_at(5);
+    survivors.iter().for_each(|server| stage.damage_log(*server, 0));
+    everyone.iter().for_each(|server| stage.set_pace(*server, 0, 0));
+    crashed.iter().for_each(|server| stage.start(*server, Disk::Empty));
+    stage.wait(20 * SECOND);
+    stage.force(0, &[]);
+    stage.until_view_of(&everyone);
+    assert!(everyone.iter().all(|&server| stage.has(server, sale)));
+}
+
+#[test]
+fn a_state_in_memory_is_kept_until_its_log_can_be_read() {
+    let (mut stage, everyone) = with_small_budgets();
+    let sale = stage.send_until_stable(everyone[0]);
+    overflow_with_views(&mut stage, &everyone);
+    stage.wait(5 * SECOND);
+    everyone.iter().for_each(|server| stage.set_health(*server, Health::Dead));
+    everyone.iter().for_each(|server| stage.set_pace(*server, 0, 0));
+    stage.wait(5 * SECOND);
+    let went_back = "goes back to its log, which has views that the application never read";
+    assert_eq!(stage.count(went_back), 0);
+    everyone.iter().for_each(|server| stage.set_health(*server, Health::Sound));
+    stage.until_anyone(went_back);
+    stage.start_all(&everyone);
+    assert_returns_whole(&mut stage, &everyone, sale);
+}
+
+#[test]
+fn a_lone_server_that_is_stopped_as_it_recovers_from_a_failed_write_needs_no_operator() {
+    for delay in (0..1200).step_by(7) {
+        let (mut stage, [a], sale) = after_a_sale_in_a_fleet_of(1);
+        stage.set_health(a, Health::ReadOnly);
+        stage.send(a);
+        stage.wait(200 * MS);
+        stage.set_health(a, Health::Sound);
+        stage.wait(delay * MS);
+        stage.shut_down(&[a]);
+        stage.start(a, Disk::Kept);
+        assert_returns_whole(&mut stage, &[a], sale);
+    }
+}
+
+#[test]
+fn views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
+    let (mut stage, everyone) = with_small_budgets();
+    overflow_with_views(&mut stage, &everyone);
     everyone.iter().for_each(|server| stage.set_pace(*server, 0, 0));
     stage.start(everyone[4], Disk::Empty);
     stage.start_all(&everyone);

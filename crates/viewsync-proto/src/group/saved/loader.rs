@@ -215,7 +215,7 @@ impl Loader {
     }
 }
 
-fn damage(why: impl ToString) -> FileError {
+pub(super) fn damage(why: impl ToString) -> FileError {
     FileError::Damaged(why.to_string())
 }
 

@@ -5,7 +5,9 @@
 mod loader;
 mod measure;
 mod saver;
+mod trial_read;
 
 pub(super) use self::loader::{Loaded, Loader, Place};
 pub(super) use self::saver::Saver;
+pub(super) use self::trial_read::TrialRead;
 pub(crate) use measure::Measure;

@@ -332,6 +332,13 @@ impl SavedFile {
         }));
     }
 
+    /// Whether the whole roster is this server, and its log will prove nothing until the next checkpoint.
+    pub fn owes_a_checkpoint(&self) -> bool {
+        self.has_lost_records
+            && self.backings.highest().is_some()
+            && self.logged_head().is_some_and(|it| it.view.configuration.roster.len() == 1)
+    }
+
     /// It counts as a vote until the disk says that it has gone.
     pub fn remove_log(&mut self, how: FileRequest) {
         if std::mem::take(&mut self.has_log) {
