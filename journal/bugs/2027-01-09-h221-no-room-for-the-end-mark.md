@@ -10,6 +10,11 @@
 
 **Test.** `tests/bugs/disks/a-full-disk-cannot-rename-the-end-mark`, also with `CASE=ext4`.
 
-**Cost, and what is left.** That much for each log. Another program can take the room first, and the log then fails as before.
+**That was not enough.** A model tester showed that a program which retries every 0.2 ms takes the lent room first.
 
-**Left open.** A model tester showed that a program which retries every 0.2 ms takes the lent room first: `disks/another-program-takes-the-end-marks-ballast`.
+**Second fix.** Each log has an empty file with a long name, which is removed when a rename finds no room, and made again after the next plain rename. That frees a place in the directory, which no program outside it can take. A large directory files names by their hash, so the mark also tries eight other spellings of its number. The ballast is the last resort.
+Writing the reach into the mark's contents was rejected on paper, since a copy can be written over those, and a sale would then be lost in silence.
+
+**Test.** `tests/bugs/disks/another-program-takes-the-end-marks-ballast`, which showed the bug before.
+
+**Cost.** 512 KiB and one more file for each log. Nothing reserves a place for certain: if all nine names find none and another program takes the ballast, the log still fails until there is room.

@@ -422,7 +422,8 @@ fn is_reported(promised: &Promised, image: Image) -> bool {
     assert!(matches!(log(&dir).open().unwrap(), Opened::Nothing));
     log(&dir).delete().unwrap();
     let kept = dir.image();
-    let held_records = image.iter().filter(|(name, _)| *name != "g.checkpointing");
+    let is_room = |name: &str| name == "g.checkpointing" || name.starts_with("g.spare-name-");
+    let held_records = image.iter().filter(|(name, _)| !is_room(name));
     assert!(held_records.map(|(_, bytes)| bytes).eq(kept_as.iter().map(|name| &kept[name])));
     true
 }

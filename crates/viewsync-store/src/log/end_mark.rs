@@ -9,7 +9,9 @@
 //! ```
 //!
 //! It names its log, since 0.2.0 knows of no marks, and may have made another log beside it.
-//! Its contents are only ballast, since a directory may have to grow to hold the old name and the new.
+//!
+//! A rename adds the new name before it drops the old, which on a full disk needs room. So an empty file keeps a place
+//! in the directory, and the mark's contents are ballast, in case the directory must grow even so.
 
 use std::io;
 
@@ -20,6 +22,11 @@ use crate::dir::{Dir, PAGE_BYTES, is_full};
 use crate::files::{ASIDE, Files};
 
 const PREFIX: &str = "end-";
+/// As long as any mark's.
+pub(super) const SPARE_NAME: &str =
+    "spare-name-keeps-room-in-this-directory-for-the-next-name-of-the-end-mark";
+/// The usual number, and those that give the same mark other names.
+const REACH_DIGITS: [usize; 9] = [20, 19, 18, 17, 16, 15, 14, 13, 12];
 const DOUBTS: [(Doubt, &str); 2] = [(Doubt::Torn, "-torn"), (Doubt::Outdated, "-outdated")];
 
 /// How far a log has come: to the end of a batch, or some way into one that may grow.
@@ -45,6 +52,7 @@ pub(super) struct EndMark {
     file: Option<MarkFile>,
     reach: Reach,
     doubt: Option<Doubt>,
+    has_spare_name: bool,
 }
 
 #[derive(Debug)]
@@ -74,12 +82,20 @@ impl MarkFile {
     }
 }
 
-/// On a full disk it lends the ballast's room, and takes back what is left before another program does.
-fn rename(dir: &dyn Dir, from: &str, to: &str) -> io::Result<()> {
-    match dir.rename(from, to) {
-        Err(error) if is_full(&error) => {}
-        renamed => return renamed,
+/// Gives the mark one of these kinds, and returns it. A large directory has a place for only some names, by their hash.
+fn rename_on_a_full_disk(files: &Files, from: &str, kinds: &[String]) -> io::Result<String> {
+    _ = files.dir.remove(&files.name(SPARE_NAME));
+    for kind in kinds {
+        match files.dir.rename(from, &files.name(kind)) {
+            Err(error) if is_full(&error) => {}
+            renamed => return renamed.map(|()| kind.clone()),
+        }
     }
+    rename_with_ballast(&*files.dir, from, &files.name(&kinds[0])).map(|()| kinds[0].clone())
+}
+
+/// It lends the ballast's room, and takes back what is left. Another program may be quicker.
+fn rename_with_ballast(dir: &dyn Dir, from: &str, to: &str) -> io::Result<()> {
     let mut file = dir.edit(from)?;
     let bytes = file.size()?;
     file.truncate(0)?;
@@ -97,8 +113,9 @@ impl EndMark {
     /// A mark that is a copy puts the log in doubt.
     pub fn find(files: &Files, layout: Layout) -> io::Result<EndMark> {
         let log_prefix = format!("{PREFIX}{:08x}-", layout.tag());
-        let (file, reach, doubt) = Default::default();
-        let mut mark = EndMark { files: files.clone(), log_prefix, file, reach, doubt };
+        let (file, reach, doubt, has_spare_name) = Default::default();
+        let mut mark =
+            EndMark { files: files.clone(), log_prefix, file, reach, doubt, has_spare_name };
         for kind in files.kinds()? {
             let mut fields = kind.strip_prefix(&mark.log_prefix).unwrap_or_default().split('-');
             let Some(Ok(reach)) = fields.next().map(|it| it.parse().map(Reach)) else { continue };
@@ -156,9 +173,20 @@ impl EndMark {
         };
         let word = DOUBTS.iter().find(|(it, _)| Some(*it) == doubt).map_or("", |(_, word)| word);
         // Of one length, so that each name fits where an earlier one was, even on a full disk.
-        let kind = format!("{}{:020}-{}{word}", self.log_prefix, reach.0, file.stamp);
+        let kind_with =
+            |digits| format!("{}{:0digits$}-{}{word}", self.log_prefix, reach.0, file.stamp);
+        let (files, mut kind) = (&self.files, kind_with(REACH_DIGITS[0]));
         if kind != file.kind {
-            rename(&*self.files.dir, &self.files.name(&file.kind), &self.files.name(&kind))?;
+            let from = files.name(&file.kind);
+            match files.dir.rename(&from, &files.name(&kind)) {
+                Ok(()) if self.has_spare_name => {}
+                Ok(()) => self.has_spare_name = files.dir.create(&files.name(SPARE_NAME)).is_ok(),
+                Err(error) if is_full(&error) => {
+                    self.has_spare_name = false;
+                    kind = rename_on_a_full_disk(files, &from, &REACH_DIGITS.map(kind_with))?;
+                }
+                Err(error) => return Err(error),
+            }
             (file.kind, file.is_synced) = (kind, false);
         }
         if !file.is_synced {

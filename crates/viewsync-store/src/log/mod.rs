@@ -7,6 +7,7 @@
 //! | `GROUP.log-N` | a segment. All have one size, and are written over, since that halves the time of a sync |
 //! | `GROUP.log-new` | a segment that is being filled with zeros |
 //! | `GROUP.end-…` | the end mark, which says how far the log is synced, and whether it is in [`Doubt`] |
+//! | `GROUP.spare-name-…` | empty. It keeps a place in the directory for the mark's next name |
 //! | `GROUP.outdated` | says that the log must count as a copy |
 //! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
 //!
@@ -38,7 +39,7 @@ use crate::dir::Dir;
 use crate::files::Files;
 use crate::record::{damage, is_damage};
 use crate::record_file::Records;
-use end_mark::{EndMark, Reach, is_end_mark};
+use end_mark::{EndMark, Reach, SPARE_NAME, is_end_mark};
 use inherited::Inherited;
 use last_batch::LastBatch;
 use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number};
@@ -305,7 +306,9 @@ impl Log {
 }
 
 pub(crate) fn is_ours(kind: &str) -> bool {
-    holds_records(kind) || [DRAFT, NEW_SEGMENT, OUTDATED].contains(&kind) || is_end_mark(kind)
+    holds_records(kind)
+        || [DRAFT, NEW_SEGMENT, OUTDATED, SPARE_NAME].contains(&kind)
+        || is_end_mark(kind)
 }
 
 fn holds_records(kind: &str) -> bool {
