@@ -13,3 +13,6 @@
 **Cause.** It is no leak. Slow disk calls add threads to the runtime's pool, none of which ended while the logs were busy, and each kept about a megabyte, presumably in the allocator.
 
 **Why that cap was not kept.** Four calls that hang would stop every log, [as lookups once did](2027-01-09-h45-lookups-fill-the-pool.md). A thread of its own for each log's appends would let the pool's threads end. That was not built.
+It would also cost a megabyte for each busy group on a fast disk.
+
+**Test.** `tests/bugs/disks/a-slow-moment-leaves-its-threads-behind` shows the cause in 20 s: all of 91 threads were left. The pool hands each call to the thread that has waited longest, so none is idle for long enough to end.
