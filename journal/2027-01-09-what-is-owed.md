@@ -2,14 +2,14 @@
 
 [The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and five cures were undone for that, so assume that an untested cure has some too.
 
-**Cures that are left to try:** [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md). Then the regressions from 0.2.0: P333, P224, P202, P308, H221 and H332.
+**Cures that are left to try:** [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md). Then the regressions from 0.2.0: P333, P224, P202 and H332.
 
 **A fleet's first start** was [much slower on a starved host](2027-01-09-what-the-cures-cost.md), and a little on a quiet one. The cause is not traced.
 
 **No independent tester has tried:**
 
 - the last mends of P241, P244, P332, W334 and W336, and of an order for many groups on a slow disk;
-- `deploy/rollout`, warrants under TLS, and the log's end mark under power cuts that drop blocks.
+- `deploy/rollout`, and warrants under TLS.
 
 **Tests that are weaker than they should be.** [The first review](2027-01-09-review-of-changed-tests.md), [the second](2027-01-09-review-of-changed-tests-2.md) and [the third](2027-01-09-review-of-changed-tests-3.md) list them. Beside the third's, these stand:
 
@@ -34,7 +34,5 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - `--durable` 120001846 failed `one-epoch` through two rolled-back disks, and was then dealt anew. Plain 130003021 and `--durable` 120001850 also failed on 0dbc9934.
 - Repeated `remove` and `init --absent`, and then a restart of all, twice left a group in `two_primaries`.
 - `init` after the removal of an upgraded fleet's only group may take format 7, and end its rollback.
-- `has_more_in_its_log` drops the state in memory before the log is known to be readable.
 - At 600 servers, every census asks the same half of the fleet at once.
 - Adjacent Go slices share memory only until a restore. JSON that only Go can parse, in a state, makes a snapshot that Python cannot read.
-- `a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs` failed in 2 of 160 runs, at least once on disk room, before logs had end marks.

@@ -29,3 +29,5 @@ The page is cheaper, but it can be damaged too, and a copy can be written over i
 `leaving_out_any_one_sync_is_caught` found the spare copy of a last batch needless. Only a log of 0.2.0 needs it now, so the test plays those too.
 
 **What is left.** A log that 0.2.0 was writing at the crash has no mark: `one-write-of-0.2.0-damaged-on-two-disks-is-lost`.
+
+**Power cuts.** Five servers on ext4 went through 20 cuts that dropped every block that was not synced. None of 113,137 confirmed writes was lost. No write was torn in that test.
