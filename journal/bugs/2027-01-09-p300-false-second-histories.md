@@ -2,7 +2,7 @@
 
 **Found by** testers and seeds, in four forms, of which [P109](2027-01-09-p109-an-old-copy-passes-for-a-second-primary.md) has its own entry.
 
-A state is a second history only if it may have run after the order that passed it over. No one rule cured all four, since each lacked a different piece of the evidence. Only `status` uses a clock, and no server acts on that.
+A state is a second history only if it may have run after the order that passed it over. No one rule cured all four, since each lacked a different piece of the evidence.
 
 | form | what was missing | fix | test |
 | --- | --- | --- | --- |
@@ -12,7 +12,7 @@ A state is a second history only if it may have run after the order that passed 
 
 An epoch that keeps a state inherits nothing from notes. The note may be of the other side, and its survivors would then be overwritten in silence.
 
-At first `status` passed over every such file. A model tester gave a false order and restarted the gone, and it said `ok` although 100 seats had been sold twice: `recovery/status-says-ok-beside-a-side-that-sold-and-restarted`. A clock that is slow by more than that side has run can still hide it.
+At first `status` passed over every such file. A model tester gave a false order and restarted the gone, and it said `ok` although 100 seats had been sold twice: `recovery/status-says-ok-beside-a-side-that-sold-and-restarted`. A clock that is slow by more than that side has run still hid it, so [P333](2027-01-09-p333-status-compares-two-clocks.md) took the clock out.
 
 **Cost.** A note has one more field, which 0.2.0 ignores. A survivor of a false order takes one more round trip to stop the other side.
 

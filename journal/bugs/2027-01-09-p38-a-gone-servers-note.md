@@ -8,4 +8,4 @@
 
 **Tests.** `a-gone-servers-note-stops-its-successor`, and the guard `an-old-absence-hides-a-later-rival` in both cases.
 
-**Cost.** None. A server that returns only during the outage still holds the successor up, until its files of the rival are deleted.
+**Cost.** None. A server that returns only during the outage still holds the successor up, until its files of the rival are deleted. That is the expected failure `a-gone-server-that-returns-in-an-outage-stops-its-successor`.

@@ -418,6 +418,12 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P38. A gone server's note stopped the group that took over its keys](2027-01-09-p38-a-gone-servers-note.md)
 - [P200. The record of an order that failed held up a restart](2027-01-09-p200-a-failed-order.md)
 - [P202. A founder of 0.2.0 leaves the others a useless pass](2027-01-09-p202-a-useless-pass.md)
+- [W400. A record that missed an order during a rollback looked whole](2027-01-09-w400-an-order-during-a-rollback.md)
+- [W401. One rolled-back founder could call its order failed](2027-01-09-w401-a-founders-word-alone.md)
+- [P402. `init` after the removal of a fleet's only group ended its rollback](2027-01-09-p402-init-ends-a-rollback.md)
+- [P403. A server that missed a `remove` stops a later group's restart (open)](2027-01-09-p403-a-missed-removal.md)
+- [P404. A member that missed a move waits for the new fleet file (open)](2027-01-09-p404-a-missed-move.md)
+- [P333. `status` compared two machines' clocks](2027-01-09-p333-status-compares-two-clocks.md)
 - [W105. Under `auto_init`, the gone started again beside a first server of 0.2.0](2027-01-09-w105-a-roll-of-0.2.0.md)
 - [W130: `CLIENT CACHING NO` outlasted the next command](2027-01-09-w130-client-caching-outlasted-its-command.md)
 - [W170. The advice of `force` gave a log that was set aside its vote back](2027-01-09-w170-advice-gives-a-set-aside-log-its-vote.md)

@@ -41,6 +41,8 @@ pub struct Vitals {
     /// Whether its build records orders.
     #[serde(default)]
     pub keeps_fences: bool,
+    /// Whether 0.2.0 has used its data directory.
+    pub is_upgraded: bool,
 }
 
 /// The places at a client port.

@@ -44,7 +44,7 @@ pub struct Fence {
     /// The servers that had no say in it.
     #[n(3)]
     pub silent: BTreeSet<Name>,
-    /// The plan's founder.
+    /// The plan's founder, unless it runs 0.2.0, which puts no mark in its epoch.
     #[n(4)]
     #[serde(default)]
     pub founder: Option<Name>,
@@ -83,6 +83,9 @@ const MOST_PASSES: usize = 16;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     fence: Fence,
+    /// The servers of its roster that answered. The fence's silent also include those of earlier orders.
+    #[serde(default)]
+    chosen: BTreeSet<Name>,
     /// Besides its own mark.
     #[serde(default)]
     passes: Vec<u64>,
@@ -215,6 +218,12 @@ impl Fences {
             return;
         }
         self.give_pass(&fence.group, &fence.configuration, fence.mark, are_rivals);
+        if let Some(passes) = self.since_gap.as_mut().filter(|_| fence.founder.is_none()) {
+            // So that its keeper looks for the epoch.
+            passes.remove(&fence.group);
+        }
+        let chosen = fence.configuration.roster.iter().filter(|it| !fence.silent.contains(*it));
+        let chosen = chosen.cloned().collect();
         // A server that has been deleted from the fleet is named by no later order.
         let (group, its) = (wire::digest([&*fence.group]), fence.configuration.clone());
         for earlier in self.entries.iter().filter(|it| it.fence.concerns(group, &its, are_rivals)) {
@@ -224,7 +233,7 @@ impl Fences {
         if !fence.silent.is_empty() {
             self.make_room_for(&fence);
             let (passes, returned) = Default::default();
-            self.entries.push(Entry { fence, passes, returned, part: Part::None });
+            self.entries.push(Entry { fence, chosen, passes, returned, part: Part::None });
         }
     }
 
@@ -393,9 +402,8 @@ impl Fences {
         group: (GroupKey, &Configuration),
         are_rivals: &AreRivals,
     ) -> Vec<RecordedOrder> {
-        let told = |Entry { fence, passes, part, .. }: &Entry| {
-            let chosen = fence.configuration.roster.iter().filter(|it| !fence.silent.contains(*it));
-            let (chosen, has_failed) = (chosen.cloned().collect(), *part == Part::Failed);
+        let told = |Entry { fence, chosen, passes, part, .. }: &Entry| {
+            let (chosen, has_failed) = (chosen.iter().cloned().collect(), *part == Part::Failed);
             RecordedOrder { mark: fence.mark, passes: passes.clone(), chosen, has_failed }
         };
         self.against(server, group, are_rivals).map(told).collect()

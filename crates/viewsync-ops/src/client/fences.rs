@@ -18,17 +18,19 @@ impl Client {
     ) -> BTreeMap<Name, Result<(), RequestError>> {
         let mut plans = BTreeMap::from_iter(plans);
         let format_limit = survey.format_limit();
-        // A group that is forced may have run before, in any format that the file allows.
+        // A group that is forced, or a fleet that was upgraded, may have run before in any format that the file allows.
         let oldest = self.fleet.named_format().unwrap_or(Format::FIRST);
+        let is_upgraded = survey.vitals.values().any(|it| it.is_upgraded);
         for plan in plans.values_mut() {
-            let is_forced = matches!(plan.order, Some(Order::Force { .. }));
-            plan.format_limit = format_limit.or(plan.format_limit).or(is_forced.then_some(oldest));
+            let has_a_past = is_upgraded || matches!(plan.order, Some(Order::Force { .. }));
+            plan.format_limit = format_limit.or(plan.format_limit).or(has_a_past.then_some(oldest));
         }
         let fences = Vec::from_iter(plans.iter_mut().map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
-            let fence = plan.fence(group, fastrand::u64(..), silent);
+            let mut fence = plan.fence(group, fastrand::u64(..), silent);
             // Release 0.2.0 puts no mark in its views, so such a fence holds until its servers have rejoined.
             plan.mark.take_if(|_| !survey.keeps_fences(&plan.founder));
+            fence.founder.take_if(|_| plan.mark.is_none());
             fence
         }));
         let keepers = survey.answers.keys().filter(|it| survey.keeps_fences(it));

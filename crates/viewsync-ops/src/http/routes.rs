@@ -266,6 +266,7 @@ impl Port {
             reload_refused: self.reloader.refused(),
             unsettled: self.server.unsettled_groups(),
             keeps_fences: true,
+            is_upgraded: self.server.is_upgraded(),
             ..self.monitor.vitals(&status.groups)
         };
         Report { status, vitals }

@@ -19,8 +19,6 @@ use crate::words::age_ms;
 
 /// How far behind an application must be before it is called hung.
 const HUNG_AFTER_MS: u64 = 2000;
-/// A log may have been written for this long after the time that it gives.
-const LOG_CLOCK_LAG_MS: u64 = 1000;
 
 /// One group, from the answers of all the servers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -265,6 +263,13 @@ impl GroupOverview {
             overview.health = overview.health.min(Health::Contested);
             overview.remedy.get_or_insert(remedy);
         }
+        let returned = (survey.statuses(group))
+            .filter(|(server, it)| live.iter().any(|view| is_left_behind(server, it, view)));
+        let returned = Vec::from_iter(returned.map(|(server, _)| server));
+        if !is_split && !returned.is_empty() {
+            overview.health = overview.health.min(Health::Contested);
+            overview.remedy = Some(Remedy::check_the_gone(&returned, overview.remedy.take()));
+        }
         overview
     }
 
@@ -360,18 +365,19 @@ fn own_view(status: &GroupStatus) -> Option<&View> {
 
 /// Whether a false `force` lies between this server's state and a primary, of which it may not have heard.
 fn is_other_side(server: &Name, status: &GroupStatus, primary: &View) -> bool {
+    // A later epoch may have admitted them, and then forgotten the order.
+    let has_replaced_it = |it: &View| it.id > primary.id && it.has_left_behind_members_of(primary);
+    // A true order leaves files too.
+    is_left_behind(server, status, primary) && status.saved_at_ms.is_none()
+        || status.state_as_of.is_some() && status.view.as_ref().is_some_and(has_replaced_it)
+}
+
+/// Whether this server has a state that the primary was forced on without.
+fn is_left_behind(server: &Name, status: &GroupStatus, primary: &View) -> bool {
     let view = status.view.as_ref();
     // A seeker shows no view, and its state could be one that it has learnt from this very primary.
     let is_known = view.is_some() || status.identity != Some(primary.identity);
-    // A later epoch may have admitted them, and then forgotten the order.
-    let has_replaced_it = |it: &View| it.id > primary.id && it.has_left_behind_members_of(primary);
-    // An epoch is numbered by the clock. A file from before the order is what a true one leaves.
-    let times = status.saved_at_ms.zip(primary.first_without(server));
-    let has_run_on = is_known
-        && times.is_none_or(|(at_ms, order)| at_ms.saturating_add(LOG_CLOCK_LAG_MS) >= order.round);
-    status.state_as_of.is_some()
-        && (has_run_on && primary.has_left_behind(server, view)
-            || view.is_some_and(has_replaced_it))
+    is_known && status.state_as_of.is_some() && primary.has_left_behind(server, view)
 }
 
 /// A founder begins alone in its view, so nobody can evict it. It shows as a learner until its

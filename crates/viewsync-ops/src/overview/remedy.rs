@@ -152,6 +152,21 @@ impl Remedy {
         Some(Remedy { advice, command: None, risk: None })
     }
 
+    /// For servers that were called gone, and have loaded their files. Only clocks could tell whether those were
+    /// written after the order, and they may be wrong. Any `other` remedy comes after this one.
+    pub(super) fn check_the_gone(returned: &[&Name], other: Option<Remedy>) -> Remedy {
+        let mut advice = format!(
+            "It was forced on without {}, which are back with their files. If they were still running when \
+             that order was given, they were a SECOND PRIMARY: stop the clients, and check what those \
+             servers answered against your system of record. Then, or if they were down, give them the \
+             newest fleet file and reload.",
+            few(returned, 8)
+        );
+        advice.extend(other.iter().map(|it| format!(" {}", it.advice)));
+        let (command, risk) = other.map(|it| (it.command, it.risk)).unwrap_or_default();
+        Remedy { advice, command, risk }
+    }
+
     /// For servers that will not follow the primary, because that would overwrite their state.
     pub(super) fn discard_leftovers<'a>(
         group: &Name,

@@ -166,15 +166,17 @@ fn a_side_with_no_majority_is_shown_before_it_has_heard_of_the_other() {
 }
 
 #[test]
-fn a_server_that_was_gone_and_has_only_loaded_its_file_is_no_side() {
+fn a_server_that_was_gone_and_has_loaded_its_file_may_be_a_side_whatever_its_clock() {
     let mut forced = forced_without('f', status(Phase::Primary, 5, "abcde", &[]));
     let mut view = json!(forced.view);
     view["forced"]["orders"][0][0]["round"] = json!(5000);
     forced.view = serde_json::from_value(view).unwrap();
-    let later = GroupStatus { saved_at_ms: Some(4500), ..status(Phase::Minority, 3, "fg", &[]) };
-    assert_eq!(merge(&[("abcde", forced.clone()), ("f", later)]).health, Health::TwoPrimaries);
-    let loaded = GroupStatus { saved_at_ms: Some(1), ..status(Phase::Minority, 3, "fg", &[]) };
-    assert_eq!(merge(&[("abcde", forced), ("f", loaded)]).health, Health::Ok);
+    for saved_at_ms in [1, 4500, 9000].map(Some) {
+        let loaded = GroupStatus { saved_at_ms, ..status(Phase::Minority, 3, "fg", &[]) };
+        let group = merge(&[("abcde", forced.clone()), ("f", loaded)]);
+        assert_eq!(group.health, Health::Contested);
+        assert!(group.remedy.unwrap().advice.contains("without f, which are back"));
+    }
 }
 
 #[test]

@@ -75,11 +75,6 @@ impl View {
         self.orders().flat_map(|(_, gone)| gone)
     }
 
-    /// The epoch that was begun by the first order which called that server gone, if it has not been admitted since.
-    pub fn first_without(&self, server: &Name) -> Option<Epoch> {
-        self.orders().filter(|(_, gone)| gone.contains(server)).map(|(epoch, _)| *epoch).min()
-    }
-
     /// Those of them that `server` is to keep calling. They are off the roster, so if they are a second primary
     /// nobody else would meet them. One caller is enough, since most are dead.
     pub(crate) fn gone_called_by(&self, server: &Name) -> impl Iterator<Item = &Name> + use<'_> {

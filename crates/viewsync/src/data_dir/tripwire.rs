@@ -21,21 +21,33 @@ pub(super) enum Tripwire {
     Copied,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Empty {}
+/// What the file holds.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Tenure {
+    /// Drawn anew whenever 0.2.0 may have run here.
+    pub id: u64,
+    /// Whether it ever has.
+    pub follows_last_release: bool,
+}
 
-pub(super) fn inspect(dir: &dyn Dir) -> io::Result<Tripwire> {
-    let found = match checked_json::read::<Stamped<Empty>>(dir, FILE) {
+pub(super) fn inspect(dir: &dyn Dir) -> io::Result<(Tripwire, Tenure)> {
+    let found = match checked_json::read::<Stamped<Tenure>>(dir, FILE) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         found => found?,
     };
-    Ok(match found.and_then(|it| it.born) {
+    let tripwire = match found.as_ref().and_then(|it| it.born) {
         None => Tripwire::Gone,
         Some(born) if born == small_file::birth(dir, FILE)? => Tripwire::Intact,
         Some(_) => Tripwire::Copied,
-    })
+    };
+    Ok((tripwire, found.map(|it| it.contents).unwrap_or_default()))
 }
 
-pub(super) fn lay(dir: &dyn Dir) -> io::Result<()> {
-    checked_json::replace_stamped(dir, FILE, &Empty {})
+pub(super) fn lay(dir: &dyn Dir, follows_last_release: bool) -> Tenure {
+    let id = getrandom::u64().expect("the operating system has randomness");
+    let tenure = Tenure { id, follows_last_release };
+    // A disk that takes no writes is reported with the next note.
+    _ = checked_json::replace_stamped(dir, FILE, &tenure);
+    tenure
 }

@@ -29,6 +29,9 @@ struct Contents {
     orders: Fences,
     /// The birth of the file that they were written to.
     born: Option<u64>,
+    /// The directory's [tenure](DataDir::tenure) at the time. Release 0.2.0 answers orders, and records none.
+    #[serde(default)]
+    tenure: u64,
 }
 
 /// A file that is missing or unreadable may have held anything.
@@ -36,7 +39,7 @@ impl Default for Contents {
     fn default() -> Contents {
         let mut orders = Fences::default();
         orders.open_gap();
-        Contents { orders, born: None }
+        Contents { orders, born: None, tenure: 0 }
     }
 }
 
@@ -47,6 +50,8 @@ pub(super) struct FenceFile {
     are_rivals: AreRivals,
     /// An order has been recorded, or an epoch may be about to begin without one.
     news: Arc<Notify>,
+    /// An order has been recorded whose epoch will not bear its mark.
+    unmarked: Arc<Notify>,
     /// The marks of the plans that this process has been given. One may come before its fence has been synced.
     given: Arc<Mutex<BTreeSet<u64>>>,
 }
@@ -65,7 +70,9 @@ impl FenceFile {
                 .map_err(|it| Error::UnlistedDataDir(dir.path().into(), it))
         };
         kept.list().orders.give_up_all();
-        if !dir.map_or(Ok(false), is_whole)? {
+        let tenure = dir.map_or(0, |it| it.tenure().id);
+        let was_rolled_back = std::mem::replace(&mut kept.list().tenure, tenure) != tenure;
+        if !dir.map_or(Ok(false), is_whole)? || was_rolled_back {
             kept.list().orders.open_gap();
             kept.save_soon();
         }
@@ -74,6 +81,7 @@ impl FenceFile {
             kept,
             are_rivals,
             news: Arc::default(),
+            unmarked: Arc::default(),
             given: Arc::default(),
         })
     }
@@ -100,6 +108,9 @@ impl FenceFile {
     pub async fn add(&self, hold: &Hold, fences: Vec<Fence>) -> Result<(), Error> {
         let before = self.kept.list().orders.clone();
         fences.iter().for_each(|it| self.kept.list().orders.add(it.clone(), &self.are_rivals));
+        if fences.iter().any(|it| it.founder.is_none()) {
+            self.unmarked.notify_one();
+        }
         if self.kept.list().orders == before && fences.iter().all(|it| it.silent.is_empty()) {
             return Ok(());
         }

@@ -33,6 +33,12 @@ impl Server {
         Ok(others.cloned().chain([own]).collect())
     }
 
+    /// Whether release 0.2.0 has used this server's data directory. If so, a plan needs a [`Plan::format_limit`]
+    /// for the fleet to keep its way back.
+    pub fn is_upgraded(&self) -> bool {
+        self.0.data_dir.as_ref().is_some_and(|it| it.tenure().follows_last_release)
+    }
+
     /// Syncs the records of orders that are about to be given. If any server is silent, call it at every other
     /// with what [`Plan::fence`] returns, before [`Server::found`]. The silent then cannot go on by themselves later.
     pub async fn record_orders(&self, fences: Vec<Fence>) -> Result<(), Error> {

@@ -117,13 +117,13 @@ impl CatchUp<'_> {
                 () = sleep(rest), if self.is_asking() => {
                     self.serve_all(rest == LONGEST_REST).await;
                     rest = LONGEST_REST.min(2 * rest);
+                    continue;
                 }
-                Ok(()) = fleet.changed() => {
-                    self.is_served.fetch_and(!self.lacks_a_pass(), Ordering::Relaxed);
-                    rest = SHORTEST_REST;
-                }
-                else => return,
+                news = fleet.changed() => if news.is_err() { return },
+                () = self.file.unmarked.notified() => {}
             }
+            self.is_served.fetch_and(!self.lacks_a_pass(), Ordering::Relaxed);
+            rest = SHORTEST_REST;
         }
     }
 
