@@ -17,5 +17,3 @@ At first `status` passed over every such file. A model tester gave a false order
 **Cost.** A note has one more field, which 0.2.0 ignores. A survivor of a false order takes one more round trip to stop the other side.
 
 **What is left.** Views and notes carry eight orders, which is the most that 0.2.0 accepts in a view, and 0.2.0 writes none into a note. A sleeper that has missed eight, or a reboot under 0.2.0, is still taken for a second history: `known_issue_a_sleeper_that_has_missed_eight_orders_stops_nothing`.
-
-**P307, partly open.** The same tester found that the files of gone servers with an old fleet file were a second history in the group's next recovery. They now give way there, as they do to a live primary. But that recovery still waits until those servers have the new file, as `status` says: a server with a state votes for no founder that it does not name. The test is `recovery/a-gone-servers-log-stops-the-next-restart`.

@@ -6,8 +6,8 @@
 
 **Cause.** An order has failed if its founder says so, and none of the servers that it chose knows of its epoch. Those were worked out as its roster less the silent. But the silent include those of earlier orders, so here none was left.
 
-**Fix.** The record keeps the chosen as they were when the order was given.
+**Fix.** The record keeps the chosen as they were when the order was given. That left a roster of one, so an order has also not failed if any record says that its epoch was seen running.
 
 **Cost.** None.
 
-**Test.** `recovery/a-rolled-back-founder-calls-its-order-failed`. The moment lasts for milliseconds, so the script rewrites the record in place, and takes no image.
+**Test.** `recovery/a-rolled-back-founder-calls-its-order-failed`, and its twin with a `lone-founder`. The moment lasts for milliseconds, so the scripts rewrite the record in place, and take no image.

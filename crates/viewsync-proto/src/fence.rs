@@ -86,7 +86,7 @@ struct Entry {
     /// The servers of its roster that answered. The fence's silent also include those of earlier orders.
     #[serde(default)]
     chosen: BTreeSet<Name>,
-    /// Besides its own mark.
+    /// Its own mark passes in any case, and is here only once that epoch has been seen.
     #[serde(default)]
     passes: Vec<u64>,
     /// The silent servers whose files of a group have been seen to be later than the order.

@@ -62,6 +62,15 @@ fn a_later_order_keeps_out_those_that_an_earlier_one_for_a_rival_did() {
 }
 
 #[test]
+fn an_order_chooses_servers_that_an_earlier_one_passed_over() {
+    let (mut fences, are_rivals) = (Fences::default(), all_are_rivals());
+    fences.add(fence("g", 1, "de"), &are_rivals);
+    fences.add(fence("g", 2, "a"), &are_rivals);
+    let orders = told(&fences, ("g", &configuration("a")), &are_rivals);
+    assert_eq!(orders[0].chosen, [name("d"), name("e")]);
+}
+
+#[test]
 fn a_fence_still_guards_its_keys_once_the_groups_name_has_gone_to_others() {
     let are_rivals: AreRivals = Arc::new(|one, other| one.app == other.app);
     let with = |keys: &'static str| Configuration {

@@ -279,6 +279,18 @@ fn the_logs_of_the_gone_are_no_second_history() {
 }
 
 #[test]
+fn the_gone_hold_up_no_recovery_with_their_old_fleet_file() {
+    let (mut stage, _, new) = return_of_the_gone(4, |_| {});
+    stage.heal();
+    stage.wait(SECOND);
+    cut_power(&mut stage, &new);
+    stage.start(new[0], Disk::Empty);
+    stage.start(new[1], Disk::Kept);
+    stage.until(|stage| stage.epochs() == 3);
+    stage.until_view_of(&new);
+}
+
+#[test]
 fn the_record_of_a_failed_order_holds_up_no_later_restart() {
     let ((mut stage, old, _), founder) = (after_a_sale_in_a_fleet_of::<2>(5), 2);
     cut_power(&mut stage, &old);

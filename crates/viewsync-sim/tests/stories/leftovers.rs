@@ -218,8 +218,7 @@ fn a_server_with_a_note_of_a_later_identity_answers_a_founder_of_an_earlier_one(
     stage.until_view_of(&[b, c]);
 }
 
-#[test]
-fn the_state_of_another_identity_is_never_overwritten() {
+fn after_discarding_the_side_of_a_false_order() -> (Stage, [usize; 4], MessageId) {
     let (mut stage, [a, b], [x, y]) = Stage::with_spares();
     let sale = stage.send_until_stable(a);
     // The operator cannot reach the only copy, and forces the group back, empty, on other servers.
@@ -246,6 +245,25 @@ fn the_state_of_another_identity_is_never_overwritten() {
     );
 
     [x, y].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    (stage, [a, b, x, y], sale)
+}
+
+#[test]
+fn the_state_of_another_identity_is_kept_by_force_if_the_false_order_is_remembered() {
+    let (mut stage, [a, b, x, y], sale) = after_discarding_the_side_of_a_false_order();
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().needs, Some(Need::Force));
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[a, b]);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+    stage.edit(&[a, x, y]);
+    stage.until_view_of(&[a, x, y]);
+    assert!(stage.has(x, sale));
+}
+
+#[test]
+fn the_state_of_another_identity_is_never_overwritten() {
+    let (mut stage, [a, b, x, y], sale) = after_discarding_the_side_of_a_false_order();
     [x, y].into_iter().for_each(|server| stage.forget_orders(server));
     stage.until_view_of(&[a, b]);
     stage.edit(&[a, x, y]);

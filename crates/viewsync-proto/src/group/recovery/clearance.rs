@@ -149,9 +149,12 @@ impl Clearance {
         }
         // The founder's disk may have been rolled back, so the others must know of no such epoch either.
         let knows_of_none = |it: &Name| self.cleared_by.contains(it);
-        let harmless = self.orders.values().flatten().filter(|it| {
+        let records = self.orders.values().flatten();
+        let was_seen =
+            |mark| records.clone().any(|it| it.mark == mark && it.passes.contains(&mark));
+        let harmless = records.clone().filter(|it| {
             self.has_pass(it.passes.iter().chain([&it.mark]))
-                || it.has_failed && it.chosen.iter().all(knows_of_none)
+                || it.has_failed && it.chosen.iter().all(knows_of_none) && !was_seen(it.mark)
         });
         self.harmless = harmless.map(|it| it.mark).collect();
         let would_know = |it: &Name| self.fears_rival.contains_key(it) && self.remembers(it);

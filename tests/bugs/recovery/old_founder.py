@@ -1,0 +1,46 @@
+"""A group is truthfully forced from ab onto cd, and back onto rebuilt servers. Then the founder a has its disk rolled back, in place,
+to just before it began that epoch, and has the old fleet file. cd return out of reach of b.
+"""
+
+from pathlib import Path
+
+from rig import CONTROL, Fleet, need, sh, sleep, until
+
+ALL = "abcdefghij"
+
+
+def force(f: Fleet, onto: str, gone: str) -> None:
+    f.write(ALL, {"seats": (onto, "")}, to=onto)
+    f.tell(onto, 1)
+    until(lambda: f.tool("force", "seats", "--gone", ",".join(gone), "--yes")[0] == 0, 20, "the order was refused", 2)
+    f.refill_and_resume(onto[0], "seats")
+
+
+def return_beside_a_rolled_back_founder(roster: str) -> tuple[bool, str]:
+    f = Fleet(ALL, {"seats": ("ab", "")})
+    f.up(ALL, count=2)
+    f.kill("ab")
+    force(f, "cd", gone="ab")
+    f.kill("cd")
+    sh("rm -r data/a data/b")
+    f.write(ALL, {"seats": (roster, "")}, to="ab")
+    f.start("ab")
+    record = Path("data/a/known-orders.json")
+    until(lambda: '"silent"' in record.read_text(), 20, "a does not hear of the first order")
+    force(f, roster, gone="cd")
+    need(f.sell("a", "ann") == 100, "the group does not sell")
+    if roster == "a":
+        sleep(4)
+    f.kill("a")
+    need('"founded"' in record.read_text(), "a was not the founder")
+    if not CONTROL:
+        record.write_text(record.read_text().replace('"founded"', '"to_found"'))
+    sh("rm data/a/seats.*; cp c.toml a.toml")
+    for n in "efghij":
+        sh(f"cp c.toml {n}.toml")
+    f.tell("efghij", 1)
+    f.cut("b", "acd")
+    f.start("acd")
+    sleep(6)
+    again = f.sell("c", "bob", timeout=4)
+    return again > 0, f"{again} of 100 sold seats were sold again"
