@@ -581,9 +581,12 @@ async fn an_owner_whose_application_is_far_behind_loses_its_keys() {
         drop(apps[2].owners.announce(term.view, b"news").unwrap());
     }
     run_until(&mut apps[1..], |rest| rest.iter().all(|it| it.applied.len() == 20_000)).await;
-    for _ in 0..5 {
-        apps[1].owners.suspect(term);
-        for _ in 0..2000 {
+    // A takeover needs several turns of the others, and the owner answers pings between all of them.
+    for turn in 0..25 {
+        if turn % 5 == 0 {
+            apps[1].owners.suspect(term);
+        }
+        for _ in 0..400 {
             let update = soon(apps[0].owners.next()).await.unwrap();
             apps[0].handle(update);
             std::thread::sleep(Duration::from_micros(100));
@@ -592,6 +595,5 @@ async fn an_owner_whose_application_is_far_behind_loses_its_keys() {
             app.step().await;
         }
     }
-    // Nobody suspects it again, so this only lets a takeover that has begun send its last messages.
-    run_until(&mut apps[1..], |rest| rest[0].term() != Some(term)).await;
+    assert!(apps[1].term() != Some(term), "a slow owner keeps its keys");
 }
