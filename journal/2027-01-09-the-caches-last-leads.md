@@ -27,3 +27,8 @@ The group hangs for up to 12 s, and then all its servers are restarted, or the o
 | 0.2.0 | 30 | 3,412 | 4,254 | 29 | 0 |
 
 Twelve of each thirty had quicker buyers and no readers. Release 0.2.0 passes too, so these runs did not reach W25, and are no test of its cure. The likely reason is that an outsider gives up on a silent group after 2 s, and then sends it nothing.
+
+## The sidecar's limits on bytes
+
+This lead was left from the stress tests. In `clients/a-sidecar-keeps-its-limits-on-bytes`, 900 clients each send 256 KiB to a member that does not read, then pipeline small sends, and then leave large replies unread.
+640 of the large sends got `FULL`, the sidecar took at most 171 MiB, and the member's next send was delivered. It found no bug.

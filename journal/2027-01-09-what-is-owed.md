@@ -25,7 +25,7 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - [The full set of the models](2027-01-09-acceptors-in-every-search.md) ran only in part. No model has the rules of W300, W303 or warrants.
 - The full outside check and all the planted mistakes have not run since these cures, nor the original scripts of the first 104 bugs. Nothing ran on two cores.
 - `hot-churn`, `hot-silent` and `hiccups` were compared with 0.2.0 only in short runs on a starved host, and a starved fleet under load not at all.
-- The sidecar's limits on bytes are untried, and so are the peer port's under TLS.
+- The peer port's limits on bytes are untried under TLS.
 
 **Leads.**
 

@@ -26,3 +26,17 @@ A limit on `string.rep` would not do, since `..` builds the same string and has 
 
 Only the client's own server checks the token. A proof of it in each batch would not stop a faulty server, since each has the token. It would not stop a stolen key while routers of 0.2.0, which send none, are served. And such a liar can flush any open group as an ordinary client.
 The test is `an_order_needs_more_than_a_servers_word`.
+
+## A second look, for small rules
+
+These were judged by reading too, with the known issues of a key's owner. None was built.
+
+| bug | the smallest rule | why not |
+| --- | --- | --- |
+| P277 | A group of two holds requests for 3 s, as one that shrinks to one does | That would pass the script, whose restart takes 2 s, and fail a slower one. Every refusal in a real outage would come 3 s late |
+| P279 | Go by the owner's clock, or by the mean | Either ends holds early when the faster clock is the wrong one |
+| P280 | Limit the length of a string | `..` has no hook, so that needs a patched Lua too |
+| A stall in a takeover | Skip the stalled member's term | It may have confirmed a write |
+| Displaced replies | Keep more than 256 MiB | Any bound can be passed, and none would let clients exhaust a member |
+| A write just after a silent loss | Ask the owner before each write | It doubles an outsider's messages, and leaves a round trip open |
+| A link that is always reset | Hold the write until a reply gets through | Every request must be answered in bounded time, and `INDOUBT` is true |
