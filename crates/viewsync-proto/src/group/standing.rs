@@ -221,7 +221,10 @@ impl Group {
             }
             Role::Left => (Phase::Left, Vec::new()),
         };
-        let is_fed = phase == Phase::Learning && !waiting_for.is_empty();
+        // A donor goes on feeding in a minority, and its learner may be the one to found the next epoch.
+        let is_fed = phase == Phase::Learning
+            && !waiting_for.is_empty()
+            && !self.recovery.survey.has_found_no_primary();
         let (mut needs, mut is_missed) = (None, false);
         if !self.has_primary() && phase != Phase::Left && !is_fed {
             let own = self.standing(cx);

@@ -1,7 +1,7 @@
 //! What it takes for a minority to believe that the majority is back.
 
 use viewsync_proto::{Phase, Refusal, SendError, Why};
-use viewsync_sim::{MS, Path, SECOND};
+use viewsync_sim::{Disk, MS, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -138,4 +138,19 @@ fn two_cuts_in_a_row_do_not_make_old_answers_a_majority() {
         stage.heal();
         assert_stays_in_minority(&mut stage, a);
     }
+}
+
+/// It may be the next founder, and then only it can say that the group needs `force`.
+#[test]
+fn a_learner_whose_donor_is_in_a_minority_says_what_the_group_waits_for() {
+    let (mut stage, [a, b, learner]) = Stage::of();
+    stage.crash(learner);
+    stage.until_view_of(&[a, b]);
+    stage.start(learner, Disk::Empty);
+    let donor = stage.until_anyone("began to feed a learner");
+    let other = if donor == a { b } else { a };
+    stage.pause(other, false);
+    stage.wait(3 * SECOND);
+    let waits = stage.status(learner, 0).unwrap().waiting_for;
+    assert_eq!(stage.named(&waits), [(donor, Why::Donating), (other, Why::Silent)]);
 }
