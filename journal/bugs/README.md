@@ -405,6 +405,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P36: a move failed requests if round trips took 250 ms or more](2027-01-09-p36-a-move-over-slow-paths.md)
 - [P440: a starved server never went around a slow link](2027-01-09-p440-a-starved-server-keeps-a-slow-link.md)
 - [P441: a group waited for `force`, and no server said so](2027-01-09-p441-a-learner-hides-the-need-for-force.md)
+- [P442: a founder hung up on a server whose confirmation it needed](2027-01-09-p442-a-founder-hangs-up-on-a-participant.md)
 - [P40: `SPUBLISH` outside every prefix got `CLUSTERDOWN`](2027-01-09-p40-spublish-outside-every-prefix.md)
 - [P41: owners took turns on equally slow disks](2027-01-09-p41-owners-take-turns.md)
 - [`pcall` with many results aborted a debug build](2027-01-09-pcall-aborted-a-debug-build.md)

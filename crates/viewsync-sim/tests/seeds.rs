@@ -102,3 +102,12 @@ fn every_server_is_in_or_gone_in_time_beside_a_leaver() {
 fn a_starved_majority_drops_a_member_that_passes_no_data_and_outbids_it_in_time() {
     assert_recovers_in_time(10_400_240_514);
 }
+
+#[test]
+fn a_founder_stays_connected_to_a_retired_server_until_that_has_confirmed() {
+    for (seed, durable) in [(150_049_229, false), (150_033_707, true), (150_053_304, true)] {
+        let campaign =
+            Campaign::run(seed..seed + 1, 1, 3, Options { durable, ..Options::default() });
+        assert!(campaign.failures.is_empty(), "{campaign}");
+    }
+}

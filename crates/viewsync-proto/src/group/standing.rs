@@ -45,7 +45,7 @@ impl Group {
         let wanted = self.wanted.iter().flat_map(|wanted| &wanted.roster);
         let asked =
             self.recovery.survey.asked().chain(self.clearances().flat_map(Clearance::asked));
-        self.history.servers().chain(wanted).chain(asked)
+        self.history.servers().chain(wanted).chain(asked).chain(self.recovery.awaited_by_founder())
     }
 
     /// Others that the server `me` calls, for as long as its file has them.
