@@ -406,6 +406,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P440: a starved server never went around a slow link](2027-01-09-p440-a-starved-server-keeps-a-slow-link.md)
 - [P441: a group waited for `force`, and no server said so](2027-01-09-p441-a-learner-hides-the-need-for-force.md)
 - [P442: a founder hung up on a server whose confirmation it needed](2027-01-09-p442-a-founder-hangs-up-on-a-participant.md)
+- [P443: a restart needs `force` after an order that its founder has forgotten (open)](2027-01-09-p443-an-order-that-its-founder-forgot.md)
 - [P40: `SPUBLISH` outside every prefix got `CLUSTERDOWN`](2027-01-09-p40-spublish-outside-every-prefix.md)
 - [P41: owners took turns on equally slow disks](2027-01-09-p41-owners-take-turns.md)
 - [`pcall` with many results aborted a debug build](2027-01-09-pcall-aborted-a-debug-build.md)

@@ -111,3 +111,13 @@ fn a_founder_stays_connected_to_a_retired_server_until_that_has_confirmed() {
         assert!(campaign.failures.is_empty(), "{campaign}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the group has not restarted")]
+fn known_issue_a_restart_needs_no_force_after_an_order_that_its_founder_has_forgotten() {
+    for (seed, cache) in [(150_036_964, false), (150_039_320, true)] {
+        let options = Options { cache, durable: cache, ..Options::default() };
+        let campaign = Campaign::run(seed..seed + 1, 1, 3, options);
+        assert!(campaign.failures.is_empty(), "the group has not restarted:\n{campaign}");
+    }
+}
