@@ -32,3 +32,11 @@ Twelve of each thirty had quicker buyers and no readers. Release 0.2.0 passes to
 
 This lead was left from the stress tests. In `clients/a-sidecar-keeps-its-limits-on-bytes`, 900 clients each send 256 KiB to a member that does not read, then pipeline small sends, and then leave large replies unread.
 640 of the large sends got `FULL`, the sidecar took at most 171 MiB, and the member's next send was delivered. It found no bug.
+
+## The cache's first scripts, played again
+
+At eb7c2928, three jobs at a time shared three cores. None of the 19 scripts of late writes, expiry and listeners showed its bug, nor did 21 of the 22 of limits and Lua. The comparison with Redis passed.
+The outside check's `cache-stalls` and `cache-groups` held, and 0.2.0 failed them on `no-late-write` and both kinds of listener.
+
+P30's script showed: of 80 forwarded writes of 10 MiB, 21 got `INDOUBT` and 4 `CLUSTERDOWN`, with no view change. With the cores to itself it passed three runs of three, and its slowest write took 7 s. So such writes can still fail on a starved host.
+The case of four million expired holds could not place them in time beside the other jobs, and passed alone.
