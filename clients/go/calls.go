@@ -61,9 +61,10 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 			continue
 		} else {
 			var told *answer
-			sentAt := time.Now()
+			sentAt, hasLooked := time.Now(), false
 			if problem = r.send(ctx, sent, view); problem == nil {
-				told, problem = r.conclude(ctx, sent, sentAt, view, look), errors.New("this replica could not confirm its answer")
+				told, hasLooked = r.conclude(ctx, sent, sentAt, view, look)
+				problem = errors.New("this replica could not confirm its answer")
 			}
 			isCode := func(code string) bool { return redis.HasErrorPrefix(problem, code) }
 			switch {
@@ -73,6 +74,8 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 				return nil, fmt.Errorf("%w: %v", ErrInDoubt, ErrHalted)
 			case told != nil:
 				return nil, ErrHalted
+			case hasLooked: // A second look might add to what the first has kept.
+				return nil, fmt.Errorf("%w: %v", failure, problem)
 			case (sent.Command != nil || sent.Resume != "") && !slices.ContainsFunc([]string{"REFUSED", "FULL", "NOGROUP"}, isCode):
 				failure = ErrInDoubt
 			}
@@ -153,43 +156,49 @@ func (r *Replica[State, Command, Result]) hear(sent message, told *answer) {
 
 // conclude gives the answer to a stable message, once every copy is known to be like the one that gave it, and runs
 // its read. With none, it must be sent again.
-func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent message, sentAt time.Time, view string, look func()) *answer {
+func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent message, sentAt time.Time, view string, look func()) (told *answer, hasLooked bool) {
 	var since time.Time
-	var pause time.Duration
 	if time.Since(sentAt) > lateAfter {
 		since = time.Now()
 	}
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	got := r.open[sent.Number]
-	if got.answer == nil {
-		return nil
+	if got.answer == nil || !sent.inspects() && !r.awaitAgreement(ctx, got.ledger, got.position, since) {
+		return nil, false
+	} else if look == nil || got.answer.Halted {
+		return got.answer, false
+	} else if r.view != view || r.problem != nil { // The state may be half way through a rejoin.
+		return nil, false
 	}
-	for !sent.inspects() {
-		isCurrent, hasDoubts := got.ledger == r.machine.Ledger, len(got.ledger.Doubts) > 0
-		if isCurrent && !hasDoubts && r.doubters.objection(got.position, since) == nil {
-			break
-		} else if !isCurrent || r.obstacle(sent) != nil || ctx.Err() != nil {
-			return nil
+	look()
+	if l := got.ledger; len(l.Doubts) > 0 && !sent.inspects() && !sent.Review {
+		if !r.awaitAgreement(ctx, l, l.Commands, time.Time{}) || l.Halted {
+			return nil, true
 		}
-		changed := r.changed
+	}
+	return got.answer, true
+}
+
+// awaitAgreement says whether all copies turn out to be like this one at that position. Later doubts may never cease.
+// It lets go of the lock while it waits.
+func (r *Replica[State, Command, Result]) awaitAgreement(ctx context.Context, l *ledger, position uint64, since time.Time) bool {
+	for pause := time.Duration(0); ; {
+		isCurrent, isTrusted, changed := l == r.machine.Ledger, l.trusted() >= position, r.changed
+		if isCurrent && isTrusted && r.doubters.objection(position, since) == nil {
+			return true
+		} else if !isCurrent || r.obstacle(message{}) != nil || ctx.Err() != nil {
+			return false
+		}
 		r.lock.Unlock()
-		if hasDoubts {
+		if isTrusted {
+			pause = r.doubters.ask(ctx, r.pool, r.group, pause)
+		} else {
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
-		} else {
-			pause = r.doubters.ask(ctx, r.pool, r.group, pause)
 		}
 		r.lock.Lock()
 	}
-	if look != nil && !got.answer.Halted {
-		// The state may be half way through a rejoin.
-		if r.view != view || r.problem != nil {
-			return nil
-		}
-		look()
-	}
-	return got.answer
 }

@@ -14,30 +14,47 @@ import (
 // snapshot would differ from the rest.
 type typeCheck struct {
 	isState bool
-	seen    map[reflect.Type]bool
+	// Within a map's value, encoding/json calls no method that has a pointer receiver.
+	isInMap bool
+	seen    map[placedType]bool
+}
+
+type placedType struct {
+	reflect.Type
+	isInMap bool
 }
 
 func checkType[T any](isState bool) error {
-	return typeCheck{isState, map[reflect.Type]bool{}}.check(reflect.TypeFor[T]())
+	return typeCheck{isState: isState, seen: map[placedType]bool{}}.check(reflect.TypeFor[T]())
 }
 
 func (c typeCheck) check(t reflect.Type) error {
-	if c.seen[t] {
+	if c.seen[placedType{t, c.isInMap}] {
 		return nil
 	}
-	c.seen[t] = true
+	c.seen[placedType{t, c.isInMap}] = true
 	if field, is := borrowsJSON(t); is {
 		return fmt.Errorf("viewsync: JSON would keep only the embedded %s of a %v: give that field a name", field, t)
-	} else if hasOwnJSON(t) {
-		return nil
+	} else if !hasOwnJSON(t) {
+		return c.checkParts(t)
 	}
+	writesItself := t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+	if c.isInMap && !writesItself && c.checkParts(t) != nil {
+		return fmt.Errorf("viewsync: JSON would not use the methods of a %v in a map: keep a pointer to it there", t)
+	}
+	return nil
+}
+
+func (c typeCheck) checkParts(t reflect.Type) error {
 	switch t.Kind() {
 	case reflect.Map:
 		if !isKey(t.Key()) {
 			return fmt.Errorf("viewsync: JSON cannot carry the keys of a %v: use strings or integers", t)
 		}
+		c.isInMap = true
 		return c.check(t.Elem())
 	case reflect.Array, reflect.Pointer, reflect.Slice:
+		c.isInMap = c.isInMap && t.Kind() == reflect.Array
 		return c.check(t.Elem())
 	case reflect.Chan, reflect.Func, reflect.Interface, reflect.Complex64, reflect.Complex128, reflect.UnsafePointer:
 		return fmt.Errorf("viewsync: JSON cannot carry a %v unchanged: use a concrete type", t)
@@ -65,7 +82,9 @@ func (c typeCheck) checkFields(t reflect.Type, names map[string]bool) (err error
 			return fmt.Errorf("viewsync: JSON would turn an empty %v.%s into nil: take omitempty off it", t, field.Name)
 		}
 		if names[name] = true; inner != nil {
-			err = cmp.Or(err, c.checkFields(inner, names))
+			embedded := c
+			embedded.isInMap = c.isInMap && field.Type == inner
+			err = cmp.Or(err, embedded.checkFields(inner, names))
 		} else {
 			err = cmp.Or(err, c.check(field.Type))
 		}

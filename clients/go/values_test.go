@@ -69,7 +69,11 @@ func TestTypesThatASnapshotWouldChangeAreRefused(t *testing.T) {
 		"give it a json tag":     checkType[twice](true),
 		"leave out":              checkType[hidden](true),
 		"take omitempty off":     checkType[omitted](true),
-		"the keys":               checkType[map[Order]string](true),
+		"keep a pointer": checkType[struct {
+			Sum   big.Int
+			Parts map[string][1]big.Int
+		}](true),
+		"the keys": checkType[map[Order]string](true),
 	} {
 		if !strings.Contains(fmt.Sprint(err), advice) {
 			t.Error(advice, err)
@@ -81,10 +85,12 @@ func TestTypesWithTheirOwnJSONComeBack(t *testing.T) {
 	type state struct {
 		Sale    stamped
 		Takings *big.Int
+		Parts   map[string][]big.Int
+		Sales   map[string]stamped
 		From    net.IP
 		Note    json.RawMessage
 	}
-	got, err := copyOf(t, state{stamped{time.Now(), "ann"}, big.NewInt(7), net.IP{127, 0, 0, 1}, nil})
+	got, err := copyOf(t, state{stamped{time.Now(), "ann"}, big.NewInt(7), nil, nil, net.IP{127, 0, 0, 1}, nil})
 	if err != nil || got.Sale.Buyer != "ann" || got.Takings.Int64() != 7 {
 		t.Fatal(got, err)
 	}

@@ -6,6 +6,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from typing import Any, Generic, Self, TypeVar
 
 import redis
@@ -80,10 +81,18 @@ class Replica(Generic[State, Command, Result]):
             view = self._member.view
             self._submit(deadline, despite_halt=despite_halt)
             with self._member.changed:
-                # Otherwise the state may be half way through a rejoin, or lack a command.
-                is_sound = despite_halt or not self._machine.ledger.doubts
-                if self._member.view == view and not self._member.problem and is_sound:
+                ledger, position = self._machine.ledger, self._machine.ledger.commands
+                if self._member.view != view or self._member.problem:  # The state may be half way through a rejoin.
+                    continue
+                if despite_halt or not ledger.doubts:
                     return look(self._machine.state)
+                found: Future[Found] = Future()
+                try:
+                    found.set_result(look(self._machine.state))
+                except Exception as error:
+                    found.set_exception(error)
+            if self._await_agreement(ledger, position, 0, deadline) and not ledger.halted:
+                return found.result()
 
     def resume(self, timeout: float = TIMEOUT_S) -> None:
         """Ends a halt, at every member. It is your word that the group may go on without what it has lost.
@@ -166,12 +175,12 @@ class Replica(Generic[State, Command, Result]):
         waits = pauses()
         while True:
             with member.changed:
-                while self._obstacle(message) and left(deadline) and not member.closing.is_set():
+                while self._obstacle(inspects(message)) and left(deadline) and not member.closing.is_set():
                     if member.loss and not (message.despite_halt or message.review):
                         raise (InDoubt if is_in_doubt else Halted)(member.loss)
                     member.accepts_loss |= bool(member.loss) and not inspects(message)
                     member.changed.wait(left(deadline))
-                if (obstacle := self._obstacle(message)) or not left(deadline):
+                if (obstacle := self._obstacle(inspects(message))) or not left(deadline):
                     raise (InDoubt if is_in_doubt else Unavailable)(obstacle or problem)
                 view, ledger, payload = member.view, self._machine.ledger, self._encode(message)
                 if not is_in_doubt:
@@ -200,10 +209,10 @@ class Replica(Generic[State, Command, Result]):
             with member.changed:
                 member.changed.wait_for(lambda: member.view != view, RETRY_AFTER_S)  # noqa: B023
 
-    def _obstacle(self, message: Message) -> str:
+    def _obstacle(self, only_inspects: bool = False) -> str:
         if self._member.closing.is_set():
             return "the replica is closed"
-        if self._member.problem or inspects(message):
+        if self._member.problem or only_inspects:
             return self._member.problem
         ledger = self._machine.ledger
         return ledger.differs or (UNCONFIRMED if ledger.has_old_doubts() else "")
@@ -216,19 +225,25 @@ class Replica(Generic[State, Command, Result]):
 
     def _sound_answer(self, message: Message, sent_at: float, deadline: float) -> Answer | None:
         """The answer to a stable message, once every copy is known to be like the one that gave it."""
-        member, now, waits = self._member, time.monotonic(), pauses()
+        now = time.monotonic()
+        with self._member.changed:
+            if not (heard := self._open[message.number]):
+                return None
+        answer, ledger, position = heard
         since = now if now - sent_at > LATE_AFTER_S else 0
+        return answer if inspects(message) or self._await_agreement(ledger, position, since, deadline) else None
+
+    def _await_agreement(self, ledger: Ledger, position: int, since: float, deadline: float) -> bool:
+        """Whether all copies turn out to be like this one at that position. Later doubts may never cease."""
+        member, waits = self._member, pauses()
         while True:
             with member.changed:
-                if not (heard := self._open[message.number]):
-                    return None
-                answer, ledger, position = heard
-                is_current = ledger is self._machine.ledger
-                if inspects(message) or is_current and not ledger.doubts and not member.doubters.objection(position, since):
-                    return answer
-                if not is_current or self._obstacle(message) or not left(deadline):
-                    return None
-                if ledger.doubts:
+                is_current, is_trusted = ledger is self._machine.ledger, ledger.trusted() >= position
+                if is_current and is_trusted and not member.doubters.objection(position, since):
+                    return True
+                if not is_current or self._obstacle() or not left(deadline):
+                    return False
+                if not is_trusted:
                     member.changed.wait(left(deadline))
                     continue
             member.doubters.ask(self._sidecar, next(waits), left(deadline))
