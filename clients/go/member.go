@@ -21,6 +21,7 @@ const (
 	maxPayloadBytes = 256 << 10
 	mayBeLost       = "restart the replicas if that can cure this, or else repair the state with DespiteHalt and call Resume: "
 	pollMillis      = 200
+	noteWithin      = 500 * time.Millisecond
 	rejoinAfter     = 100 * time.Millisecond
 )
 
@@ -290,6 +291,8 @@ func (r *Replica[State, Command, Result]) collectSnapshots(ctx context.Context, 
 }
 
 func (r *Replica[State, Command, Result]) settleDoubts(ctx context.Context, m *membership) {
+	var stuckAt uint64
+	var stuckSince time.Time
 	for members := 0; ctx.Err() == nil; {
 		r.lock.Lock()
 		l, view, asked := r.machine.Ledger, r.view, r.machine.Ledger.question()
@@ -299,12 +302,21 @@ func (r *Replica[State, Command, Result]) settleDoubts(ctx context.Context, m *m
 		if !hasDoubts {
 			return
 		}
+		if first != stuckAt {
+			stuckAt, stuckSince = first, time.Now()
+		}
+		// A leaver's sends are held, so it must ask again to profit from the others' notes. A slow send gets ever longer.
+		send := func(note []byte) bool {
+			ctx, cancel := context.WithTimeout(ctx, noteWithin+time.Since(stuckSince))
+			defer cancel()
+			return m.asking.Do(ctx, "SEND", r.group, note, "VIEW", view).Err() == nil
+		}
 		var wentOn bool
 		if len(asked.FailedAt) == 0 {
 			note, _ := encode(message{Client: "note", Compare: first})
-			wentOn = m.asking.Do(ctx, "SEND", r.group, note, "VIEW", view).Err() == nil
+			wentOn = send(note)
 		} else {
-			wentOn = r.ask(ctx, m, l, asked, view, members)
+			wentOn = r.ask(ctx, m, l, asked, view, members, send)
 		}
 		if !wentOn {
 			time.Sleep(retryAfter)
@@ -313,7 +325,7 @@ func (r *Replica[State, Command, Result]) settleDoubts(ctx context.Context, m *m
 }
 
 // ask returns whether it has settled anything.
-func (r *Replica[State, Command, Result]) ask(ctx context.Context, m *membership, l *ledger, asked question, view string, members int) bool {
+func (r *Replica[State, Command, Result]) ask(ctx context.Context, m *membership, l *ledger, asked question, view string, members int, send func(note []byte) bool) bool {
 	payload, _ := json.Marshal(asked)
 	outcomes, err := m.asking.Do(ctx, "CALL", r.group, payload, "VIEW", view).Slice()
 	if err != nil {
@@ -348,7 +360,7 @@ func (r *Replica[State, Command, Result]) ask(ctx context.Context, m *membership
 			judged[position] = l.Doubts[position]
 		}
 	})
-	if note != nil && m.asking.Do(ctx, "SEND", r.group, note, "VIEW", view).Err() != nil {
+	if note != nil && !send(note) {
 		return false
 	}
 	r.change(func() {

@@ -370,6 +370,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [A Go pointer to a field of the state became a pointer to a copy](2027-01-09-w154-a-pointer-into-the-state.md)
 - [W480. A Go snapshot dropped a map's values whose JSON methods need a pointer](2027-01-09-w480-pointer-methods-in-a-map.md)
 - [H480. Steady failures in `apply` starved every call](2027-01-09-h480-steady-failures-starved-every-call.md)
+- [H481. A leaver in doubt stopped its group for 20 s](2027-01-09-h481-a-leaver-in-doubt.md)
 - [An `OrderedDict` gave no snapshot after `move_to_end`](2027-01-09-h150-a-reordered-dict.md)
 - [A replica took 30 s to notice that its sidecar's machine had rebooted](2027-01-09-h151-a-rebooted-sidecar.md)
 - [An invalidation waits behind a read of a stalled group](2027-01-09-w149-invalidation-behind-a-stall.md)

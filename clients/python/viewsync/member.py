@@ -19,6 +19,7 @@ from .sidecar import MAX_PAYLOAD_BYTES, Sidecar, call
 POLL_MS = 200
 REJOIN_AFTER_S = 0.1
 RETRY_AFTER_S = 0.05
+NOTE_WITHIN_S = 0.5
 HALTED = "commands may have been lost: repair the state with despite_halt=True, and call resume"
 MAY_BE_LOST = "restart the replicas if that can cure this, or else repair the state with despite_halt=True and call resume"
 
@@ -218,7 +219,7 @@ class Member:
                     call(connection, "SNAPSHOT", self._group, snapshot, "ABORT")
 
     def _settle_doubts(self) -> None:
-        members = 0
+        members, first, stuck_since = 0, 0, 0.0
         while True:
             with self.changed:
                 ledger, view = self._machine.ledger, self.view
@@ -226,16 +227,20 @@ class Member:
                     self._settler, self.loss, self.accepts_loss = None, "", False
                     self.changed.notify_all()
                     return
+                if first != min(ledger.doubts):
+                    stuck_since = time.monotonic()
                 first, asked, members = min(ledger.doubts), doubts.question(ledger), max(members, self.size)
+            # A leaver's sends are held, so it must ask again to profit from the others' notes. A slow send gets ever longer.
+            patience = NOTE_WITHIN_S + time.monotonic() - stuck_since
             with suppress(redis.RedisError, DecodeError):
                 if not asked.failed_at:
-                    self._asking.call("SEND", self._group, json.encode(Message("note", 0, 0, compare=first)), "VIEW", view)
+                    self._asking.call("SEND", self._group, json.encode(Message("note", 0, 0, compare=first)), "VIEW", view, timeout=patience)
                     continue
-                self._ask(ledger, asked, view, members)
+                self._ask(ledger, asked, view, members, patience)
             if first in ledger.doubts:
                 time.sleep(RETRY_AFTER_S)
 
-    def _ask(self, ledger: Ledger, asked: doubts.Question, view: bytes, members: int) -> None:
+    def _ask(self, ledger: Ledger, asked: doubts.Question, view: bytes, members: int, patience: float) -> None:
         heard = doubts.replies(self._asking.call("CALL", self._group, json.encode(asked), "VIEW", view))
         with self.changed:
             shared, needs_note, yielding = verdict = doubts.judge(ledger, asked, heard, members)
@@ -249,7 +254,7 @@ class Member:
         if self.loss:
             return
         if needs_note:
-            self._asking.call("SEND", self._group, json.encode(note), "VIEW", view)
+            self._asking.call("SEND", self._group, json.encode(note), "VIEW", view, timeout=patience)
         if rejoins:
             self._asking.call("SEND", self._group, json.encode(Message("note", 0, 0, yields=self._me.decode())), "VIEW", view)
             self._replaceable = ledger
