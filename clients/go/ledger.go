@@ -40,6 +40,8 @@ type message struct {
 	Readable bool `json:"readable,omitempty"`
 	// Its sender's, if this may be the first command.
 	Initial string `json:"initial,omitempty"`
+	// The time zone of the Go members, if the command has a time that is not in UTC.
+	Zone string `json:"zone,omitempty"`
 	// The history in which the repair began, as far as its sender knows.
 	Repair string `json:"repair,omitempty"`
 	// It asks whether this halt has been repaired.
@@ -79,6 +81,8 @@ type ledger struct {
 	Halted   bool   `json:"halted"`
 	// Digests of the state's types and value, until the first command.
 	Initial string `json:"initial,omitempty"`
+	// The latest time zone that a command has named.
+	Zone string `json:"zone,omitempty"`
 	// The epoch since which nothing has been lost.
 	History string `json:"history"`
 	// The history in which the repair of this halt began.

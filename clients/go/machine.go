@@ -168,7 +168,7 @@ func (m *machine[State, Command, Result]) restore(data []byte) error {
 		return m.replay(read.Source)
 	}
 	state, err := decode[State](read.State, cmp.Or(read.Patch, &patch{}))
-	if err != nil {
+	if err = cmp.Or(err, checkZone(&state, l.Zone)); err != nil {
 		return err
 	}
 	if l.Format = format; l.Doubts == nil {
@@ -246,6 +246,7 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 	if sent.Number >= own.Oldest && own.Answers[sent.Number] == nil {
 		own.Answers[sent.Number] = m.execute(sent)
 		m.Ledger.checkInitial(sent)
+		m.Ledger.Zone = cmp.Or(sent.Zone, m.Ledger.Zone)
 	}
 	return sent, own.Answers[sent.Number]
 }
@@ -253,7 +254,7 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 	l := m.Ledger
 	command, failure := decode[Command](sent.Command, nil)
-	if failure != nil {
+	if failure = cmp.Or(failure, checkZone(&command, sent.Zone)); failure != nil {
 		if l.Doubts[l.Commands] = unreadable + ": " + failure.Error(); sent.Readable {
 			l.Differs = cmp.Or(l.Differs, l.Doubts[l.Commands])
 		}

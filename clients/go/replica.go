@@ -54,9 +54,10 @@ type Replica[State, Command, Result any] struct {
 	lock    sync.Mutex
 	machine machine[State, Command, Result]
 	// The snapshot so far.
-	arriving []byte
-	view, me string
-	viewSize int
+	arriving  []byte
+	view, me  string
+	viewSize  int
+	viewBegan time.Time
 	// The members whose word on a command may be needed.
 	witnesses []any
 	// Why it cannot send, if it cannot.
@@ -119,14 +120,19 @@ func (r *Replica[State, Command, Result]) connect() *redis.Client {
 // Execute has every member apply the command once, and returns its result when they all have.
 func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command Command) (result Result, err error) {
 	encoded, err := encodeText(&command)
+	var read Command
 	if err == nil {
 		// Every member applies what the JSON says, as this one does, so it need only be readable.
-		_, err = decode[Command](encoded, nil)
+		read, err = decode[Command](encoded, nil)
 	}
 	if err != nil {
 		return result, err
 	}
-	answer, err := r.submit(ctx, message{Command: encoded, Readable: true, DespiteHalt: isDespiteHalt(ctx)}, nil)
+	sent := message{Command: encoded, Readable: true, DespiteHalt: isDespiteHalt(ctx)}
+	if dependsOnZone(&read) {
+		sent.Zone = localZone()
+	}
+	answer, err := r.submit(ctx, sent, nil)
 	if err != nil {
 		return result, err
 	} else if answer.Error != "" {

@@ -6,7 +6,7 @@
 
 **Fix.** Each time that a replica polls, it closes those that have been idle for a second, but for four. Go has a small pool of its own for that.
 
-**Test.** `clients/idle-connections-of-replicas-fill-a-sidecar-for-good`, which showed it before. Python has the same change, and no script.
+**Test.** `clients/idle-connections-of-replicas-fill-a-sidecar-for-good`, which showed it before. Python has `clients/python-idle-connections-keep-a-sidecars-places`.
 
 **Cost.** A later burst connects again. After a change of token, a replica that was idle has only those four until it is restarted.
 

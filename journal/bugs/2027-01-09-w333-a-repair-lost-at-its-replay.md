@@ -6,6 +6,6 @@
 
 **Fix.** Such a note begins one if the group is halted, and that halt is from an earlier epoch or is being repaired. Its copies from other members do not. For a first halt the history stays, since the read that counts as its repair may come before the note.
 
-**Test.** `clients/resume-opens-after-a-replay-has-lost-the-repair`, which showed it before. Go has the same change, and no script.
+**Test.** `clients/resume-opens-after-a-replay-has-lost-the-repair`, which showed it before. Go has `clients/go-resume-opens-after-a-replay-has-lost-the-repair`.
 
 **Cost.** The repair must be repeated.

@@ -8,10 +8,10 @@
 
 **Left.** Programs with other types, or in the other language, have digests that cannot be compared. The manual now has the rule.
 
-**Test.** `clients/replicas-with-unlike-initial-states-sell-a-seat-twice`, which showed it before. Go has the same change, and no script.
+**Test.** `clients/replicas-with-unlike-initial-states-sell-a-seat-twice`, which showed it before. Go has `clients/go-replicas-with-unlike-initial-states-sell-a-seat-twice`.
 
 **Cost.** One pass over the initial state at the start.
 
 **The first fix** overlooked the order of a Python dict, as a model tester showed with `clients/python-initial-dicts-in-unlike-orders-sell-a-seat-twice`. This digest now covers it.
 
-**H332 is its price, and is open.** A program that never uses that order now has replicas replaced too, and in a view of two none can be. The double sale was worse, so the cure stays.
+[H332](2027-01-09-h332-equal-initial-dicts.md) was its price.

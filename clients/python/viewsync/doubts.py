@@ -26,6 +26,7 @@ class Reply(Struct):
     inherited: int
     differs: bool
     lacks: int = 0
+    zone: str = ""  # a Go member's time zone
 
 
 class Verdict(NamedTuple):

@@ -1,5 +1,7 @@
 """Why a call on a replica has no result."""
 
+from zoneinfo import ZoneInfoNotFoundError
+
 
 class Error(Exception):
     """Any of the errors below."""
@@ -30,4 +32,4 @@ class SharedSliceError(Exception):
 
 
 # These can come from the process or its machine, however deterministic `apply` is.
-MAY_BE_LOCAL = MemoryError, OSError, RecursionError, ImportError, SystemError, SystemExit, KeyboardInterrupt, SharedSliceError
+MAY_BE_LOCAL = MemoryError, OSError, RecursionError, ImportError, ZoneInfoNotFoundError, SystemError, SystemExit, KeyboardInterrupt, SharedSliceError

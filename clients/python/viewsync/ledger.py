@@ -34,6 +34,8 @@ class Message(Struct, omit_defaults=True):
     despite_halt: bool = False
     readable: bool = False  # its sender could read the command
     initial: str = ""  # its sender's, if this may be the first command
+    ordered: bytes = b""  # that state, compressed, for the order of its dicts
+    zone: str = ""  # the time zone of the Go members, if the command has a time that is not in UTC
     repair: str = ""  # the history in which the repair began, as far as its sender knows
     review: bool = False  # asks whether this halt has been repaired
     compare: int = 0  # members that have yet to describe the state after this command's failure do so now
@@ -75,6 +77,7 @@ class Ledger(Struct):
     epoch: str = ""
     halted: bool = False
     initial: str = ""  # digests of the state's types and value, until the first command
+    zone: str = ""  # the latest that a command has named
     history: str = ""  # the epoch since which nothing has been lost
     repair: str = ""  # the history in which the repair of this halt began
     loss: str = ""  # the epoch and position of the last note that halted the group; each member sends a copy

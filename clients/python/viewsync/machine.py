@@ -4,6 +4,7 @@ import inspect
 import logging
 import re
 import secrets
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import accumulate
@@ -28,6 +29,7 @@ FORMAT, SECOND_FORMAT = 1, 2
 UNCARRIED = "the command was applied, but JSON cannot carry its result: "
 # Well within what every member's stack can decode.
 DEEPEST = 500
+MOST_ORDERED_BYTES = 2 << 20  # A larger state would hardly fit in a message.
 NOT_BRACKETS = re.compile(rb'"(?:[^"\\]|\\.)*+"|[^"[\]{}]++')
 
 log = logging.getLogger("viewsync")
@@ -64,6 +66,7 @@ class Machine(Generic[State, Command, Result]):
         # The initial state is what its JSON says, so `[[""] * 2] * 3` is three rows.
         self._initial = self._plain(initial)
         self._initial_digest = ""
+        self._ordered: dict[str, bytes] = {}  # by the state's digest
         self._apply, self.is_in_view = apply, False
         self.repair_seen = ""  # the ledger's `repair`, which this remembers for it through a loss
         self.reset()
@@ -200,9 +203,26 @@ class Machine(Generic[State, Command, Result]):
         if message.number < session.oldest:
             return None
         if message.number not in session.answers:
+            self._take_order(message)
             session.answers[message.number] = self._execute(message)
             self.ledger.check_initial(message)
+            self.ledger.zone = message.zone or self.ledger.zone
         return message, session.answers[message.number]
+
+    def ordered(self) -> bytes:
+        """The state before the first command, for replicas whose dicts are equal but have another order."""
+        if self.ledger.initial not in self._ordered:
+            is_of_use = len(self._initial[0]) <= MOST_ORDERED_BYTES and b',"' in bytes(self._initial[0])
+            self._ordered = {self.ledger.initial: zlib.compress(json.encode(self.state), 3) if is_of_use else b""}
+        return self._ordered[self.ledger.initial]
+
+    def _take_order(self, first: Message) -> None:
+        if first.ordered and self.ledger.initial not in ("", first.initial):
+            with suppress(Exception):  # This copy is then in doubt.
+                state = self._read_state(Raw(zlib.decompress(first.ordered)), self._initial[1])
+                if self._states.canonical(state) == self._states.canonical(self.state):
+                    self.state = state
+                    self.ledger.initial = self._fingerprint(sorts_dicts=False)
 
     def _execute(self, message: Message) -> Answer:
         ledger = self.ledger
