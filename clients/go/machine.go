@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -39,6 +41,10 @@ type snapshot struct {
 	Ledger *ledger         `json:"ledger"`
 	State  json.RawMessage `json:"state"`
 	Patch  *patch          `json:"patch,omitempty"`
+	// The fields that Go leaves out when they are zero. Only Go writes this, even if there are none.
+	Omits []string `json:"omits,omitzero"`
+	// The fields that Python has left out, since they had a default that is not zero.
+	Defaults []string `json:"defaults,omitempty"`
 	// It stands for all the rest, so that its reader runs the commands itself.
 	Source *source `json:"source,omitempty"`
 }
@@ -52,12 +58,17 @@ type machine[State, Command, Result any] struct {
 	repairSeen    string
 	isInView      bool
 	initialDigest string
+	// The JSON names of the state's fields, and of those that can be left out.
+	fields, omits []string
 	// It is kept until the group goes on.
 	source *source
 }
 
 // The initial state is what its JSON says, so a row that it has in three places is three rows.
 func (m *machine[State, Command, Result]) start(initial State) (err error) {
+	isOmitted := namesIn(reflect.TypeFor[State](), map[reflect.Type]bool{}, map[string]bool{})
+	m.fields = slices.Sorted(maps.Keys(isOmitted))
+	m.omits = slices.DeleteFunc(append([]string{}, m.fields...), func(name string) bool { return !isOmitted[name] })
 	if m.initial, err = plainCopy(&initial); err != nil {
 		return err
 	} else if err = m.reset(); err != nil {
@@ -128,7 +139,7 @@ func (m *machine[State, Command, Result]) lastResort(why error) ([]byte, error) 
 	slog.Error("viewsync: a group that starts from this snapshot will be halted", "error", why)
 	m.Ledger.distrust(why)
 	m.State, plain.Ledger = state, new(*m.Ledger)
-	plain.Ledger.Format = secondFormat
+	plain.Ledger.Format, plain.Omits = secondFormat, m.omits
 	return encode(plain)
 }
 
@@ -145,7 +156,7 @@ func (m *machine[State, Command, Result]) captureState() func() ([]byte, error) 
 			written.Format = secondFormat
 		}
 		if state, err = live.patch.encode(&m.State); err == nil {
-			data, err = encode(snapshot{Ledger: &written, State: state, Patch: live.patch})
+			data, err = encode(snapshot{Ledger: &written, State: state, Patch: live.patch, Omits: m.omits})
 		}
 		return err
 	})
@@ -166,6 +177,11 @@ func (m *machine[State, Command, Result]) restore(data []byte) error {
 		return fmt.Errorf("a snapshot has format %d: upgrade this client", l.Format)
 	} else if read.Source != nil {
 		return m.replay(read.Source)
+	}
+	for _, name := range read.Defaults {
+		if slices.ContainsFunc(m.fields, func(own string) bool { return strings.EqualFold(own, name) }) {
+			return fmt.Errorf("a snapshot leaves out the field %q, which is not zero: take omit_defaults off its Python class", name)
+		}
 	}
 	state, err := decode[State](read.State, cmp.Or(read.Patch, &patch{}))
 	if err = cmp.Or(err, checkZone(&state, l.Zone)); err != nil {

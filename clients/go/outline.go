@@ -88,8 +88,9 @@ type outline struct {
 	// A string that is not UTF-8, if there is any.
 	badText string
 	// Of every value, with its place.
-	sum   uint64
-	spans map[span][]holder
+	sum     uint64
+	spans   map[span][]holder
+	reaches []reach
 	// Memory that is shared in a way that no link restores.
 	overlap error
 }
@@ -116,6 +117,7 @@ func outlineOf(root any) *outline {
 		}
 	}
 	o.spans = nil
+	o.noteArrays()
 	return o
 }
 
@@ -182,6 +184,9 @@ func (o *outline) note(v reflect.Value, at *place, level int) {
 			own.room = v.Cap() - v.Len()
 		}
 		o.spans[memory] = append(o.spans[memory], own)
+	}
+	if v.Kind() == reflect.Slice && v.Cap() > 0 && v.Type().Elem().Size() > 0 {
+		o.reaches = append(o.reaches, reach{spanOf(v), holder{at, level, v.Cap() - v.Len()}})
 	}
 	switch kind := v.Kind(); {
 	case v.CanInt():

@@ -24,7 +24,8 @@ type patch struct {
 	Frozen bool `json:"frozen,omitempty"`
 	Slice  bool `json:"slice,omitempty"`
 	// Its capacity beyond its length, which decides whether an append here shows in the other places.
-	Room int `json:"room,omitempty"`
+	Room    int      `json:"room,omitempty"`
+	InArray *inArray `json:"in_array,omitempty"`
 	// NaN or an infinity.
 	Number string `json:"number,omitempty"`
 	// A time's zone in the IANA database or "Local", or else the name of its fixed offset.
@@ -78,15 +79,15 @@ func (p *patch) apply(root any) error {
 	if p == nil {
 		return nil
 	}
-	r := restorer{map[int]reflect.Value{}, map[string]*time.Location{}, map[int]int{}, map[*patch]bool{}}
+	r := restorer{map[int]reflect.Value{}, map[int]reflect.Value{}, map[string]*time.Location{}, map[int]int{}, map[*patch]bool{}}
 	r.survey(p)
 	changeEach(reflect.ValueOf(root).Elem(), clip)
 	return editor(r.putBack).edit(reflect.ValueOf(root).Elem(), p, 0)
 }
 
 type restorer struct {
-	shared map[int]reflect.Value
-	zones  map[string]*time.Location
+	shared, arrays map[int]reflect.Value
+	zones          map[string]*time.Location
 	// The most room that any holder of each shared slice has.
 	rooms   map[int]int
 	isOfKey map[*patch]bool
@@ -186,6 +187,9 @@ func (r restorer) putBack(v reflect.Value, p *patch, level int) (err error) {
 		v.Set(reflect.MakeSlice(v.Type(), 0, 0))
 	case isBytes(v.Type()) && p.Bytes != nil:
 		v.SetBytes(p.Bytes)
+	}
+	if v.Kind() == reflect.Slice && p.InArray != nil && r.moveToArray(v, p) {
+		defer v.SetCap(v.Len() + p.Room)
 	}
 	if level < len(p.Links) && p.Links[level] != 0 && !p.Frozen && sizeBehind(v) > 0 {
 		if first, has := r.shared[p.Links[level]]; !has {

@@ -109,6 +109,23 @@ func omitsEmpty(field reflect.StructField) bool {
 	return strings.Contains(field.Tag.Get("json"), ",omitempty")
 }
 
+// namesIn gives the JSON name of every field within a type, and whether any such field is left out when it is zero.
+func namesIn(t reflect.Type, seen map[reflect.Type]bool, names map[string]bool) map[string]bool {
+	if seen[t] || hasOwnJSON(t) {
+		return names
+	}
+	switch seen[t] = true; t.Kind() {
+	case reflect.Pointer, reflect.Array, reflect.Slice, reflect.Map:
+		namesIn(t.Elem(), seen, names)
+	case reflect.Struct:
+		for _, it := range fieldsOf(t) {
+			names[it.step] = names[it.step] || strings.Contains(t.Field(it.index).Tag.Get("json"), ",omit")
+			namesIn(t.Field(it.index).Type, seen, names)
+		}
+	}
+	return names
+}
+
 func isCarried(field reflect.StructField) bool {
 	return field.Tag.Get("json") != "-" && (field.IsExported() || field.Anonymous && field.Type.Kind() == reflect.Struct)
 }

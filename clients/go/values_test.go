@@ -165,6 +165,20 @@ func TestASliceHasRoomOnlyIfItIsSharedAndHadRoom(t *testing.T) {
 	}
 }
 
+func TestAnAppendWritesOverTheNextSliceAfterASnapshotAsBefore(t *testing.T) {
+	all := []int{1, 2, 3, 4, 5}
+	live := map[string][]int{"empty": all[:0], "front": all[:2], "full": all[:2:2], "back": all[2:4]}
+	got, err := copyOf(t, live)
+	for _, rows := range []map[string][]int{live, got} {
+		for n, name := range []string{"empty", "front", "full", "back"} {
+			rows[name] = append(rows[name], 10+n)
+		}
+	}
+	if err != nil || !reflect.DeepEqual(got, live) {
+		t.Fatal(got, live, err)
+	}
+}
+
 func TestAKeyInAnotherMachinesLocalZoneIsRefused(t *testing.T) {
 	const key = `"2027-02-01T20:00:00+01:07"`
 	data := `{"ledger":{"format":1},"state":{` + key + `:1},"patch":{"keys":{` + key + `:{"zone":"Local"}}}}`

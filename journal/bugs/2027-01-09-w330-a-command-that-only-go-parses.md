@@ -8,4 +8,6 @@
 
 **Test.** `clients/half-an-emoji-in-a-go-command-sells-a-seat-twice`, two cases in `test_values.py`, and `TestJSONThatPythonCannotParseIsRefused`.
 
+Such JSON can still get into a state through `apply`. A Python replica then cannot join, and logs why, while Go goes on: `clients/python-beside-a-state-that-only-go-can-parse`.
+
 **Cost.** Go scans each command and result once more, and Python those with over 500 brackets. A new limit of 500 on nesting.

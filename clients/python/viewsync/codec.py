@@ -2,11 +2,12 @@
 
 import dis
 import re
+from collections.abc import Iterator
 from contextlib import suppress
 from json import JSONEncoder, loads
 from typing import Any, get_origin
 
-from msgspec import Raw, ValidationError, json, to_builtins
+from msgspec import NODEFAULT, Raw, ValidationError, json, to_builtins
 from msgspec import inspect as kinds
 
 from .assembly import HOOKS, NO_PATCH, Assembly
@@ -29,6 +30,8 @@ class Codec:
             _check_part_of_state(part)
         self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
         self._has_hooks = any(hasattr(get_origin(it.cls) or it.cls, name) for it in self._schema.parts if isinstance(it, RECORDS) for name in HOOKS)
+        self._defaulted = {id(it): [f.encode_name for f in it.fields if _has_nonzero_default(f)] for it in self._schema.parts if is_state and isinstance(it, RECORDS)}
+        self._omits_defaults = any((get_origin(it.cls) or it.cls).__struct_config__.omit_defaults for it in self._schema.parts if isinstance(it, kinds.StructType))
         self.decode_own = json.Decoder(annotation).decode
 
     def decode(self, data: bytes | Raw) -> Any:
@@ -61,6 +64,24 @@ class Codec:
             written = _from_go(written, self._schema.whole)
         return assembly.read(written, self._schema.whole, patch or NO_PATCH), assembly.orders
 
+    def defaults_left_out(self, data: Raw) -> list[str]:
+        """The fields that Go would take for zero in this process's JSON, although they are not."""
+        return sorted({name for name, _ in self._missing(UNTYPED.decode(data), self._schema.whole)}) if self._omits_defaults else []
+
+    def check_defaults(self, data: Raw, omits: list[str]) -> None:
+        """Refuses a state from Go if a default would replace a value. Go leaves out the fields in `omits` when they are zero."""
+        for name, record in self._missing(UNTYPED.decode(data), self._schema.whole) if any(self._defaulted.values()) else ():
+            if name.lower() in map(str.lower, [*record, *omits]):
+                raise ValidationError(f"a Go snapshot lacks the field {name!r}: give it that json tag, without omitempty or omitzero")
+
+    def _missing(self, written: Any, kind: kinds.Type) -> Iterator[tuple[str, dict[str, Any]]]:
+        """Each field that would get a default that is not zero, and its record."""
+        if found := parts_of(written, kind):
+            if isinstance(written, dict):
+                yield from ((name, written) for name in self._defaulted.get(id(found[0]), ()) if name not in written)
+            for part, its_kind in zip(written.values() if isinstance(written, dict) else written, found[1], strict=True):
+                yield from self._missing(part, its_kind)
+
     def canonical(self, value: Any, *, sorts_dicts: bool = True) -> str:
         """Text that is the same in every process, whatever the order of its sets and dicts."""
         written = to_builtins(value, str_keys=True, enc_hook=lambda raw: bytes(raw).decode())
@@ -70,6 +91,13 @@ class Codec:
 
     def _may_round(self, data: bytes | Raw) -> bool:
         return self._has_times and bool(NANOSECONDS.search(memoryview(data)))
+
+
+def _has_nonzero_default(field: kinds.Field) -> bool:
+    """A factory of the program's own is not run, since it may have effects."""
+    if field.default_factory is NODEFAULT:
+        return field.default is not NODEFAULT and bool(field.default)
+    return field.default_factory not in (list, dict, set, frozenset, tuple, bytearray, str, int, float)
 
 
 def _check_part_of_state(kind: kinds.Type) -> None:

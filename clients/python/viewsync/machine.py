@@ -54,6 +54,8 @@ class Snapshot(Struct, omit_defaults=True):
     ledger: Raw
     state: Raw
     patch: Patch | None = None
+    omits: list[str] | None = None  # the fields that Go leaves out when they are zero, if Go wrote this
+    defaults: list[str] = []  # the fields that Python has left out, since they had a default that is not zero
     source: Source | None = None  # stands for all the rest, so that its reader runs the commands itself
 
 
@@ -135,7 +137,7 @@ class Machine(Generic[State, Command, Result]):
             if patch := live.patch_for(*self._states.decode_state(state, live.patch_of_numbers(), is_final=False)):
                 copy, orders = self._states.decode_state(state, patch)  # afresh, as its reader will
                 live.check_copy(patched(copy, patch, orders, {}), orders)
-            return json.encode(Snapshot(ledger, state, patch))
+            return json.encode(Snapshot(ledger, state, patch, defaults=self._states.defaults_left_out(state)))
 
         return checked
 
@@ -159,6 +161,8 @@ class Machine(Generic[State, Command, Result]):
                     self.deliver(step.message)
             self.source = snapshot.source
             return
+        if snapshot.omits is not None:
+            self._states.check_defaults(snapshot.state, snapshot.omits)
         if "history" not in json.decode(snapshot.ledger, type=dict[str, Raw]):  # as 0.2.0 wrote it
             ledger.history = ledger.epoch
         self.state, self.ledger = self._read_state(snapshot.state, snapshot.patch), ledger

@@ -1,0 +1,13 @@
+# W482. A default replaced a value in the other language's snapshot
+
+**How it showed.** A model tester's Go state left out a count of 0, and a restarted Python replica took its default of 1 and sold the seat again. So it did if Go spelt the field in another case. Go took 0 for a field that Python's `omit_defaults` had left out.
+
+**Cause.** Only the writer checked a snapshot, and a reader cannot tell such a field from one that a later program has added.
+
+**Fix.** Go's snapshots name the fields that it can leave out, and Python's those that it has. A reader that would get another value refuses the snapshot, and says what to change.
+
+**Left.** Commands are not checked, since a Go `apply` may rightly take zero for the default. The manual has the rule. Fields are matched by name alone, so a namesake in another record can cause a needless refusal.
+
+**Test.** `clients/a-field-that-go-omits-gets-pythons-default-and-sells-again`, `clients/an-untagged-go-field-gets-pythons-default` and `clients/a-field-that-python-omits-is-zero-in-go`. Each showed it before.
+
+**Cost.** Python walks such a state once more.
