@@ -2,7 +2,7 @@
 
 [The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and five cures were undone for that, so assume that an untested cure has some too.
 
-**Cures that are left to try:** [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md). Then the regressions from 0.2.0: P333, P224, P202 and H332.
+**Cures that are left to try:** the regressions from 0.2.0: P333, P224 and P202.
 
 **A fleet's first start** was [much slower on a starved host](2027-01-09-what-the-cures-cost.md), and a little on a quiet one. The cause is not traced.
 
@@ -35,4 +35,4 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 - Repeated `remove` and `init --absent`, and then a restart of all, twice left a group in `two_primaries`.
 - `init` after the removal of an upgraded fleet's only group may take format 7, and end its rollback.
 - At 600 servers, every census asks the same half of the fleet at once.
-- Adjacent Go slices share memory only until a restore. JSON that only Go can parse, in a state, makes a snapshot that Python cannot read.
+- A Python or Go read can show a later command that is not yet confirmed, and that the group then loses with a halt.
