@@ -34,7 +34,7 @@ A server now reports its doubts with their passes, and the asker judges. So what
 | 120001850 | A recovery took just over 5 s, after two attempts to found timed out. It still fails |
 | 120001846 | An old epoch resumed after a `force` that only two servers of five had recorded, and one of them was then rolled back twice. The second rollback took its gap too, so four of five lacked the record unawares. The promises exclude that, but the simulator's guard looks only at the orders that a server still has. It was left so, and later changes dealt the seed anew |
 
-**A model tester's leads**, none of which has been played.
+**A model tester's leads**. The first two were real: [W400](bugs/2027-01-09-w400-an-order-during-a-rollback.md) and [W401](bugs/2027-01-09-w401-a-founders-word-alone.md). The third now has a test, which needs `force`.
 
 - A server that answers a `force` while it is rolled back to 0.2.0 records nothing, and its record looks whole once it is upgraded again. The plan counts it as unaware, so it says `CANNOT BE FENCED` if that matters.
 - An order's `chosen` is empty if it inherits its whole roster as silent. Its failure then rests on the founder's word alone, which a rolled-back disk could make false.

@@ -29,10 +29,6 @@ Many Rust tests were not run without their fix. For most, the bug's script was. 
 
 **Leads.**
 
-- A server that answers a `force` while it is rolled back to 0.2.0 may keep a record that looks whole once it is upgraded again.
-- An order's `chosen` can be empty, and then its founder's word alone makes it a failed order.
 - `--durable` 120001846 failed `one-epoch` through two rolled-back disks, and was then dealt anew. Plain 130003021 and `--durable` 120001850 also failed on 0dbc9934.
-- Repeated `remove` and `init --absent`, and then a restart of all, twice left a group in `two_primaries`.
-- `init` after the removal of an upgraded fleet's only group may take format 7, and end its rollback.
 - At 600 servers, every census asks the same half of the fleet at once.
 - A Python or Go read can show a later command that is not yet confirmed, and that the group then loses with a halt.

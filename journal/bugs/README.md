@@ -436,6 +436,8 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P404. A member that missed a move waits for the new fleet file (open)](2027-01-09-p404-a-missed-move.md)
 - [P333. `status` compared two machines' clocks](2027-01-09-p333-status-compares-two-clocks.md)
 - [P307. Gone servers that return with their state hold up the next restart (partly open)](2027-01-09-p307-the-gone-hold-up-a-restart.md)
+- [H405. An order for many groups stalled every server for good](2027-01-09-h405-an-order-for-many-groups.md)
+- [W406. The manual allowed a bare `RESUME` of a group that was already halted](2027-01-09-w406-resume-after-an-earlier-halt.md)
 - [W105. Under `auto_init`, the gone started again beside a first server of 0.2.0](2027-01-09-w105-a-roll-of-0.2.0.md)
 - [W130: `CLIENT CACHING NO` outlasted the next command](2027-01-09-w130-client-caching-outlasted-its-command.md)
 - [W170. The advice of `force` gave a log that was set aside its vote back](2027-01-09-w170-advice-gives-a-set-aside-log-its-vote.md)

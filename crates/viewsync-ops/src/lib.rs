@@ -38,6 +38,7 @@ mod readiness;
 mod reload;
 mod renewal;
 mod requests;
+mod rivalries;
 mod runtime;
 mod service;
 mod signals;

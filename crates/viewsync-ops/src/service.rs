@@ -72,8 +72,7 @@ impl ServeArgs {
         drop(file);
         let mut server = Server::builder(fleet.clone(), &self.name);
         let secrets = files::read(Secrets::FILES, move || Secrets::load(&fleet)).await?;
-        let judge = application.clone();
-        server = server.rivals(move |new, other| judge.are_rivals(new, other));
+        server = server.rivals(crate::rivalries::remembered(application.clone()));
         if let Some(dir) = &self.data_dir {
             server = server.data_dir(dir);
         }

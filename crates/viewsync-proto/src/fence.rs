@@ -346,7 +346,11 @@ impl Fences {
         are_rivals: &AreRivals,
     ) -> BTreeMap<Name, bool> {
         let (group, mut servers) = (wire::digest([&**group]), BTreeMap::new());
-        for entry in self.entries.iter().filter(|it| it.fence.concerns(group, its, are_rivals)) {
+        // The application's test may be slow, so it comes last.
+        let names_any =
+            |it: &&Entry| its.roster.iter().any(|server| it.fence.silent.contains(server));
+        let entries = self.entries.iter().filter(names_any);
+        for entry in entries.filter(|it| it.fence.concerns(group, its, are_rivals)) {
             for server in its.roster.iter().filter(|it| entry.fence.silent.contains(*it)) {
                 *servers.entry(server.clone()).or_default() |= entry.awaits(group, server);
             }

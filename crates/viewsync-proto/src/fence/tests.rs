@@ -127,3 +127,11 @@ fn an_order_is_begun_or_given_up_but_never_both_and_a_copy_tells_of_no_failure()
     assert_eq!(has_failed, [false, true, false]);
     assert!(!failed.begin(&group, 1));
 }
+
+#[test]
+fn the_application_is_not_asked_about_orders_that_name_nobody_on_a_roster() {
+    let mut fences = Fences::default();
+    fences.add(fence("g", 1, "z"), &all_are_rivals());
+    let is_slow: AreRivals = Arc::new(|_, _| panic!("it was asked"));
+    assert!(fences.passed_over_on(&name("h"), &configuration("ab"), &is_slow).is_empty());
+}

@@ -107,7 +107,11 @@ impl FenceFile {
     /// Returns once they are on disk, if this server has one.
     pub async fn add(&self, hold: &Hold, fences: Vec<Fence>) -> Result<(), Error> {
         let before = self.kept.list().orders.clone();
-        fences.iter().for_each(|it| self.kept.list().orders.add(it.clone(), &self.are_rivals));
+        for fence in &fences {
+            self.kept.list().orders.add(fence.clone(), &self.are_rivals);
+            // Each is compared with all before it, and there may be hundreds.
+            tokio::task::yield_now().await;
+        }
         if fences.iter().any(|it| it.founder.is_none()) {
             self.unmarked.notify_one();
         }
