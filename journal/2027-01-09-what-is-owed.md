@@ -2,7 +2,7 @@
 
 [The known issues](../README.md#known-issues) have the open bugs. These are the checks that have not been made. Every tester of a fresh cure has found bugs in it, and five cures were undone for that, so assume that an untested cure has some too.
 
-**Cures that are left to try:** the regressions from 0.2.0: P333, P224 and P202.
+**Cures that are left to try:** the rest of [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md), H482, H483, and the regressions from 0.2.0: P333, P224 and P202.
 
 **A fleet's first start** was [much slower on a starved host](2027-01-09-what-the-cures-cost.md), and a little on a quiet one. The cause is not traced.
 

@@ -62,6 +62,17 @@ func (d *doubters) hear(server string, lacks uint64) {
 	d.lacks[server], d.meanwhile[server] = lacks, lacks
 }
 
+func serverOf(member string) string { return member[:strings.LastIndex(member, "/")] }
+
+// enter forgets those that have left, since their successors may never reply.
+func (d *doubters) enter(members []any) {
+	d.lock.Lock()
+	defer d.lock.Unlock()
+	maps.DeleteFunc(d.lacks, func(server string, _ uint64) bool {
+		return !slices.ContainsFunc(members, func(member any) bool { return serverOf(member.(string)) == server })
+	})
+}
+
 // objection says why the commands up to there may not be everywhere, given that warnings before since may have been missed.
 func (d *doubters) objection(position uint64, since time.Time) error {
 	d.lock.Lock()
@@ -126,7 +137,7 @@ func (d *doubters) take(heard []reply, askedAt time.Time) {
 		if it.Zone != "" {
 			d.zones = append(d.zones, it.Zone)
 		}
-		server := it.member[:strings.LastIndex(it.member, "/")]
+		server := serverOf(it.member)
 		if it.isSilent { // That changes nothing, since a client of 0.2.0 never replies.
 			it.Lacks = d.lacks[server]
 		}

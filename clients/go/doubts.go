@@ -159,7 +159,7 @@ func (l *ledger) loss(found verdict, heard []reply) string {
 // mayRejoin says whether this copy must be replaced, and the group can spare this member meanwhile.
 // Without a majority of right copies they go one at a time, from a view that still has all its members.
 func (l *ledger) mayRejoin(found verdict, me string, heard []reply, members int) bool {
-	isWhole := len(heard) >= members && !slices.ContainsFunc(heard, isSilent)
+	isWhole := len(heard) >= max(members, 3) && !slices.ContainsFunc(heard, isSilent)
 	if found.yielding != "" {
 		return found.yielding == me && isWhole && !found.needsNote
 	}

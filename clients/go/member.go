@@ -190,6 +190,7 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 		r.hear(r.machine.deliver([]byte(fields[1].(string))))
 	case "view":
 		members := fields[3].([]any)
+		r.doubters.enter(members)
 		isGone := func(member any) bool { return !slices.Contains(members, member) }
 		r.view, r.viewProblem, r.unsaved = fields[0].(string), nil, nil
 		r.me, r.loss = fields[1].(string), ""

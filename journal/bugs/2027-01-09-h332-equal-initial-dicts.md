@@ -6,7 +6,7 @@
 
 **Fix.** A command that may be the first also carries its sender's state, compressed. A replica whose own is equal but for the order takes that one. Sorting every initial dict would have changed programs that rely on its order.
 
-**Left.** A state that does not fit in the command is still replaced by a rejoin, which [a durable group of two cannot do](2027-01-09-h482-a-lasting-error-in-a-view-of-two.md).
+**Left.** A state that does not fit in the command is still replaced by a rejoin, which [a group of two cannot do](2027-01-09-h482-an-error-in-a-view-of-two.md).
 
 **Test.** `clients/python-equal-initial-dicts-stop-a-group`, which showed it before.
 

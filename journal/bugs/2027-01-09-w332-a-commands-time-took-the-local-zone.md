@@ -10,7 +10,9 @@
 
 Two other ideas were dropped on paper. If only receivers checked, one `time.Now()` would stop most of a group. If mixed groups kept only offsets, keys that a replica had read as local before would not be found again.
 
-**Left.** Nothing compares zones that differ only in another year, times that a type keeps in private fields, the initial state's times, or commands from a client of 0.2.0.
+**Still open.** A model tester showed that the ledger has no zone if the time was in the initial state, or came while only Python replicas were members: `clients/go-replicas-in-two-zones-differ-after-a-python-snapshot`. A Go replica with such a state could name its zone in its next command.
+
+Nothing compares zones that differ only in another year, times that a type keeps in private fields, or commands from a client of 0.2.0.
 
 **Test.** `clients/go-commands-time-takes-the-machines-zone`, which now follows the refusal's advice, and `clients/go-a-replica-in-another-zone-reads-a-time-otherwise`. Both showed it before. `clients/go-snapshot-moves-a-time-to-the-readers-zone` now has a client of 0.2.0 send its time, and upgrades that one first.
 

@@ -8,7 +8,7 @@
 
 The warning waits at most 200 ms, since a client of 0.2.0 never replies and a member may be paused. A sender that missed it has therefore waited that long for its send. So one whose send took over 150 ms asks everybody. That rests only on the clocks' rates.
 
-A wrong copy now holds up the whole group, so it also leaves a view of two. After a passing error, that recovered with no loss in 16 tries of 16, durable or not, mostly in half a second. [A lasting one stops a durable view of two](2027-01-09-h482-a-lasting-error-in-a-view-of-two.md).
+A wrong copy now holds up the whole group, [which stops a view of two](2027-01-09-h482-an-error-in-a-view-of-two.md). The first fix also kept a warning after its member had left, so a client of 0.2.0 at that server stopped the others. A model tester showed that with `clients/an-old-warning-stops-a-right-replica-beside-0.2.0`.
 
 | Considered, and not built | Why not |
 | --- | --- |

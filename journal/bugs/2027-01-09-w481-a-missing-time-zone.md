@@ -9,3 +9,5 @@
 **Test.** `clients/python-a-missing-time-zone-at-one-replica-sells-a-seat-twice`, which showed it before.
 
 **Cost.** A name that no machine knows costs as much as any such error.
+
+**H483 is its price, and is open.** A client of 0.2.0 rejects such a command and never says so, so new replicas stay in doubt, and halt when it goes. A model tester showed that with `clients/python-a-mistyped-zone-beside-0.2.0-stops-and-halts-the-group`. The double sale was worse, so the cure stays.

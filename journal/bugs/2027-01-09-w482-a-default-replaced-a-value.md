@@ -10,4 +10,6 @@
 
 **Test.** `clients/a-field-that-go-omits-gets-pythons-default-and-sells-again`, `clients/an-untagged-go-field-gets-pythons-default` and `clients/a-field-that-python-omits-is-zero-in-go`. Each showed it before.
 
+**The first fix** missed a misspelt field whose default is empty, and took an enum's 0 or a record of zeros for other than zero. A model tester showed those with `clients/an-untagged-go-field-empties-a-python-replica` and `clients/python-refuses-a-go-snapshot-whose-defaults-are-zero`.
+
 **Cost.** Python walks such a state once more.

@@ -371,7 +371,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [W480. A Go snapshot dropped a map's values whose JSON methods need a pointer](2027-01-09-w480-pointer-methods-in-a-map.md)
 - [H480. Steady failures in `apply` starved every call](2027-01-09-h480-steady-failures-starved-every-call.md)
 - [H481. A leaver in doubt stopped its group for 20 s](2027-01-09-h481-a-leaver-in-doubt.md)
-- [H482. A lasting error at one replica stops a durable view of two (open)](2027-01-09-h482-a-lasting-error-in-a-view-of-two.md)
+- [H482. An error at one replica stops a view of two (open)](2027-01-09-h482-an-error-in-a-view-of-two.md)
 - [W482. A default replaced a value in the other language's snapshot](2027-01-09-w482-a-default-replaced-a-value.md)
 - [W483. Adjacent Go slices shared memory only until a restore](2027-01-09-w483-adjacent-slices.md)
 - [W481. A zone that one machine lacked left a Python replica different](2027-01-09-w481-a-missing-time-zone.md)

@@ -4,6 +4,7 @@ import dis
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from enum import Enum
 from json import JSONEncoder, loads
 from typing import Any, get_origin
 
@@ -30,7 +31,7 @@ class Codec:
             _check_part_of_state(part)
         self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
         self._has_hooks = any(hasattr(get_origin(it.cls) or it.cls, name) for it in self._schema.parts if isinstance(it, RECORDS) for name in HOOKS)
-        self._defaulted = {id(it): [f.encode_name for f in it.fields if _has_nonzero_default(f)] for it in self._schema.parts if is_state and isinstance(it, RECORDS)}
+        self._defaulted = {id(it): {f.encode_name: _has_nonzero_default(f) for f in it.fields if not f.required} for it in self._schema.parts if is_state and isinstance(it, RECORDS)}
         self._omits_defaults = any((get_origin(it.cls) or it.cls).__struct_config__.omit_defaults for it in self._schema.parts if isinstance(it, kinds.StructType))
         self.decode_own = json.Decoder(annotation).decode
 
@@ -66,19 +67,19 @@ class Codec:
 
     def defaults_left_out(self, data: Raw) -> list[str]:
         """The fields that Go would take for zero in this process's JSON, although they are not."""
-        return sorted({name for name, _ in self._missing(UNTYPED.decode(data), self._schema.whole)}) if self._omits_defaults else []
+        return sorted({name for name, is_nonzero, _ in self._missing(UNTYPED.decode(data), self._schema.whole) if is_nonzero}) if self._omits_defaults else []
 
     def check_defaults(self, data: Raw, omits: list[str]) -> None:
         """Refuses a state from Go if a default would replace a value. Go leaves out the fields in `omits` when they are zero."""
-        for name, record in self._missing(UNTYPED.decode(data), self._schema.whole) if any(self._defaulted.values()) else ():
-            if name.lower() in map(str.lower, [*record, *omits]):
+        for name, is_nonzero, record in self._missing(UNTYPED.decode(data), self._schema.whole) if any(self._defaulted.values()) else ():
+            if name.lower() in map(str.lower, [*record, *omits * is_nonzero]):
                 raise ValidationError(f"a Go snapshot lacks the field {name!r}: give it that json tag, without omitempty or omitzero")
 
-    def _missing(self, written: Any, kind: kinds.Type) -> Iterator[tuple[str, dict[str, Any]]]:
-        """Each field that would get a default that is not zero, and its record."""
+    def _missing(self, written: Any, kind: kinds.Type) -> Iterator[tuple[str, bool, dict[str, Any]]]:
+        """Each field that would get a default, whether that is other than zero, and its record."""
         if found := parts_of(written, kind):
             if isinstance(written, dict):
-                yield from ((name, written) for name in self._defaulted.get(id(found[0]), ()) if name not in written)
+                yield from ((*it, written) for it in self._defaulted.get(id(found[0]), {}).items() if it[0] not in written)
             for part, its_kind in zip(written.values() if isinstance(written, dict) else written, found[1], strict=True):
                 yield from self._missing(part, its_kind)
 
@@ -96,7 +97,9 @@ class Codec:
 def _has_nonzero_default(field: kinds.Field) -> bool:
     """A factory of the program's own is not run, since it may have effects."""
     if field.default_factory is NODEFAULT:
-        return field.default is not NODEFAULT and bool(field.default)
+        return field.default is not NODEFAULT and bool(field.default.value if isinstance(field.default, Enum) else field.default)
+    if isinstance(field.type, RECORDS) and field.default_factory is field.type.cls:
+        return any(map(_has_nonzero_default, field.type.fields))
     return field.default_factory not in (list, dict, set, frozenset, tuple, bytearray, str, int, float)
 
 

@@ -32,6 +32,10 @@ def _call(sidecar: Sidecar, group: str, lacks: int, within_ms: int, timeout: flo
     return replies(sidecar.call("CALL", group, json.encode(Question([], lacks)), "TIMEOUT", within_ms, timeout=timeout))
 
 
+def _server_of(member: bytes) -> bytes:
+    return member.rpartition(b"/")[0]
+
+
 class Doubters:
     def __init__(self, group: str) -> None:
         self._group, self._changed = group, threading.Condition()
@@ -45,6 +49,11 @@ class Doubters:
             self._lacks[server] = lacks
             if self._meanwhile is not None:
                 self._meanwhile[server] = lacks
+
+    def enter(self, members: list[bytes]) -> None:
+        """Forgets those that have left, since their successors may never reply."""
+        with self._changed:
+            self._lacks = {server: at for server, at in self._lacks.items() if server in map(_server_of, members)}
 
     def objection(self, position: int, since: float) -> str:
         """Why the commands up to there may not be everywhere, given that warnings before `since` may have been missed."""
@@ -65,7 +74,7 @@ class Doubters:
             with suppress(redis.RedisError, DecodeError):
                 time.sleep(min(pause, timeout))
                 began, heard = time.monotonic(), _call(sidecar, self._group, 0, within_ms, timeout - pause)
-                by_server = {member.rpartition(b"/")[0]: it for member, it in heard.items()}
+                by_server = {_server_of(member): it for member, it in heard.items()}
                 with self._changed:
                     self.zones = {it.zone for it in heard.values() if it and it.zone}
                     # Silence changes nothing, since a client of 0.2.0 never replies.

@@ -106,7 +106,7 @@ def may_rejoin(ledger: Ledger, verdict: Verdict, me: bytes, heard: dict[bytes, R
 
     Without a majority of right copies they go one at a time, from a view that still has all its `members`.
     """
-    is_whole = len(heard) >= members and None not in heard.values()
+    is_whole = len(heard) >= max(members, 3) and None not in heard.values()
     if verdict.yielding:
         return verdict.yielding == me and is_whole and not verdict.needs_note
     wrong = [member for member, it in heard.items() if not it or it.differs or it.trusted <= ledger.trusted()]

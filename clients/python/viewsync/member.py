@@ -144,6 +144,7 @@ class Member:
             case b"view":
                 self.view, self._me, origin, members, order, *_ = fields
                 self.size, self.view_began, self.unsaved = len(members), time.monotonic(), None
+                self.doubters.enter(members)
                 gone, self._witnesses = self._witnesses.difference(members), set(members)
                 self._machine.enter(self.view.decode().partition("#")[0], origin.decode(), has_lost_a_member=bool(gone))
                 unordered = f'the fleet file must say groups.{self._group}.order = "total"'
