@@ -217,6 +217,7 @@ inline judge_acceptors() {
         attempt.by_acceptors = attempt.by_acceptors ||
             !attempt.nothing_lost && attempt.newest != NONE && views[v].before == attempt.newest &&
             IN(me, attempt.sworn) && 2 * COUNT(attempt.sworn) >= COUNT(views[attempt.newest].members) &&
+            (ABSENT != cautious || COUNT(attempt.sworn) >= 2) &&
             (2 * COUNT(attempt.unborn & views[v].members) >= COUNT(views[v].members) || !RULE(successor_never_runs))
     }
     attempt.sworn = 0; attempt.unborn = 0

@@ -51,13 +51,20 @@ impl State {
         let willing = self.willing_to_answer(options, server);
         self.is_vouched_for(options, id, willing)
             || options.makes(Mistake::NoFleetWait)
-            || self.has_consent(options, server, id)
+            || self.has_consent(options, server, id, Set::NONE)
     }
 
-    /// Rule 9. A group that does not log needs the consent of the whole fleet.
-    pub(super) fn has_consent(&self, options: &Options, asker: ServerId, id: ViewId) -> bool {
+    /// Rule 9. A group that does not log needs the consent of the whole fleet. A founder's proof has
+    /// already `judged` the notes of those that take part.
+    pub(super) fn has_consent(
+        &self,
+        options: &Options,
+        asker: ServerId,
+        id: ViewId,
+        judged: Set,
+    ) -> bool {
         let consents = |it| {
-            let knows = self.know_later_epoch(Set::only(it), id);
+            let knows = self.know_later_epoch(Set::only(it) - judged, id);
             (!knows || options.makes(Mistake::IgnoresLaterEpoch)) && !self.fences(it, asker, id)
         };
         let willing = self.willing_to_answer(options, asker);

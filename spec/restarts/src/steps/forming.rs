@@ -72,7 +72,10 @@ impl State {
             !options.asks
                 || self.any_has_stayed(participants)
                 || options.makes(Mistake::LogsFoundUnasked)
-                || self.replica(it).view.is_some_and(|id| self.has_consent(options, it, id))
+                || self
+                    .replica(it)
+                    .view
+                    .is_some_and(|id| self.has_consent(options, it, id, participants))
         };
         let proved = answers.founders(Trust::Answers);
         // Otherwise no note may be missing, which might have told of a move. And some state must have
