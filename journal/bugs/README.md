@@ -457,3 +457,4 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P306. A lone server's crash kept a repeated restore from opening its group](2027-01-09-p306-a-repeated-restore-and-postponed-deadlines.md)
 - [P308. A lone server's clean stop after a failed write needed `force`](2027-01-09-p308-a-stop-after-a-failed-write.md)
 - [W420. A server gave up the last good copy for a damaged log](2027-01-09-w420-a-state-dropped-for-a-damaged-log.md)
+- [W500: `force` rewrote the note that a proof read](2027-01-09-w500-force-rewrote-the-note-that-a-proof-read.md)

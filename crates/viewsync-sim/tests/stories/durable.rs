@@ -562,6 +562,36 @@ fn a_log_proves_nothing_beside_an_outsiders_note_of_another_identity() {
     assert!(!stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
 }
 
+/// `force` moves the group to a retired server's log, with a file that makes it durable again.
+#[test]
+fn logs_prove_nothing_of_a_view_that_was_not_durable() {
+    let (mut stage, everyone @ [a, b, retired], _) = after_a_sale();
+    cut_power(&mut stage, &everyone);
+    stage.start_all(&everyone);
+    stage.until_view_of(&everyone);
+    stage.wait(SECOND);
+    let mut file = stage.first_file(0).with_roster(stage.names(&[a, b]));
+    file.durable = false;
+    stage.servers().for_each(|server| stage.set_file(server, 0, Some(file.clone())));
+    stage.until_it(retired, "accepted a proposal");
+    stage.mute(a, &[retired]);
+    stage.mute(b, &[retired]);
+    stage.until_view_of(&[a, b]);
+    stage.crash(retired);
+    stage.heal();
+    stage.wait(SECOND);
+    let sale = stage.send_until_stable(b);
+    cut_power(&mut stage, &everyone);
+    set_durable(&mut stage, true);
+    stage.edit(&[b, retired]);
+    stage.start(a, Disk::OldSave(9));
+    stage.start_all(&everyone);
+    stage.wait(2 * SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[b, retired]);
+    assert!(!stage.has(b, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
 #[test]
 fn a_member_whose_vote_waits_for_a_hung_disk_is_named() {
     let (mut stage, both, sale) = after_a_sale::<2>();
