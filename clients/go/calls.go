@@ -174,14 +174,18 @@ func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent mes
 		return nil, false
 	} else if look == nil || got.answer.Halted {
 		return got.answer, false
-	} else if r.view != view || r.problem != nil { // The state may be half way through a rejoin.
+	}
+	l := got.ledger
+	isSound := func() bool {
+		return len(l.Doubts) == 0 || sent.inspects() || sent.Review || r.awaitAgreement(ctx, l, l.Commands, time.Time{}) && !l.Halted
+	}
+	// It looks at a copy in doubt only if doubts keep coming, since it cannot look twice.
+	if !isSound() || r.view != view || r.problem != nil { // The state may be half way through a rejoin.
 		return nil, false
 	}
 	look()
-	if l := got.ledger; len(l.Doubts) > 0 && !sent.inspects() && !sent.Review {
-		if !r.awaitAgreement(ctx, l, l.Commands, time.Time{}) || l.Halted {
-			return nil, true
-		}
+	if !isSound() {
+		return nil, true
 	}
 	return got.answer, true
 }

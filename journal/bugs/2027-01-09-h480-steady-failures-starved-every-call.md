@@ -8,4 +8,6 @@
 
 **Test.** `clients/python-steady-permission-errors-starve-every-answer`, which showed it before. Go has the same change, and no script.
 
-**Cost.** A Go read can fail before its time is up, if its replica alone panics during it.
+**Cost.** A Go read can fail before its time is up, if its replica alone panics amid a stream of panics that all share.
+
+**The first fix** let any lone panic do that, as a model tester showed with `clients/go-a-read-gives-up-at-once`. A Go read now waits out the present doubts once before it looks.
