@@ -10,4 +10,10 @@
 
 **Tests.** `tests/bugs/recovery/a-lone-servers-clean-stop-after-a-failed-write-needs-force`, and `a_lone_server_that_is_stopped_as_it_recovers_from_a_failed_write_needs_no_operator`, which failed before.
 
-**Cost.** Such a stop takes up to 2 s longer while the disk still fails, and otherwise up to 20 s. If the checkpoint needs even longer, the stop reports that it has failed.
+**That was not enough.** A second model tester showed that the wait could end while a retry was with the disk. The retry then worked, which cost the log its proof, and the server still exited with 0. That timing had been harmless before the fix. The exit was also 0 if the disk worked for one retry and failed again. I had taken a failing disk to mean that nothing had reached it.
+
+**Second fix.** The leaver gives up on a disk only just as a retry fails. Any stop that still owes the checkpoint exits with 3.
+
+**Tests.** `tests/bugs/recovery/a-lone-servers-stop-on-a-recovering-disk-exits-0-and-needs-force`, which failed before, and `a_lone_server_that_is_stopped_as_its_disk_fails_again_says_that_the_stop_is_a_crash`.
+
+**Cost.** Such a stop takes up to 2 s longer while the disk still fails, and otherwise up to 20 s. If the checkpoint is not written by then, the stop exits with 3, even where the log turns out to be enough. The next start may need `force`, which is [P425](2027-01-09-p425-failed-writes-and-a-power-cut.md).

@@ -140,7 +140,7 @@ impl Group {
         // A log has all that this server has ever said. Its first checkpoint may only just have been finished.
         if cx.has_logged_state() {
             let has_failed = self.unsaved().is_some();
-            if !cx.file().owes_a_checkpoint() || cx.is_disk_failing() {
+            if !cx.file().owes_a_checkpoint() {
                 self.forgo_save(cx);
             } else if !has_failed {
                 self.save = Save::failed(cx, Unsaved::WriteFailed);

@@ -766,6 +766,19 @@ fn a_lone_server_that_is_stopped_as_it_recovers_from_a_failed_write_needs_no_ope
 }
 
 #[test]
+fn a_lone_server_that_is_stopped_as_its_disk_fails_again_says_that_the_stop_is_a_crash() {
+    let (mut stage, [a], _) = after_a_sale_in_a_fleet_of(1);
+    stage.set_health(a, Health::ReadOnly);
+    stage.send(a);
+    stage.wait(200 * MS);
+    stage.set_health(a, Health::Sound);
+    stage.until(|stage| stage.epochs() == 2);
+    stage.set_health(a, Health::ReadOnly);
+    stage.shut_down(&[a]);
+    assert_eq!(stage.count("saved nothing, so this stop is a crash"), 1);
+}
+
+#[test]
 fn views_that_overflow_most_budgets_lead_to_no_report_of_a_loss() {
     let (mut stage, everyone) = with_small_budgets();
     overflow_with_views(&mut stage, &everyone);

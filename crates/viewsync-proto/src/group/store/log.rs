@@ -75,6 +75,10 @@ impl Log {
         self.retry_at.is_some()
     }
 
+    pub fn retry_at(&self) -> Option<Time> {
+        self.retry_at
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.unsent_bytes
     }
