@@ -17,4 +17,6 @@ Writing the reach into the mark's contents was rejected on paper, since a copy c
 
 **Test.** `tests/bugs/disks/another-program-takes-the-end-marks-ballast`, which showed the bug before.
 
-**Cost.** 512 KiB and one more file for each log. Nothing reserves a place for certain: if all nine names find none and another program takes the ballast, the log still fails until there is room.
+**Cost.** 512 KiB and one more file for each log.
+
+**Left open.** Nothing reserves a place for certain: if all nine names find none and another program takes the ballast, the log still fails until there is room. `tests/bugs/disks/a-crowded-directory-has-no-place-for-the-end-mark` shows that on ext4, with 8,000 names in each directory. The least number that is enough was not measured.

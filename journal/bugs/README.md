@@ -456,5 +456,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [P305. Leavers with small disks block a move that also makes a group durable (open)](2027-01-09-p305-leavers-with-small-disks.md)
 - [P306. A lone server's crash kept a repeated restore from opening its group](2027-01-09-p306-a-repeated-restore-and-postponed-deadlines.md)
 - [P308. A lone server's clean stop after a failed write needed `force`](2027-01-09-p308-a-stop-after-a-failed-write.md)
+- [P425. A safe group needs `force` after failed writes and a power cut (open)](2027-01-09-p425-failed-writes-and-a-power-cut.md)
+- [H221. A full disk could not rename the end mark (partly open)](2027-01-09-h221-no-room-for-the-end-mark.md)
 - [W420. A server gave up the last good copy for a damaged log](2027-01-09-w420-a-state-dropped-for-a-damaged-log.md)
 - [W500: `force` rewrote the note that a proof read](2027-01-09-w500-force-rewrote-the-note-that-a-proof-read.md)

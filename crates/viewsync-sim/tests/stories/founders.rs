@@ -50,6 +50,31 @@ fn no_epoch_claims_to_have_what_a_lone_founder_replayed_from_memory() {
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
 
+/// No application has read the send that the logs lack, and every disk returns.
+#[test]
+#[should_panic(expected = "it waits for a force")]
+fn known_issue_a_safe_group_resumes_after_failed_writes_and_a_power_cut() {
+    let (mut stage, everyone @ [a, _, _]) = safe_and_durable();
+    let sale = stage.send_until_stable(a);
+    everyone.into_iter().for_each(|server| stage.set_health(server, Health::ReadOnly));
+    let unlogged = stage.send(a);
+    stage.wait(100 * MS);
+    everyone.into_iter().for_each(|server| stage.set_health(server, Health::Sound));
+    stage.until_anyone("installed a view");
+    assert!(everyone.iter().all(|&server| !stage.has(server, unlogged)));
+    cut_power(&mut stage, &everyone);
+    let epochs = stage.epochs();
+    stage.start_all(&everyone);
+    stage.wait(10 * SECOND);
+    let has_resumed = stage.epochs() > epochs;
+    if !has_resumed {
+        stage.force_as_asked();
+    }
+    stage.until_view_of(&everyone);
+    assert!(everyone.iter().all(|&server| stage.has(server, sale)));
+    assert!(has_resumed, "it waits for a force");
+}
+
 #[test]
 fn the_last_server_of_a_roster_crashes_before_its_first_checkpoint_and_loses_nothing() {
     let (mut stage, [a, _], sale) = after_a_sale_in_a_fleet_of(2);
