@@ -63,7 +63,7 @@ Later pages of a `SCAN` make do with such a round from the last 3 s. The owner o
 
 **Tests.** `operator/most-servers-were-absent-and-omit-a-group` and `operator/the-absent-answer-first-and-omit-a-group` both failed before.
 
-**Cost.** Such an `init` needs half of the fleet, or a file without the dead. Where every group has a prefix, a process's first such command asks the whole fleet. Beside a silent server that has never answered it, one can take 500 ms more. Later pages of a `SCAN` do not wait.
+**Cost.** Such an `init` needs half of the fleet, or a file without the dead. Where every group has a prefix, a process's first such command asks the whole fleet. Beside a silent server that has never answered it, one can take 500 ms more. Later pages of a `SCAN` did not wait, which was [W465](2027-01-09-w465-a-scan-that-moved.md).
 
 **What is left.** The fleet has grown, most servers of the old file were absent, and the rest of them are silent: `operator/only-the-absent-are-left-of-an-old-file`. Scripts and listeners do not follow the second rule, so for them it is enough that the rest are slow, until a later round hears one. `force` does not follow the first, since it must work when most servers are gone.
 

@@ -129,6 +129,7 @@ impl Connection {
             "scan" if number::<u64>(words[1]).is_ok_and(|cursor| cursor > 0) => {
                 cx.net.has_census(Extent::Sample, self.read_at)
                     && cx.net.has_census(Extent::Fleet, self.read_at - CENSUS_EVERY)
+                    && cx.net.has_census(Extent::Unheard, self.read_at - CENSUS_EVERY)
             }
             _ => {
                 cx.net.has_census(Extent::Fleet, self.read_at)
