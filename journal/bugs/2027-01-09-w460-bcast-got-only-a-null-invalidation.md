@@ -14,3 +14,4 @@ A script's stale keys follow its null. Both libraries file a reply under a key t
 The router has `a_read_that_is_answered_while_the_feed_is_lost_is_invalidated_at_once` and `a_stale_key_is_named_although_its_script_touched_too_many_to_list`.
 
 **Cost.** Up to 64 MiB more at a server with `BCAST` clients. Beyond about 300,000 pairs of client and key, the oldest is invalidated early, where `BCAST` had no limit. A flush still gets only the null, as from Redis.
+The work also brought [H466 and H467](2027-01-09-h466-near-caches-evict-their-server.md), and the list has [a gap](2027-01-09-w468-bcast-reads-that-are-never-named.md).

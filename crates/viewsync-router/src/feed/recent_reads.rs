@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -9,8 +10,15 @@ use crate::ClientId;
 use crate::limits::BROADCAST_READ_BYTES;
 
 const OVERHEAD_BYTES: usize = 192;
+/// Bounds one invalidation.
+const KEYS_PER_READ: usize = 128;
 
-pub type Read = (ClientId, Bytes);
+/// Keys that one request has read. They are filed, and later named, all at once.
+pub type Read = (ClientId, Arc<[Bytes]>);
+
+fn size((_, keys): &Read) -> usize {
+    keys.iter().map(|key| key.len() + OVERHEAD_BYTES).sum()
+}
 
 /// A key stays here when it changes, so a change costs nothing.
 #[derive(Default)]
@@ -21,10 +29,12 @@ pub struct RecentReads {
 }
 
 impl RecentReads {
-    pub fn add(&mut self, read: Read) {
-        if self.sorted.insert(read.clone()) {
-            self.bytes += read.1.len() + OVERHEAD_BYTES;
-            self.by_age.push_back(read);
+    pub fn add(&mut self, client: ClientId, keys: &[Bytes]) {
+        for read in keys.chunks(KEYS_PER_READ).map(|it| (client, Arc::from(it))) {
+            if self.sorted.insert(read.clone()) {
+                self.bytes += size(&read);
+                self.by_age.push_back(read);
+            }
         }
     }
 
@@ -33,10 +43,10 @@ impl RecentReads {
         self.sorted.range((from, Bound::Unbounded)).next()
     }
 
-    /// Forgets the oldest, if there are too many. Its client must be told to drop that key.
+    /// Forgets the oldest, if there are too many. Its client must be told to drop those keys.
     pub fn pop_excess(&mut self) -> Option<Read> {
         let read = (self.bytes > BROADCAST_READ_BYTES).then(|| self.by_age.pop_front())??;
-        self.bytes -= read.1.len() + OVERHEAD_BYTES;
+        self.bytes -= size(&read);
         self.sorted.take(&read)
     }
 }
@@ -47,11 +57,20 @@ mod tests {
 
     #[test]
     fn the_oldest_read_makes_room_and_a_repeated_one_takes_none() {
-        let (mut reads, key) =
-            (RecentReads::default(), Bytes::from(vec![0; BROADCAST_READ_BYTES / 3]));
-        [3, 2, 3].into_iter().for_each(|client| reads.add((client, key.clone())));
+        let (mut reads, keys) =
+            (RecentReads::default(), [Bytes::from(vec![0; BROADCAST_READ_BYTES / 3])]);
+        [3, 2, 3].into_iter().for_each(|client| reads.add(client, &keys));
         assert!(reads.pop_excess().is_none());
-        reads.add((1, key));
+        reads.add(1, &keys);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| reads.pop_excess()).map(|it| it.0)), [3]);
+    }
+
+    #[test]
+    fn a_long_request_is_filed_in_a_few_parts_that_have_all_its_keys() {
+        let keys = Vec::from_iter((0..1000).map(|it| Bytes::from(format!("{it:03}"))));
+        let mut reads = RecentReads::default();
+        reads.add(1, &keys);
+        assert_eq!(reads.sorted.len(), 8);
+        assert!(reads.sorted.iter().flat_map(|it| it.1.iter()).eq(&keys));
     }
 }

@@ -164,10 +164,14 @@ impl Tracking {
         matches!(self.trackers.get(&client), Some(Tracker::Broadcast(_)))
     }
 
-    pub fn note_read(&mut self, client: ClientId, key: Bytes) {
+    pub fn note_reads(&mut self, client: ClientId, keys: &[Bytes]) {
         if self.is_broadcast(client) {
-            return self.broadcast_reads.add((client, key));
+            return self.broadcast_reads.add(client, keys);
         }
+        keys.iter().for_each(|key| self.note_read(client, key.clone()));
+    }
+
+    fn note_read(&mut self, client: ClientId, key: Bytes) {
         let bytes = key.len() + OVERHEAD_BYTES;
         let reader = self.readers.entry(key).or_default().entry(client).or_insert_with(|| {
             self.bytes += bytes;
@@ -267,7 +271,7 @@ impl Tracking {
         self.misinformed.extend(followers(&self.trackers, id));
     }
 
-    /// Names one more key, and returns the steps that it took. It stays tracked, in case its library keeps it.
+    /// Names one more key or [`Read`], and returns the steps that it took. It stays tracked, in case its library keeps it.
     pub fn recall_next(&mut self, sink: Sink) -> Option<usize> {
         if self.recall.is_none() && !self.misinformed.is_empty() {
             let clients = std::mem::take(&mut self.misinformed);
@@ -302,18 +306,19 @@ impl Tracking {
         from: Bound<Read>,
         sink: Sink,
     ) -> (Option<Cursor>, usize) {
-        let Some(read @ (client, key)) = self.broadcast_reads.first_from(from) else {
+        let Some(read @ (client, keys)) = self.broadcast_reads.first_from(from) else {
             return (None, 0);
         };
         if clients.contains(client) {
-            sink(*client, Push::Invalidate(std::slice::from_ref(key)));
+            sink(*client, Push::Invalidate(keys));
         }
-        (Some(Cursor::BroadcastReads(Bound::Excluded(read.clone()))), steps_to_recall(key))
+        let steps = keys.iter().map(|key| steps_to_recall(key)).sum();
+        (Some(Cursor::BroadcastReads(Bound::Excluded(read.clone()))), steps)
     }
 
     pub fn make_room(&mut self, sink: Sink) {
-        while let Some((client, key)) = self.broadcast_reads.pop_excess() {
-            sink(client, Push::Invalidate(&[key]));
+        while let Some((client, keys)) = self.broadcast_reads.pop_excess() {
+            sink(client, Push::Invalidate(&keys));
         }
         while self.bytes > TRACKED_BYTES
             && let Some((key, readers)) = self.readers.pop_first()

@@ -96,7 +96,7 @@ impl Listening {
         let named = self.next_reads.remove(&id).unwrap_or_default();
         let touched = std::mem::take(&mut self.next_has_script).then(Touched::default);
         if !named.is_empty() || touched.is_some() {
-            named.iter().for_each(|key| cx.feeds.tracking.note_read(client, key.clone()));
+            cx.feeds.tracking.note_reads(client, &named);
             let is_uncovered = !cx.feeds.covers(client, id);
             self.reads.insert((slot, id), Reads { named, touched, is_uncovered });
         }
