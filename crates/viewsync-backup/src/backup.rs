@@ -180,6 +180,13 @@ impl Backup {
             "nothing was written, since there is no one primary in {down}: see `viewsync status`. \
              Meanwhile you can name the groups to copy, and write them to another file"
         );
+        // A true order can leave a group contested too, and it still needs its backups.
+        let contested = groups.iter().filter(|it| it.health == Health::Contested);
+        for name in contested.map(|it| &it.group) {
+            print_line(format!(
+                "{name} is contested, so its copy may lack another side's sales: see `viewsync status`"
+            ));
+        }
         Ok((groups, others.into_iter().collect()))
     }
 }
