@@ -11,7 +11,7 @@ It failed in 2 of 160 runs, at least once on its bound of 30 MiB for a state of 
 
 Beside the state, a checkpoint has the messages that its member still holds, as when another member is behind. Each such byte counts twice, so 3 MB of them pass the bound. That is inferred from the sizes and the code: none of these runs failed.
 
-The test now adds twice what the checkpoint has beyond the state. The bound is unchanged for a checkpoint that has nothing more.
+For a while the test added twice what the checkpoint has beyond the state. Two model testers found that weaker, since it would excuse a bloated checkpoint, so it was undone. The test can still fail.
 
 ## `disks/equally-slow-disks-make-owners-take-turns`
 

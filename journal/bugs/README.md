@@ -463,3 +463,41 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#
 - [H221. A full disk could not rename the end mark (partly open)](2027-01-09-h221-no-room-for-the-end-mark.md)
 - [W420. A server gave up the last good copy for a damaged log](2027-01-09-w420-a-state-dropped-for-a-damaged-log.md)
 - [W500: `force` rewrote the note that a proof read](2027-01-09-w500-force-rewrote-the-note-that-a-proof-read.md)
+- [A test of a slow owner ran out of steps](2027-01-09-a-takeover-test-ran-out-of-steps.md)
+- [H152. Each system error cost a pass over the state](2027-01-09-h152-a-pass-for-each-failure.md)
+- [H220: a slow snapshot kept a durable member out](2027-01-09-h220-a-slow-checkpoint.md)
+- [H276: Lettuce cannot connect while its first sentinel is cut off (open)](2027-01-09-h276-lettuce-asks-one-sentinel.md)
+- [H330. Replicas' idle connections filled a sidecar for good](2027-01-09-h330-idle-connections-filled-a-sidecar.md)
+- [H331. Two wrong replicas kept the right one out](2027-01-09-h331-two-wrong-copies.md)
+- [No bug: a crash just after a SIGHUP that turns `durable` on](2027-01-09-n-a-crash-as-a-group-becomes-durable.md)
+- [Three expected failures of restarts](2027-01-09-n-three-expected-failures-of-restarts.md)
+- [P220: another cluster's directory of 0.2.0 halts a healthy group](2027-01-09-p220-a-directory-of-0.2.0-from-another-cluster.md)
+- [P221: a server that missed a flush kept its large files](2027-01-09-p221-a-server-that-missed-a-flush.md)
+- [P222: a log has no bound while its checkpoint is late](2027-01-09-p222-a-log-with-no-bound.md)
+- [P223: a rejoining server takes more than its budget](2027-01-09-p223-a-rejoining-server.md)
+- [P224: on very slow disks, a view takes over five seconds](2027-01-09-p224-two-syncs-delay-a-view.md)
+- [P225: a durable cache server's memory doubles under faults](2027-01-09-p225-memory-of-the-disks-threads.md)
+- [P274: an operator's `SCAN` ended a restore](2027-01-09-p274-a-scan-ended-a-restore.md)
+- [P275: `status` said `ok` while long keys got `OOM`](2027-01-09-p275-ok-while-long-keys-get-oom.md)
+- [P277 to S281: five limits of the cache that had no test (open)](2027-01-09-p277-to-s281-five-limits-of-the-cache.md)
+- [P282: one long sync among slow disks evicted a member](2027-01-09-p282-one-long-sync-among-slow-disks.md)
+- [P330. The checkout example could not buy in a full cache](2027-01-09-p330-the-checkout-in-a-full-cache.md)
+- [P332. A plain command was taken for a runaway transaction](2027-01-09-p332-a-command-taken-for-a-runaway.md)
+- [P501. `backup` said nothing of a contested group](2027-01-09-p501-backup-was-silent-beside-a-contested-group.md)
+- [W110: a write that was damaged on both its disks was lost in silence](2027-01-09-w110-one-write-damaged-on-two-disks.md)
+- [W155. A record's own check refused the state's snapshot](2027-01-09-w155-a-check-refused-a-snapshot.md)
+- [W220: the lock missed a server of 0.2.0 that was waiting](2027-01-09-w220-a-waiting-server-of-0.2.0.md)
+- [W221: a copy with no end mark voted](2027-01-09-w221-a-copy-with-no-end-mark.md)
+- [W222: a copy that undid the writes of a rollback voted](2027-01-09-w222-a-copy-during-a-rollback.md)
+- [W270: Lettuce and Redisson kept a sold seat after a null invalidation](2027-01-09-w270-a-null-invalidation-was-ignored.md)
+- [W271: an ioredis subscriber was deaf for good after a cut](2027-01-09-w271-ioredis-forgot-its-subscriptions.md)
+- [W273: a rollback made an old refill file good again](2027-01-09-w273-a-rollback-lost-the-count-of-halts.md)
+- [W330. Python passed over a command that only Go can parse](2027-01-09-w330-a-command-that-only-go-parses.md)
+- [W331. A runtime error in a loop over a map left Go replicas different](2027-01-09-w331-a-runtime-error-in-a-sweep.md)
+- [W332. A Go command's time took the machine's zone](2027-01-09-w332-a-commands-time-took-the-local-zone.md)
+- [W333. `resume` accepted a repair that a replay had lost](2027-01-09-w333-a-repair-lost-at-its-replay.md)
+- [W334 and P331. A Python command or result changed when it was read](2027-01-09-w334-a-hook-ran-twice.md)
+- [W335. Replicas began from different initial states](2027-01-09-w335-unlike-initial-states.md)
+- [W336. A snapshot parted equal Go times whose offset is no whole hour](2027-01-09-w336-half-hour-offsets.md)
+- [W337. The only right replica leaves with a confirmed command](2027-01-09-w337-the-only-right-replica-leaves.md)
+- [W502. A member's old disk outranks a joiner's later state (open)](2027-01-09-w502-an-old-disk-outranks-a-joiner.md)

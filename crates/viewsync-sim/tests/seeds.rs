@@ -121,3 +121,11 @@ fn known_issue_a_restart_needs_no_force_after_an_order_that_its_founder_has_forg
         assert!(campaign.failures.is_empty(), "the group has not restarted:\n{campaign}");
     }
 }
+
+#[test]
+#[should_panic(expected = "epoch-keeps-applied")]
+fn known_issue_a_joiners_later_state_outranks_a_members_old_disk() {
+    let options = Options { cache: true, durable: true, ..Options::default() };
+    let campaign = Campaign::run(160_083_073..160_083_074, 1, 3, options);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}

@@ -91,12 +91,7 @@ fn a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs
             sale.restart_with_every_sale();
         }
         let disk = sale.row(0).disk.unwrap();
-        // A checkpoint also has the messages that its member still held, and the room for the next is as large.
-        let checkpoint = sale.fleet.dir.path().join("data/s0/g.checkpoint").metadata().unwrap();
-        let state_bytes = (sale.sold * Sale::buyer(0).len()) as u64;
-        let held_bytes = checkpoint.len().saturating_sub(state_bytes).min(2 * state_bytes);
-        let expected = 5 << 20..(30 << 20) + 2 * held_bytes;
-        assert!(disk.syncs > 0 && expected.contains(&disk.used_bytes), "{disk:?}");
+        assert!(disk.syncs > 0 && (5 << 20..30 << 20).contains(&disk.used_bytes), "{disk:?}");
         assert!(sale.fleet.get(0, "/metrics").contains("viewsync_disk_sync_seconds_total{group"));
     });
 }
