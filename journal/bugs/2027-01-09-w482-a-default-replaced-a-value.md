@@ -12,4 +12,6 @@
 
 **The first fix** missed a misspelt field whose default is empty, and took an enum's 0 or a record of zeros for other than zero. A model tester showed those with `clients/an-untagged-go-field-empties-a-python-replica` and `clients/python-refuses-a-go-snapshot-whose-defaults-are-zero`.
 
+**The second** missed `SoldSeats` beside `sold_seats`, and a nil pointer beside `int | None = 0`. Another model tester showed those with `clients/an-untagged-go-field-of-two-words-empties-a-python-replica` and `clients/a-nil-that-go-omits-becomes-pythons-zero-and-sells-again`. Names are now compared without underscores, and an optional type's only zero is `None`. That also refuses a plain Go `int` with `omitempty` beside such a field, which was harmless.
+
 **Cost.** Python walks such a state once more.

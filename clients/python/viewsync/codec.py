@@ -72,7 +72,7 @@ class Codec:
     def check_defaults(self, data: Raw, omits: list[str]) -> None:
         """Refuses a state from Go if a default would replace a value. Go leaves out the fields in `omits` when they are zero."""
         for name, is_nonzero, record in self._missing(UNTYPED.decode(data), self._schema.whole) if any(self._defaulted.values()) else ():
-            if name.lower() in map(str.lower, [*record, *omits * is_nonzero]):
+            if _plain_name(name) in map(_plain_name, [*record, *omits * is_nonzero]):
                 raise ValidationError(f"a Go snapshot lacks the field {name!r}: give it that json tag, without omitempty or omitzero")
 
     def _missing(self, written: Any, kind: kinds.Type) -> Iterator[tuple[str, bool, dict[str, Any]]]:
@@ -94,9 +94,15 @@ class Codec:
         return self._has_times and bool(NANOSECONDS.search(memoryview(data)))
 
 
+def _plain_name(name: str) -> str:
+    return name.replace("_", "").lower()
+
+
 def _has_nonzero_default(field: kinds.Field) -> bool:
     """A factory of the program's own is not run, since it may have effects."""
     if field.default_factory is NODEFAULT:
+        if isinstance(field.type, kinds.UnionType) and field.type.includes_none:
+            return field.default is not NODEFAULT and field.default is not None
         return field.default is not NODEFAULT and bool(field.default.value if isinstance(field.default, Enum) else field.default)
     if isinstance(field.type, RECORDS) and field.default_factory is field.type.cls:
         return any(map(_has_nonzero_default, field.type.fields))
