@@ -224,4 +224,4 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Bugs
 
-[bugs/](bugs/README.md) has a file for each single bug: how it showed, its cause, its fix and test, and what the fix cost.
+[bugs/](bugs/README.md) has a file for each single bug: how it showed, its cause, its fix and test, and what the fix cost. See also [the last checks](2027-01-09-the-last-checks.md), and [what is still owed](2027-01-09-what-is-owed.md).
