@@ -5,7 +5,7 @@ The reviewer then looked for what holds each promise that the review's check doe
 
 ## Promises that are weaker
 
-A promise that is not in these two tables is in the documents at least as strongly as before. That does not mean that the code always keeps it: the exceptions are the README's [known issues](../README.md#known-issues).
+A promise that is not in these two tables is in the documents at least as strongly as before. That does not mean that the code always keeps it: the exceptions are the README's [known issues](../docs/known-issues.md).
 
 **As the cost of a fix**
 

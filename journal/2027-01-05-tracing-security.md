@@ -30,7 +30,7 @@ The sentences on servers on no roster, and the limits of channels, were at first
 
 ## Attempts to break it
 
-An independent reviewer reran the review's fifteen scripts. Only the [forged sender](../README.md#known-issues) showed. The rest was only read.
+An independent reviewer reran the review's fifteen scripts. Only the [forged sender](../docs/known-issues.md) showed. The rest was only read.
 
 - **The restart in the steps for revoking a key weakens no promise.** What was promised is that connections made with the *key* are closed, and they still are without a restart. That clients which have shown a *token* stay in was already promised in docs/sidecar.md.
 - Counting by /64 does not merge IPv4 callers on a socket for both families, since their addresses are made canonical first.

@@ -1,7 +1,7 @@
 # The manual's contradictions, and the journal's open ends
 
 A model reviewer of 0.2.0 listed 17 places where the documents contradict each other, and 84 open ends of this journal.
-Each contradiction is settled for the stronger promise: either the product keeps it, or [the known issues](../README.md#known-issues) say that it does not.
+Each contradiction is settled for the stronger promise: either the product keeps it, or [the known issues](../docs/known-issues.md) say that it does not.
 These verdicts are model-labelled, and by reading.
 
 ## Contradictions

@@ -1,6 +1,6 @@
 # What the cures since 0.2.0 still owe
 
-[The known issues](../README.md#known-issues) have the open bugs, and [the last checks](2027-01-09-the-last-checks.md) have what was run. Every tester of a fresh cure has found bugs in it, so assume that an untested cure has some too.
+[The known issues](../docs/known-issues.md) have the open bugs, and [the last checks](2027-01-09-the-last-checks.md) have what was run. Every tester of a fresh cure has found bugs in it, so assume that an untested cure has some too.
 
 **Cures that are left to try:** the rest of [W332](bugs/2027-01-09-w332-a-commands-time-took-the-local-zone.md), W468 and W502. Then the regressions from 0.2.0: H482, H483, H466, H467, H221 and P224.
 

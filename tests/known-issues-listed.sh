@@ -1,19 +1,16 @@
 #!/usr/bin/env bash
-# The README's known issues list every expected failure, and nothing else.
+# The titles in docs/known-issues.md are those that the tests' marks name, and every `known_issue_` test has a mark.
 # needs: git
 # cores: 1
+# minutes: 0.1
 set -euo pipefail
 
-existing() {
-  git grep --untracked -ohP '\bfn known_issue_\K\w+' -- '*.rs'
-  grep -oP '^\| \w+ \| `\K[^`]+' tests/known-issues/README.md
-}
-# Any script of tests/bugs may be listed, since that is what makes it an expected failure.
-listed() {
-  sed -n '/^## Known issues/,$p' README.md | awk -F '|' '/^\|/ { print $(NF - 1) }' | grep -oP '`\K[\w/.-]+(?=`)' |
-    grep -vxFf <(find tests/bugs -type f -executable -printf '%P\n')
-}
+marked() { git grep --untracked -ohP '^\s*(#|//) known issue: \K.+' -- ':!journal' ':!*.md'; }
+# A row that names a run of the outside check needs no mark.
+listed() { grep -vP '^\| (issue|---) \||`check/run ' docs/known-issues.md | grep -oP '^\| \K.+?(?= \|)'; }
 
-diff --unchanged-line-format= --old-line-format='not listed: %L' --new-line-format='no such test: %L' \
-  <(existing | sort -u) <(listed | sort -u)
-echo "all $(existing | wc -l) expected failures are listed"
+diff --unchanged-line-format= --old-line-format='a test has this mark, but the page has no such row: %L' \
+  --new-line-format='the page has this row, but no test has its mark: %L' <(marked | sort -u) <(listed | sort)
+git grep --untracked -h -B1 -P '\bfn known_issue_' -- '*.rs' |
+  awk '/fn known_issue_/ && above !~ /\/\/ known issue: / { print "no mark above" $0; bad = 1 } { above = $0 } END { exit bad }'
+echo "all $(listed | wc -l) known issues have a test"

@@ -1,6 +1,6 @@
 # Bugs
 
-A review of 20d61ca reproduced those with an id. [Known issues](../../README.md#known-issues) lists the ones that are still open.
+A review of 20d61ca reproduced those with an id. [Known issues](../../docs/known-issues.md) lists the ones that are still open.
 
 ## Lost data and wrong answers
 

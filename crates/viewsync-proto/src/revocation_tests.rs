@@ -86,6 +86,7 @@ fn a_caller_that_no_file_had_stays_only_while_another_server_names_it() {
 /// This server was down while `x` was taken off the roster, so it still has the old file.
 #[test]
 #[should_panic(expected = "the revoked key is let in")]
+// known issue: A removed key is still trusted
 fn known_issue_a_server_that_missed_a_keys_removal_shuts_it_out() {
     let mut a = Victim::new("abx");
     a.join("abx", FirstStart::WhenTold);

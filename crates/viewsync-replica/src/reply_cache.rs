@@ -192,6 +192,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "its client is left in doubt")]
+    // known issue: Large replies displace a recent one
     fn known_issue_a_recent_reply_outlasts_any_number_of_large_ones() {
         let mut reply_cache = ReplyCache::default();
         (0..1200)

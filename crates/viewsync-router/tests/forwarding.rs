@@ -273,6 +273,7 @@ fn an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection()
 
 #[test]
 #[should_panic(expected = "nobody can say what became of it")]
+// known issue: A write just before a loss is in doubt
 fn known_issue_a_write_within_a_second_of_a_silent_loss_is_not_in_doubt() {
     assert!(!writes_into_a_dead_connection_after(900), "nobody can say what became of it");
 }
@@ -458,6 +459,7 @@ fn a_connection_that_stays_behind_is_refused_only_what_there_is_no_room_for() {
 /// As when links are reset twenty times a second, and a crowded owner takes longer than that to answer.
 #[test]
 #[should_panic(expected = "INDOUBT")]
+// known issue: Constant resets leave a write in doubt
 fn known_issue_a_write_to_a_live_owner_is_never_in_doubt_however_often_its_link_is_reset() {
     let mut it = Outsider::new();
     it.say("SET seat ann\n");

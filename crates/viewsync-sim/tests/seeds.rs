@@ -114,6 +114,7 @@ fn a_founder_stays_connected_to_a_retired_server_until_that_has_confirmed() {
 
 #[test]
 #[should_panic(expected = "the group has not restarted")]
+// known issue: A forgotten order stops a restart
 fn known_issue_a_restart_needs_no_force_after_an_order_that_its_founder_has_forgotten() {
     for (seed, cache) in [(150_036_964, false), (150_039_320, true)] {
         let options = Options { cache, durable: cache, ..Options::default() };
@@ -124,6 +125,7 @@ fn known_issue_a_restart_needs_no_force_after_an_order_that_its_founder_has_forg
 
 #[test]
 #[should_panic(expected = "epoch-keeps-applied")]
+// known issue: `force` prefers an old disk to a joiner's state
 fn known_issue_a_joiners_later_state_outranks_a_members_old_disk() {
     let options = Options { cache: true, durable: true, ..Options::default() };
     let campaign = Campaign::run(160_083_073..160_083_074, 1, 3, options);

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# known issue: Retries keep a starved cache behind
 """docs/cache.md, Overload: the cache sheds a retry storm, so that every buyer is answered in the end.
 
 Six servers share one core with 16 busy loops. They can carry the sale's 8,000 claims a second, but not the retries

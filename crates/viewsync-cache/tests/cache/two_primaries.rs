@@ -163,6 +163,7 @@ fn a_directory_from_another_cluster_halts_nothing() {
 
 #[test]
 #[should_panic(expected = "a seat was sold twice")]
+// known issue: A false order can go unnoticed
 fn known_issue_a_side_halts_although_the_other_ended_before_they_met() {
     let mut fleet = split();
     fleet.configure(&on(KEPT));

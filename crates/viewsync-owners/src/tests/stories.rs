@@ -347,6 +347,7 @@ fn an_owner_that_is_behind_loses_its_keys_only_to_a_successor_that_is_not() {
 /// Its own term may yet be skipped, so it cannot skip the next.
 #[test]
 #[should_panic(expected = "a stalled member holds keys up")]
+// known issue: A stall in a takeover blocks keys
 fn known_issue_a_stall_in_a_takeover_that_overtakes_another_holds_keys_up() {
     let mut world = World::new(0, 3);
     world.members[1].partition.take_over();
@@ -367,6 +368,7 @@ fn known_issue_a_stall_in_a_takeover_that_overtakes_another_holds_keys_up() {
 /// The arbiter may have confirmed that term, and only its owner's stream says what it holds.
 #[test]
 #[should_panic(expected = "nobody serves the keys")]
+// known issue: A stall in a takeover blocks keys
 fn known_issue_an_opening_that_has_reached_only_the_witness_holds_keys_up() {
     let (mut world, _) = World::with_a_stalled_successor(3);
     world.catch_up(ARBITER, 1);

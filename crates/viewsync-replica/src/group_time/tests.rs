@@ -125,6 +125,7 @@ fn between_two_clocks_a_wrong_one_makes_keys_late_unless_a_third_is_on_the_roste
 /// The same readings come if `s1` is right and `s0` is fast, and a key must then not expire.
 #[test]
 #[should_panic(expected = "keys expire late")]
+// known issue: Keys expire late in a fleet of two
 fn known_issue_keys_expire_on_time_beside_a_slow_clock_in_a_fleet_of_two() {
     let mut world = World::new(2, &[Some(0), Some(-HOUR_US)]);
     world.ask();

@@ -89,6 +89,7 @@ fn a_member_that_lies_cannot_fill_the_store_without_limit() {
 /// Members go by the limit in the view, since their own files may be out of date.
 #[test]
 #[should_panic(expected = "a peer exhausted this server's memory")]
+// known issue: A lying member exceeds the memory limit
 fn known_issue_a_member_that_forges_a_view_raises_the_limit() {
     let mut group = Group::new();
     group.agree_on("1000000");
@@ -99,6 +100,7 @@ fn known_issue_a_member_that_forges_a_view_raises_the_limit() {
 /// A learner is told the group's limit only with its first view.
 #[test]
 #[should_panic(expected = "a donor exhausted this server's memory")]
+// known issue: A lying member exceeds the memory limit
 fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
     let mut group = Group::new();
     let other = group.overfill();
@@ -110,6 +112,7 @@ fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
 /// Only the server that a client talks to checks the operator's token.
 #[test]
 #[should_panic(expected = "any server can open a halted group")]
+// known issue: Any server can speak for the operator
 fn known_issue_an_order_needs_more_than_a_servers_word() {
     let mut group = Group::new();
     group.lose_data();

@@ -481,6 +481,7 @@ fn nobody_is_late_for_long_in_a_view_that_is_slow_all_over() {
 
 #[test]
 #[should_panic(expected = "a healthy root is blamed")]
+// known issue: A sudden slowdown reroutes broadcasts
 fn known_issue_no_root_is_blamed_as_a_view_becomes_slow_all_over() {
     let (mut stage, ranks) = slow_all_over(5);
     let before = stage.count(TURNED);
@@ -514,6 +515,7 @@ fn a_member_of_a_busy_view_that_is_cut_off_from_its_relay_is_reached_within_twen
 
 #[test]
 #[should_panic(expected = "it is waited for again")]
+// known issue: A cut relay link delays sends again and again
 fn known_issue_a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once() {
     assert_eq!(cut_off_in_a_busy_view(3), [0; 3], "it is waited for again");
 }

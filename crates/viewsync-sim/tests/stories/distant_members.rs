@@ -65,6 +65,7 @@ fn an_idle_group_with_distant_members_drops_a_paused_one_in_time() {
 /// It is too near to be dropped, and each view change waits several round trips for it.
 #[test]
 #[should_panic(expected = "a send is not stable in time")]
+// known issue: A distant leader delays sends
 fn known_issue_sends_are_stable_in_time_through_view_changes_that_a_distant_member_leads() {
     for (round_trip, later) in (75..150).flat_map(|it| [580, 600, 620].map(|ms| (ms, it * 20))) {
         let (mut stage, ranks @ [first, sender, .., joiner]) = Stage::of::<5>();
@@ -83,6 +84,7 @@ fn known_issue_sends_are_stable_in_time_through_view_changes_that_a_distant_memb
 /// No majority finds it silent, so it stays, and every send waits for it.
 #[test]
 #[should_panic(expected = "a send is not stable in time")]
+// known issue: A distant leader delays sends
 fn known_issue_sends_are_stable_in_time_beside_a_distant_member_with_one_cut_link() {
     for later in (4..10).map(|it| it * 700 * MS) {
         let (mut stage, ranks @ [far, near, _]) = Stage::of();

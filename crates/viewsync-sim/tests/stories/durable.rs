@@ -473,6 +473,7 @@ fn a_force_that_is_cut_short_still_leads_to_a_report_of_possible_loss() {
 /// The command has returned, and the founder has yet to hand its state on.
 #[test]
 #[should_panic(expected = "it waits for another force")]
+// known issue: An interrupted `force` must be repeated
 fn known_issue_a_force_outlasts_a_power_cut_that_follows_at_once() {
     let (mut stage, both) = with_an_old_disk_beside_a_founder();
     stage.wait(3 * SECOND);
@@ -634,6 +635,7 @@ fn a_recovery_does_not_wait_for_an_old_disk_to_fetch_a_cut() {
 /// Nothing can be committed until a second disk has the state.
 #[test]
 #[should_panic(expected = "no send is stable in time")]
+// known issue: A large state delays a new epoch
 fn known_issue_a_new_durable_epoch_takes_sends_in_time_however_long_its_state_takes_to_copy() {
     let mut slow = Layout { snapshot_ballast: 4 << 20, ..layout(2) };
     slow.wiring.buffer_bytes = 4 << 10;
@@ -684,6 +686,7 @@ fn a_spent_file_does_not_vote_again_beside_a_log_that_has_no_checkpoint() {
 
 #[test]
 #[should_panic(expected = "there is no view in time")]
+// known issue: Long logs delay a restart
 fn known_issue_a_group_resumes_in_time_however_long_its_logs_take_to_read() {
     let mut layout =
         Layout { disk_delay: 30 * MS, records_between_checkpoints: usize::MAX, ..layout(3) };

@@ -265,6 +265,7 @@ fn a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back() 
 /// Views and notes carry only the last eight orders.
 #[test]
 #[should_panic(expected = "true orders have stopped the group")]
+// known issue: A long sleeper looks like a second primary
 fn known_issue_a_sleeper_that_has_missed_eight_orders_stops_nothing() {
     let (mut stage, everyone @ [_, b, _, _]) = with_a_sleeper_through_reboots(8, Disk::Empty);
     stage.edit(&everyone);

@@ -193,6 +193,7 @@ fn the_gone_stay_out_beside_a_survivor_that_is_rolled_back_block_for_block() {
 /// Every disk is then as it would be if there had been no order.
 #[test]
 #[should_panic(expected = "claims no loss")]
+// known issue: The gone resume once every record is lost
 fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
     return_beside_a_forgetful_survivor(false);
 }
@@ -200,6 +201,7 @@ fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
 /// To them it is a power cut that two outsiders have not come back from.
 #[test]
 #[should_panic(expected = "one-epoch")]
+// known issue: The gone resume if they are most of their fleet
 fn known_issue_the_gone_stay_out_although_they_are_four_fifths_of_their_fleet() {
     let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of::<2>(10), [8, 9]);
     let gone = Vec::from_iter(0..8);

@@ -53,6 +53,7 @@ fn no_epoch_claims_to_have_what_a_lone_founder_replayed_from_memory() {
 /// No application has read the send that the logs lack, and every disk returns.
 #[test]
 #[should_panic(expected = "it waits for a force")]
+// known issue: Failed writes and a crash need `force`
 fn known_issue_a_safe_group_resumes_after_failed_writes_and_a_power_cut() {
     let (mut stage, everyone @ [a, _, _]) = safe_and_durable();
     let sale = stage.send_until_stable(a);

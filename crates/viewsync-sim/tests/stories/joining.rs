@@ -97,6 +97,7 @@ fn outrun_a_learner(joiners_path: Micros, steps: usize) -> (Stage, [usize; 20]) 
 
 #[test]
 #[should_panic(expected = "the learner's path sets the pace")]
+// known issue: A joiner on a thin link slows the group
 fn known_issue_a_donor_does_not_slow_down_for_a_learner_that_carries_little_of_the_traffic() {
     let (stage, _) = outrun_a_learner(60 * MS, 300);
     assert_eq!(stage.count(SLOWED_DOWN), 0, "the learner's path sets the pace");

@@ -100,6 +100,7 @@ fn senders_keep_their_rate_beside_a_joiner_whose_application_could_never_keep_up
 
 #[test]
 #[should_panic(expected = "the senders are slowed")]
+// known issue: A hopeless joiner slows senders
 fn known_issue_senders_keep_their_rate_beside_a_distant_joiner_that_could_never_keep_up() {
     senders_keep_their_rate_beside_a_slow_application(40 * MS);
 }
@@ -155,6 +156,7 @@ fn a_slow_joiner_sets_the_pace_only_while_its_donor_is_slow_too() {
 
 #[test]
 #[should_panic(expected = "the senders wait for the joiner")]
+// known issue: A joiner with no disk blocks senders
 fn known_issue_senders_go_on_while_a_joiner_with_no_disk_slowly_loads_its_snapshot() {
     let mut stage = begin::<3>(layout(3, 8, false), 0);
     stage.set_pace(JOINER, 0, 40 * MS);

@@ -81,6 +81,7 @@ fn a_donor_is_not_evicted_for_capturing_a_snapshot_unless_it_hangs() {
 /// Until it ends, it looks just like a hang, and nothing becomes stable meanwhile.
 #[test]
 #[should_panic(expected = "a healthy donor is evicted")]
+// known issue: A slow snapshot evicts its donor
 fn known_issue_a_donor_keeps_its_place_however_long_its_capture_takes() {
     assert!(!is_a_donor_evicted_for(6 * SECOND), "a healthy donor is evicted");
 }

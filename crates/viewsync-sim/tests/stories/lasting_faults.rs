@@ -620,6 +620,7 @@ fn a_majority_that_is_a_second_apart_goes_on_in_the_end() {
 /// A new connection, the answers and the ballot take six round trips between them.
 #[test]
 #[should_panic(expected = "there is no view in time")]
+// known issue: Distant survivors delay a view
 fn known_issue_a_majority_that_is_a_second_apart_has_a_view_in_time() {
     let took = time_to_a_view_of_two_that_are_a_second_apart();
     assert!(took <= 5 * SECOND, "there is no view in time");

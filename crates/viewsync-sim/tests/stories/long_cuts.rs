@@ -50,6 +50,7 @@ fn a_long_cut_is_fetched_as_fast_as_the_path_carries_it() {
 /// A sender's share is not limited by what the slowest member can take in a few seconds.
 #[test]
 #[should_panic(expected = "no view within five seconds")]
+// known issue: A thin link delays a view
 fn known_issue_a_view_comes_in_time_however_thin_the_path_to_a_survivor() {
     let (mut stage, [a, b, far], _) = with_a_far_member_behind(256 << 20, THIN);
     stage.crash(b);

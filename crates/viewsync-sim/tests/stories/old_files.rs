@@ -263,6 +263,7 @@ fn a_restart_does_not_prolong_an_old_files_search_for_its_cut() {
 /// It needs a chunk that the others have let go of, so it cannot enter the view and vote.
 #[test]
 #[should_panic(expected = "there is no view in time")]
+// known issue: A member with an old disk cannot vote
 fn known_issue_a_member_with_an_old_file_makes_up_a_quorum() {
     let (mut stage, everyone @ [crashed, .., restored], []) = Stage::with_spares::<4, 0>();
     stage.isolate(restored);

@@ -175,6 +175,7 @@ fn sends_become_stable_beside_busy_applications_while_others_come_and_go() {
 
 #[test]
 #[should_panic(expected = "no send is stable in time")]
+// known issue: A joiner cannot send while views are quick
 fn known_issue_sends_become_stable_under_quick_views_in_the_first_format() {
     let (stage, _) =
         Stage::from::<9>(Layout { format: Format::FIRST, ..Layout::plain(9, Delivery::OnReceipt) });

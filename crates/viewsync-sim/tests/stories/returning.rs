@@ -62,6 +62,7 @@ fn an_application_that_stalls_through_another_view_change_returns_without_a_snap
 /// The budget has room for the messages of two views.
 #[test]
 #[should_panic(expected = "it needs a snapshot")]
+// known issue: A quick return needs a snapshot
 fn known_issue_an_application_that_stalls_through_two_view_changes_returns_without_a_snapshot() {
     let (mut stage, [a, b, c, d, e, f]) = group(64);
     stage.set_pace(f, 0, NEVER);

@@ -45,6 +45,7 @@ fn a_crashed_member_is_dropped_in_time_though_every_server_is_starved() {
 /// A question and its answer then take longer than any timeout.
 #[test]
 #[should_panic(expected = "there is no view in time")]
+// known issue: Starved servers delay a view
 fn known_issue_servers_that_run_only_every_two_seconds_drop_a_crashed_member_in_time() {
     assert!(is_a_crash_got_over_in_time(2 * SECOND), "there is no view in time");
 }

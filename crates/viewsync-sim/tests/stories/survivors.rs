@@ -316,6 +316,7 @@ fn a_survivor_with_no_room_on_disk_is_not_reset_before_it_has_the_whole_snapshot
 /// It keeps its old state until it has the whole snapshot, and has no disk for that.
 #[test]
 #[should_panic(expected = "it is over its budget")]
+// known issue: A rejoining server exceeds its budget
 fn known_issue_a_rejoining_server_with_no_disk_stays_within_its_budget() {
     let mut layout = Layout { snapshot_ballast: 4 << 20, ..Layout::plain(3, Delivery::OnReceipt) };
     layout.servers.iter_mut().for_each(|it| it.group_budget_bytes = 1 << 20);

@@ -70,6 +70,7 @@ mod tests {
     /// The groups have 20 ms of work, in steps of 1 ms.
     #[tokio::test]
     #[should_panic(expected = "handshakes took most of the thread")]
+    // known issue: A flood of handshakes slows the groups
     async fn known_issue_a_flood_of_handshakes_leaves_the_groups_most_of_their_thread() {
         const STEP: Duration = Duration::from_millis(1);
         let began = Instant::now();

@@ -206,6 +206,7 @@ async fn a_restored_log_is_a_state_and_proves_nothing() {
 /// The manual's bound for a small state is 65 MiB.
 #[tokio::test]
 #[should_panic(expected = "the log has no bound")]
+// known issue: A log has no bound without a snapshot
 async fn known_issue_a_log_has_a_bound_while_its_checkpoint_is_late() {
     let (cluster, a) = running(Cluster::of(&["a"])).await;
     a.withhold_snapshots(true);

@@ -407,6 +407,7 @@ async fn a_server_of_another_version_holds_up_an_order() {
 /// It sends the same bytes as a real server of another version, which may be running the group.
 #[tokio::test]
 #[should_panic(expected = "the order needs one more name")]
+// known issue: A stranger holds up an order
 async fn known_issue_a_stranger_holds_up_no_order() {
     let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.auto_init(false));
     let _a = cluster.start("a").await;
