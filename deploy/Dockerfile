@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t viewsync:0.2.0 .
+# From the repository's root: docker build -f deploy/Dockerfile -t viewsync:0.4.0 .
 # Run it with a volume for --data-dir /var/lib/viewsync, and with --stop-timeout -1:
 # by default Docker kills a server 10 s into its save.
 FROM rust:1-bookworm AS build

@@ -115,7 +115,7 @@ spec:
         # Gives the server its own key alone, so that it cannot vote as another, and follows the Secret when that
         # is renewed. A subPath would not do, since Kubernetes empties it at the Secret's first change.
         - name: certs
-          image: viewsync:0.2.0
+          image: viewsync:0.4.0
           restartPolicy: Always
           workingDir: /etc/viewsync/certs
           command:
@@ -154,7 +154,7 @@ spec:
             - { name: certs, mountPath: /etc/viewsync/certs }
       containers:
         - name: viewsync
-          image: viewsync:0.2.0 # from deploy/Dockerfile
+          image: viewsync:0.4.0 # from deploy/Dockerfile
           args:
             - serve
             - --name=$(POD_NAME)
@@ -250,7 +250,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: init
-          image: viewsync:0.2.0
+          image: viewsync:0.4.0
           # It waits for names to resolve, and for the application to join in every pod.
           args: [init, --wait=600]
           env:

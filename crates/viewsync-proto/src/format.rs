@@ -21,8 +21,10 @@ impl Format {
     pub const FIRST: Format = Format(6);
     /// The one after that.
     pub const SECOND: Format = Format(7);
+    /// That of release 0.4.0.
+    pub const V8: Format = Format(8);
     /// The newest that this build has.
-    pub const NEWEST: Format = Format(7);
+    pub const NEWEST: Format = Format(8);
 
     /// Whether only a later build has it.
     pub fn is_beyond_this_build(self) -> bool {
