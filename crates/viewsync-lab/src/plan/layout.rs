@@ -65,6 +65,10 @@ impl Layout {
         server % self.machines
     }
 
+    pub fn zone_of(&self, server: usize) -> usize {
+        server % self.scenario.fleet.zones
+    }
+
     pub fn servers_on(&self, machine: usize) -> impl Iterator<Item = usize> + use<> {
         (machine..self.servers()).step_by(self.machines)
     }

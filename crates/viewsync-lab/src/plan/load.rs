@@ -10,6 +10,7 @@ use super::scenario::{FaultSpec, Kind, Pick, Scenario};
 
 /// Each server needs a port of its own below the range that the kernel hands out.
 const MAX_SERVERS: usize = 20_000;
+const MAX_ZONES: usize = 64;
 /// Keeps every time well inside its integer.
 const MAX_SECONDS: f64 = 1e6;
 
@@ -90,6 +91,7 @@ fn check(scenario: &Scenario) -> Result<(), Bad> {
     between(scenario.duration_s, 0.001, MAX_SECONDS, "duration_s")?;
     between(fleet.servers as f64, 1.0, MAX_SERVERS as f64, "fleet.servers")?;
     between(fleet.copies as f64, 1.0, (MAX_SERVERS / fleet.servers) as f64, "fleet.copies")?;
+    between(fleet.zones as f64, 1.0, MAX_ZONES as f64, "fleet.zones")?;
     require(!fleet.groups.is_empty(), "fleet.groups", "must not be empty")?;
     for (index, shape) in fleet.groups.iter().enumerate() {
         let largest = fleet.servers.min(MAX_MEMBERS) as f64;

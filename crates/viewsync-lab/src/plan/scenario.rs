@@ -45,6 +45,9 @@ pub struct FleetShape {
     pub state_kib: usize,
     #[serde(default = "one")]
     pub copies: usize,
+    /// Server N is in zone N mod this. Three, as fleets are deployed.
+    #[serde(default = "three")]
+    pub zones: usize,
     // As the lab's `--tls`, which says what it gains and why it is off.
     #[serde(default)]
     pub tls: bool,
@@ -182,6 +185,10 @@ pub enum Direction {
 
 fn one() -> usize {
     1
+}
+
+fn three() -> usize {
+    3
 }
 
 fn rate_or_max<'de, D: Deserializer<'de>>(from: D) -> Result<Option<f64>, D::Error> {

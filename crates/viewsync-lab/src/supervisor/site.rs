@@ -87,8 +87,10 @@ impl Site {
             peers.extend(&plan.roster);
         }
         for peer in peers {
-            fleet =
-                fleet.server(layout.server_name(peer), self.network.address(layout, server, peer));
+            let name = layout.server_name(peer);
+            fleet = fleet
+                .server(&name, self.network.address(layout, server, peer))
+                .rack(&name, format!("z{}", layout.zone_of(peer)));
         }
         Ok(fleet.build()?)
     }
@@ -140,4 +142,33 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::load::parse;
+    use crate::plan::load::tests::SMALL;
+
+    #[test]
+    fn a_server_is_told_every_peers_zone() {
+        let two_zones = SMALL.replace("[load]", "zones = 2\n[load]");
+        for (text, expected) in [(SMALL, "z0 z1 z2 z0 z1"), (&two_zones, "z0 z1 z0 z1 z0")] {
+            let folder = tempfile::tempdir().unwrap();
+            let site = Site {
+                layout: Layout::deal(parse(text).unwrap(), 1),
+                machine: 0,
+                network: Network::Isolated,
+                clock: Clock::set_to_date(),
+                diary: Diary::open(folder.path()).unwrap(),
+                data: folder.path().into(),
+                history: None,
+                certificates: None,
+                log_filter: String::new(),
+            };
+            let fleet = site.fleet_for(1).unwrap();
+            let racks = Vec::from_iter(fleet.servers().iter().filter_map(|it| it.rack.clone()));
+            assert_eq!(racks.join(" "), expected);
+        }
+    }
 }
