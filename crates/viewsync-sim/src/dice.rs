@@ -21,6 +21,11 @@ impl Dice {
         self.0.u64(..n) == 0
     }
 
+    /// Draws nothing for a chance of none, so that runs without it keep their seeds.
+    pub fn per_mille(&mut self, chance: u64) -> bool {
+        chance > 0 && self.0.u64(..1_000) < chance
+    }
+
     pub fn below(&mut self, n: usize) -> usize {
         self.0.usize(..n)
     }

@@ -40,7 +40,7 @@ pub use drive::Health;
 pub use hunt::hunted_marks;
 pub use layout::{Layout, Load};
 pub use marks::{Mark, Verbosity};
-pub use network::{Path, Wiring};
+pub use network::{Path, TcpCounts, Wiring};
 pub use run::{Options, Report, run};
 pub use state::{MessageId, State};
 pub use violation::{Checked, Violation};

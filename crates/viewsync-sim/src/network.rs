@@ -1,13 +1,18 @@
 //! A network that behaves like TCP, as far as a process can tell.
 //!
 //! A connection is two ordered byte streams with bounded buffers. A cut stalls a stream and loses
-//! nothing; a reset or a crash loses some tail of it, often all that has not been read.
+//! nothing; a reset or a crash loses some tail of it, often all that has not been read. Lost packets
+//! show as delays and retransmissions.
+
+mod congestion;
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use viewsync_proto::Closed;
 
+pub use self::congestion::TcpCounts;
+use self::congestion::{Congestion, LONGEST_TIMEOUT, Route, SYN_TIMEOUT};
 use crate::agenda::{Agenda, MS, Micros, SECOND};
 use crate::dice::Dice;
 
@@ -31,6 +36,8 @@ pub enum Path {
     Open,
     /// Packets pass, this much later.
     Slow(Micros),
+    /// So many packets in a thousand are lost, and TCP sends them again.
+    Lossy(u64),
     /// Packets are dropped.
     Cut,
     /// Packets are dropped, and a firewall refuses dials just as if the process were dead.
@@ -44,11 +51,19 @@ const NARROW_BYTES: usize = 1_400;
 
 impl Path {
     pub(crate) fn passes(self) -> bool {
-        matches!(self, Path::Open | Path::Slow(_))
+        matches!(self, Path::Open | Path::Slow(_) | Path::Lossy(_))
     }
 
     fn delay(self) -> Option<Micros> {
-        if let Path::Slow(extra) = self { Some(extra) } else { None }
+        match self {
+            Path::Slow(extra) => Some(extra),
+            Path::Lossy(_) => Some(LONGEST_TIMEOUT),
+            _ => None,
+        }
+    }
+
+    fn lost_per_mille(self) -> u64 {
+        if let Path::Lossy(lost) = self { lost } else { 0 }
     }
 
     fn carries(self, packet: &Packet) -> bool {
@@ -115,6 +130,8 @@ struct End {
     severed: bool,
     /// Since when a cut has been holding up `inbound`.
     cut_since: Option<Micros>,
+    /// The state of the kernel that sends to this end.
+    congestion: Congestion,
 }
 
 pub(crate) struct Network {
@@ -169,6 +186,22 @@ impl Network {
 
     pub fn server_at(&self, socket: Socket) -> usize {
         self.ends[socket.0].server
+    }
+
+    /// What the kernel would say of all that this socket has sent.
+    pub fn tcp_counts(&self, socket: Socket) -> TcpCounts {
+        self.ends[socket.peer().0].congestion.counts
+    }
+
+    /// The same, summed over every connection that one server has had with another.
+    pub fn tcp_counts_between(&self, from: usize, to: usize) -> TcpCounts {
+        let sockets = self.sockets_of(from).into_iter();
+        let counts =
+            sockets.filter(|it| self.server_at(it.peer()) == to).map(|it| self.tcp_counts(it));
+        counts.fold(TcpCounts::default(), |sum, it| TcpCounts {
+            segments: sum.segments + it.segments,
+            retransmissions: sum.retransmissions + it.retransmissions,
+        })
     }
 
     pub fn dial(&mut self, from: usize, to: usize) -> Socket {
@@ -287,6 +320,11 @@ impl Network {
             end.cut_since.get_or_insert(now);
             return None;
         }
+        if is_syn && self.dice.per_mille(path.lost_per_mille()) {
+            end.inbound[0].0 = now + SYN_TIMEOUT;
+            self.schedule(socket, 0);
+            return None;
+        }
         match (host, is_syn) {
             (Host::Vanished, _) => return None,
             (Host::NoProcess, true) => self.answer_and_forget(socket, Closed::Refused),
@@ -304,7 +342,13 @@ impl Network {
     }
 
     fn hand_over(&mut self, socket: Socket) -> Option<Arrival> {
-        let path = self.path(self.server_at(socket.peer()), self.server_at(socket));
+        let (from, to) = (self.server_at(socket.peer()), self.server_at(socket));
+        let path = self.path(from, to);
+        let route = Route {
+            round_trip: 2 * self.wiring.latency + self.wiring.jitter,
+            lost_per_mille: path.lost_per_mille(),
+            acks_lost_per_mille: self.path(to, from).lost_per_mille(),
+        };
         let end = &mut self.ends[socket.0];
         // A read takes all that has arrived. Otherwise splits would wear the stream down to crumbs.
         let now = self.due.now();
@@ -317,9 +361,24 @@ impl Network {
             end.inbound.drain(..count);
             end.inbound.push_front((now, Packet::For(Arrival::Bytes(joined.into()))));
         }
+        let waiting = end.inbound.front()?.1.bytes().map_or(0, <[u8]>::len);
+        let held_up = end.congestion.send(waiting, route, now, &mut self.dice);
         let arrival = match end.inbound.front_mut()? {
+            (due, Packet::For(Arrival::Bytes(data))) if held_up.is_some() => {
+                let (passed, until) = held_up?;
+                *due = until;
+                let passed = data.split_to(passed);
+                if passed.is_empty() {
+                    self.schedule(socket, 0);
+                    return None;
+                }
+                Arrival::Bytes(passed)
+            }
             (_, Packet::For(Arrival::Bytes(data)))
-                if data.len() > 1 && path.passes() && self.dice.one_in(12) =>
+                if data.len() > 1
+                    && path.passes()
+                    && route.is_lossless()
+                    && self.dice.one_in(12) =>
             {
                 Arrival::Bytes(data.split_to(1 + self.dice.below(data.len() - 1)))
             }

@@ -307,6 +307,11 @@ impl World {
         self.network.path(from, to)
     }
 
+    /// What one server's kernel has sent to another since the run began.
+    pub fn tcp_counts(&self, from: usize, to: usize) -> crate::TcpCounts {
+        self.network.tcp_counts_between(from, to)
+    }
+
     /// A server's application, unless it is dead or has left the group.
     pub fn app(&self, server: usize, group: usize) -> Option<&App> {
         self.servers[server].process.as_ref()?.apps[group].as_ref()

@@ -1,0 +1,18 @@
+//! Paths that lose a few of their packets.
+
+use viewsync_sim::{MS, Path, SECOND};
+
+use crate::stage::Stage;
+
+#[test]
+fn light_loss_delays_sends_and_shows_only_in_the_retransmissions_of_its_path() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_paths(&[a], &[b], Path::Lossy(30));
+    let views = stage.views().len();
+    let slowest = (0..300).map(|_| stage.time_to_stable(a)).max().unwrap();
+    assert!((20 * MS..SECOND).contains(&slowest), "{slowest} µs");
+    assert_eq!(stage.views().len(), views);
+    let lossy = stage.tcp_counts(a, b);
+    assert!((1..lossy.segments / 10).contains(&lossy.retransmissions), "{lossy:?}");
+    assert_eq!(stage.tcp_counts(a, c).retransmissions, 0);
+}
