@@ -1,7 +1,8 @@
 //! What keeps the servers that an order passed over from going on by themselves when they are switched on again.
 //!
 //! Every server that answers an `init` or a `force` first syncs a [`Fence`]. A server that would go on from its files
-//! alone needs the consent of a [`Quorum`], and silence is never consent.
+//! alone needs the consent of a [`Quorum`], and silence is never consent. A recorded order is irrevocable: no disk can
+//! show that it was not carried out, so one that was cut short holds like any other.
 //!
 //! Three things make a server doubt that a view is the latest: a fence, a *gap* in its record, which may have held
 //! any fence, and its note of a rival. One rule ends each doubt: **it holds against every epoch but those that are
@@ -92,23 +93,6 @@ struct Entry {
     /// The silent servers whose files of a group have been seen to be later than the order.
     #[serde(default)]
     returned: BTreeSet<(GroupKey, Name)>,
-    #[serde(default)]
-    part: Part,
-}
-
-/// What this server has done as an order's founder.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Part {
-    /// It is not the founder, or cannot tell.
-    #[default]
-    None,
-    /// It has not begun the epoch.
-    ToFound,
-    /// It never will.
-    Failed,
-    /// It may have.
-    Founded,
 }
 
 impl Entry {
@@ -143,7 +127,6 @@ impl Fences {
     pub fn open_gap(&mut self) {
         self.since_gap = Some(BTreeMap::new());
         self.since_notes.clear();
-        self.entries.iter_mut().for_each(|it| it.part = Part::None);
     }
 
     /// Whether that is still so.
@@ -204,7 +187,7 @@ impl Fences {
                     own.returned.extend(new.returned.iter().cloned());
                     new.passes.iter().for_each(|it| keep_pass(&mut own.passes, *it));
                 }
-                None => self.entries.push(Entry { part: Part::None, ..new.clone() }),
+                None => self.entries.push(new.clone()),
             }
         }
     }
@@ -214,7 +197,11 @@ impl Fences {
 impl Fences {
     /// Records an order that this server has answered.
     pub fn add(&mut self, mut fence: Fence, are_rivals: &AreRivals) {
-        if self.entry(&fence.group, fence.mark).is_some() {
+        if self
+            .entries
+            .iter()
+            .any(|it| it.fence.mark == fence.mark && it.fence.group == fence.group)
+        {
             return;
         }
         self.give_pass(&fence.group, &fence.configuration, fence.mark, are_rivals);
@@ -233,11 +220,11 @@ impl Fences {
         if !fence.silent.is_empty() {
             self.make_room_for(&fence);
             let (passes, returned) = Default::default();
-            self.entries.push(Entry { fence, chosen, passes, returned, part: Part::None });
+            self.entries.push(Entry { fence, chosen, passes, returned });
         }
     }
 
-    /// Merges the oldest orders. They get a mark of their own, since the failure of one says nothing of the other.
+    /// Merges the oldest orders. They get a mark of their own, since the epoch of one does not pass the other.
     fn make_room_for(&mut self, fence: &Fence) {
         let alike = (0..self.entries.len()).filter(|it| self.entries[*it].is_like(fence));
         let alike = Vec::from_iter(alike);
@@ -248,7 +235,6 @@ impl Fences {
             next.passes.retain(|it| oldest.passes.contains(it));
             next.fence.silent.extend(oldest.fence.silent);
             next.fence.mark ^= oldest.fence.mark.rotate_left(32);
-            next.part = Part::None;
             self.make_room_for(fence);
         }
     }
@@ -287,52 +273,6 @@ impl Fences {
                 returned.insert((wire::digest([&**group]), its.server.clone()));
             }
         }
-    }
-}
-
-/// A founder's record says whether it has begun the order's epoch, so that it can tell when the order has failed.
-impl Fences {
-    /// This server will not begin the epoch of that order until it has synced [`Fences::begin`].
-    /// Call it only before the node is given the plan.
-    pub fn undertake(&mut self, group: &Name, mark: u64) {
-        self.change_part(group, mark, Part::None, Part::ToFound);
-    }
-
-    /// Returns false if it has given the order up.
-    pub fn begin(&mut self, group: &Name, mark: u64) -> bool {
-        self.change_part(group, mark, Part::ToFound, Part::Founded);
-        !self.has_given_up(group, mark)
-    }
-
-    /// Unless it has begun that order's epoch, it never will.
-    pub fn give_up(&mut self, group: &Name, mark: u64) {
-        self.change_part(group, mark, Part::ToFound, Part::Failed);
-    }
-
-    /// Call it at each start, since a plan is for one process.
-    pub fn give_up_all(&mut self) {
-        let undertaken = self.entries.iter_mut().filter(|it| it.part == Part::ToFound);
-        undertaken.for_each(|it| it.part = Part::Failed);
-    }
-
-    /// Whether it is too late to give that order to this server.
-    pub fn has_given_up(&self, group: &Name, mark: u64) -> bool {
-        self.entry(group, mark).is_some_and(|it| self.entries[it].part == Part::Failed)
-    }
-
-    pub(crate) fn holds_back(&self, group: &Name, mark: u64) -> bool {
-        let part = self.entry(group, mark).map(|it| self.entries[it].part);
-        matches!(part, Some(Part::ToFound | Part::Failed | Part::Founded))
-    }
-
-    fn change_part(&mut self, group: &Name, mark: u64, from: Part, to: Part) {
-        if let Some(index) = self.entry(group, mark).filter(|it| self.entries[*it].part == from) {
-            self.entries[index].part = to;
-        }
-    }
-
-    fn entry(&self, group: &Name, mark: u64) -> Option<usize> {
-        self.entries.iter().position(|it| it.fence.mark == mark && it.fence.group == *group)
     }
 }
 
@@ -406,9 +346,9 @@ impl Fences {
         group: (GroupKey, &Configuration),
         are_rivals: &AreRivals,
     ) -> Vec<RecordedOrder> {
-        let told = |Entry { fence, chosen, passes, part, .. }: &Entry| {
-            let (chosen, has_failed) = (chosen.iter().cloned().collect(), *part == Part::Failed);
-            RecordedOrder { mark: fence.mark, passes: passes.clone(), chosen, has_failed }
+        let told = |Entry { fence, chosen, passes, .. }: &Entry| {
+            let chosen = chosen.iter().cloned().collect();
+            RecordedOrder { mark: fence.mark, passes: passes.clone(), chosen, is_revoked: false }
         };
         self.against(server, group, are_rivals).map(told).collect()
     }

@@ -163,8 +163,6 @@ struct Process {
     pub sockets: BTreeMap<ConnectionId, Socket>,
     /// For each group in which it holds an order, the servers that the order names as gone.
     pub orders: BTreeMap<usize, BTreeSet<Name>>,
-    /// The groups and marks of the orders that it is to found.
-    pub undertaken: Vec<(usize, u64)>,
     /// Actions that were taken from the node between two turns.
     pub put_off: VecDeque<Action>,
     pub turn_due: bool,

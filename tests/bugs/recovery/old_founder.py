@@ -32,9 +32,9 @@ def return_beside_a_rolled_back_founder(roster: str) -> tuple[bool, str]:
     if roster == "a":
         sleep(4)
     f.kill("a")
-    need('"founded"' in record.read_text(), "a was not the founder")
     if not CONTROL:
-        record.write_text(record.read_text().replace('"founded"', '"to_found"'))
+        # What release 0.3.0 kept for an order that its founder had yet to begin, and took for a failed one.
+        record.write_text(record.read_text().replace('"returned"', '"part": "to_found", "returned"'))
     sh("rm data/a/seats.*; cp c.toml a.toml")
     for n in "efghij":
         sh(f"cp c.toml {n}.toml")

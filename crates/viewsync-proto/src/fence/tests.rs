@@ -97,35 +97,13 @@ fn a_gap_is_closed_only_by_four_fifths_that_have_none_or_by_the_whole_fleet() {
 }
 
 #[test]
-fn no_number_of_failed_orders_displaces_one_that_was_carried_out() {
+fn no_number_of_later_orders_lets_back_a_server_that_one_passed_over() {
     let (mut fences, are_rivals) = (Fences::default(), all_are_rivals());
     for mark in 1..100 {
-        fences.add(fence("g", mark, "a"), &are_rivals);
-        fences.undertake(&name("g"), mark);
-        assert!(mark != 2 || fences.begin(&name("g"), mark));
-        fences.give_up_all();
+        fences.add(fence("g", mark, if mark == 1 { "a" } else { "b" }), &are_rivals);
         let orders = told(&fences, ("g", &configuration("a")), &are_rivals);
-        assert_eq!(orders.iter().any(|it| !it.has_failed), mark >= 2);
-        assert!(orders.len() <= MOST_ORDERS);
+        assert!((1..=MOST_ORDERS).contains(&orders.len()));
     }
-}
-
-#[test]
-fn an_order_is_begun_or_given_up_but_never_both_and_a_copy_tells_of_no_failure() {
-    let (mut undertaken, are_rivals, group) = (Fences::default(), all_are_rivals(), name("g"));
-    undertaken.add(fence("g", 1, "a"), &are_rivals);
-    undertaken.undertake(&group, 1);
-    let [mut begun, mut failed, mut copy] = [(); 3].map(|()| undertaken.clone());
-    assert!(begun.begin(&group, 1));
-    begun.add(fence("g", 1, "a"), &are_rivals);
-    begun.undertake(&group, 1);
-    copy.open_gap();
-    let has_failed = [&mut begun, &mut failed, &mut copy].map(|it| {
-        it.give_up_all();
-        told(it, ("g", &configuration("a")), &are_rivals)[0].has_failed
-    });
-    assert_eq!(has_failed, [false, true, false]);
-    assert!(!failed.begin(&group, 1));
 }
 
 #[test]

@@ -114,23 +114,6 @@ impl World {
         orders.retain(|group, _| apps[*group].as_ref().is_some_and(|it| node.has_order(it.group)));
     }
 
-    /// Records that the epoch of an order begins, or that it never will.
-    pub(super) fn see_orders_through(&mut self, server: usize) {
-        for (group, mark) in std::mem::take(&mut self.process(server).undertaken) {
-            let id = self.app(server, group).map(|it| it.group);
-            let held = id.and_then(|it| self.process(server).node.held_order(it));
-            match id.zip(held.filter(|it| it.0 == mark)) {
-                None => self.servers[server].fences.give_up(&group_name(group), mark),
-                Some((_, (_, false))) => self.process(server).undertaken.push((group, mark)),
-                Some((id, _)) => {
-                    assert!(self.servers[server].fences.begin(&group_name(group), mark));
-                    self.process(server).node.release_order(id, mark);
-                }
-            }
-            self.tell_of_fences(server);
-        }
-    }
-
     fn order(&mut self, group: usize, order: &Order, absent: &[usize]) -> bool {
         let answers = |server| self.is_running(self.server_named(server));
         !order.excused().iter().any(answers)
@@ -147,10 +130,6 @@ impl World {
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
             self.servers[server].fences.add(fence.clone(), &are_rivals);
-            if self.servers[server].name == plan.founder {
-                self.servers[server].fences.undertake(&fence.group, fence.mark);
-                self.process(server).undertaken.push((group, fence.mark));
-            }
             let passed_over = &mut self.servers[server].passed_over;
             let earlier =
                 Vec::from_iter(passed_over.iter().filter(|it| it.0 == group).map(|it| it.2));

@@ -513,19 +513,51 @@ fn an_epoch_outranks_a_founding_that_was_confirmed_and_cut_short() {
     assert_returns_whole(&mut stage, &[a, b], sale);
 }
 
-/// A log has confirmed a later epoch, and the old one went on.
-#[test]
-fn a_recovery_that_was_overtaken_does_not_hinder_a_later_one() {
-    let (mut stage, everyone @ [a, b, c, d, e], sale) = after_a_sale();
-    cut_power(&mut stage, &[c, d, e]);
+/// Two of five begin to force the group on, and the power fails in the founder's second round. Then all return.
+fn cut_a_force_short(
+    stage: &mut Stage,
+    everyone @ [a, b, c, d, e]: [usize; 5],
+    order: fn(&mut Stage, &[usize]) -> bool,
+) -> usize {
+    cut_power(stage, &[c, d, e]);
     stage.wait(3 * SECOND);
-    assert!(stage.force(0, &[c, d, e]));
+    assert!(order(stage, &[c, d, e]));
     let founder = stage.until_anyone("began the second round of forming anew");
     stage.isolate(founder);
     stage.wait(A_MOMENT);
-    cut_power(&mut stage, &[a, b]);
+    cut_power(stage, &[a, b]);
     stage.heal();
     stage.start_all(&everyone);
+    founder
+}
+
+#[test]
+fn a_force_that_was_cut_short_is_repeated_and_then_hinders_no_recovery() {
+    let (mut stage, everyone @ [a, _, _, _, _], sale) = after_a_sale();
+    cut_a_force_short(&mut stage, everyone, |stage, gone| stage.force(0, gone));
+    stage.wait(10 * SECOND);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 1));
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&everyone);
+    stage.wait(SECOND);
+
+    cut_power(&mut stage, &everyone);
+    stage.start(a, Disk::Empty);
+    stage.start_all(&everyone);
+    stage.until_view_of(&everyone);
+    stage.send_until_stable(a);
+    assert_eq!(stage.epochs(), 2);
+    assert!(everyone.iter().all(|&server| stage.has(server, sale)));
+}
+
+/// A log has confirmed a later epoch, and the old one went on, since nobody had recorded the order.
+#[test]
+fn a_recovery_that_was_overtaken_does_not_hinder_a_later_one() {
+    let (mut stage, everyone @ [a, b, _, _, _], sale) = after_a_sale();
+    let founder = cut_a_force_short(&mut stage, everyone, |stage, gone| {
+        let order = viewsync_proto::Order::Force { gone: stage.names(gone).into_iter().collect() };
+        stage.judge(0, Some(&order)).is_ok_and(|plan| stage.give(0, &plan))
+    });
     assert_returns_whole(&mut stage, &everyone, sale);
     stage.edit(&[a, b]);
     stage.until_view_of(&[a, b]);

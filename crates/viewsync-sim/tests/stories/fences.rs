@@ -292,9 +292,10 @@ fn the_gone_hold_up_no_recovery_with_their_old_fleet_file() {
     stage.until_view_of(&new);
 }
 
+/// No disk can show that the order was not carried out.
 #[test]
-fn the_record_of_a_failed_order_holds_up_no_later_restart() {
-    let ((mut stage, old, _), founder) = (after_a_sale_in_a_fleet_of::<2>(5), 2);
+fn an_order_that_was_cut_short_holds_until_force_is_repeated_which_keeps_every_sale() {
+    let ((mut stage, old, sale), founder) = (after_a_sale_in_a_fleet_of::<2>(5), 2);
     cut_power(&mut stage, &old);
     [founder, 3].into_iter().for_each(|server| stage.set_roster(server, 0, &[founder, 3]));
     stage.wait(SECOND);
@@ -303,8 +304,39 @@ fn the_record_of_a_failed_order_holds_up_no_later_restart() {
     stage.edit(&old);
     stage.start_all(&old);
     stage.wait(20 * SECOND);
-    assert_eq!(stage.epochs(), 1);
-    assert!(stage.count("resumed its place") > 0, "it waits for an operator");
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 1));
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&old);
+    assert!(old.iter().all(|it| stage.has(*it, sale)));
+    stage.send_until_stable(old[0]);
+
+    cut_power(&mut stage, &old);
+    stage.start_all(&old);
+    stage.until_view_of(&old);
+    assert_eq!(stage.epochs(), 2, "the order holds up no later restart");
+}
+
+/// Only the record of the unfinished orders is left to show that the group may have gone on.
+#[test]
+fn unfinished_orders_keep_the_gone_out_once_a_finished_one_is_forgotten() {
+    let (mut stage, [a, b], _) = after_a_sale_in_a_fleet_of(3);
+    let (c, image) = (2, stage.copy_disk(a, 0));
+    cut_power(&mut stage, &[b]);
+    stage.force_as_printed(&[b]);
+    stage.until_view_of(&[a]);
+    stage.send_until_stable(a);
+    stage.restart(a, image);
+    for _ in 0..2 {
+        stage.wait(SECOND);
+        assert!(stage.force(0, &[b]));
+        stage.restart(a, Disk::Kept);
+    }
+    cut_power(&mut stage, &[a, c]);
+    stage.forget_orders(c);
+    stage.start(c, Disk::Empty);
+    stage.start_all(&[a, b]);
+    stage.wait(10 * SECOND);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
 }
 
 #[test]

@@ -1,12 +1,10 @@
 //! The orders that this server has recorded, so that the servers which they passed over get no consent from it.
 
 mod catch_up;
-mod founding;
 mod sightings;
 
-use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -45,23 +43,16 @@ impl Default for Contents {
 
 #[derive(Clone)]
 pub(super) struct FenceFile {
-    me: Name,
     kept: Arc<Kept<Contents>>,
     are_rivals: AreRivals,
     /// An order has been recorded, or an epoch may be about to begin without one.
     news: Arc<Notify>,
     /// An order has been recorded whose epoch will not bear its mark.
     unmarked: Arc<Notify>,
-    /// The marks of the plans that this process has been given. One may come before its fence has been synced.
-    given: Arc<Mutex<BTreeSet<u64>>>,
 }
 
 impl FenceFile {
-    pub fn open(
-        me: &Name,
-        dir: Option<&DataDir>,
-        are_rivals: AreRivals,
-    ) -> Result<FenceFile, Error> {
+    pub fn open(dir: Option<&DataDir>, are_rivals: AreRivals) -> Result<FenceFile, Error> {
         let kept =
             Kept::open_stamped(dir, ORDERS_FILE, |it: &mut Contents, born| it.born = Some(born))?;
         let born = kept.list().born;
@@ -69,21 +60,13 @@ impl FenceFile {
             is_original(&*dir.files, born)
                 .map_err(|it| Error::UnlistedDataDir(dir.path().into(), it))
         };
-        kept.list().orders.give_up_all();
         let tenure = dir.map_or(0, |it| it.tenure().id);
         let was_rolled_back = std::mem::replace(&mut kept.list().tenure, tenure) != tenure;
         if !dir.map_or(Ok(false), is_whole)? || was_rolled_back {
             kept.list().orders.open_gap();
             kept.save_soon();
         }
-        Ok(FenceFile {
-            me: me.clone(),
-            kept,
-            are_rivals,
-            news: Arc::default(),
-            unmarked: Arc::default(),
-            given: Arc::default(),
-        })
+        Ok(FenceFile { kept, are_rivals, news: Arc::default(), unmarked: Arc::default() })
     }
 
     /// `None` while the file is unreadable.
@@ -121,11 +104,6 @@ impl FenceFile {
         self.brief(&mut hold.lock().ok_or(Error::Stopped)?.node);
         hold.lock().ok_or(Error::Stopped)?.confirm_cluster();
         self.news.notify_one();
-        self.sync().await?;
-        self.undertake(hold, fences).await
-    }
-
-    async fn sync(&self) -> Result<(), Error> {
         let kept = self.kept.clone();
         let saved = tokio::task::spawn_blocking(move || kept.save_now());
         saved.await.map_err(|_| Error::Stopped)?.map_err(Error::NotRecorded)

@@ -40,7 +40,8 @@ impl Server {
     }
 
     /// Syncs the records of orders that are about to be given. If any server is silent, call it at every other
-    /// with what [`Plan::fence`] returns, before [`Server::found`]. The silent then cannot go on by themselves later.
+    /// with what [`Plan::fence`] returns, before [`Server::found`]. The silent then cannot go on by themselves later,
+    /// even if the plan is never carried out.
     pub async fn record_orders(&self, fences: Vec<Fence>) -> Result<(), Error> {
         self.0.fences.add(&self.0.hold, fences).await
     }
@@ -76,7 +77,7 @@ impl Server {
         let (id, earlier_epochs) = {
             let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
             let id = state.find_even_if_leaving(group).ok_or(OrderError::NotJoined)?;
-            self.0.fences.give(&self.0.hold, &mut state.node, (id, group), plan)?;
+            state.node.found(self.0.hold.now(), id, plan)?;
             (id, [noted, state.node.lasting_epoch(id)])
         };
         let deadline = Instant::now() + ORDER_LASTS;

@@ -110,7 +110,7 @@ impl ServerBuilder {
                 .unwrap_or_default();
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
             let moves = Arc::new(moves.transpose()?.unwrap_or_default());
-            let fences = FenceFile::open(&name, data_dir.as_ref(), are_rivals.clone())?;
+            let fences = FenceFile::open(data_dir.as_ref(), are_rivals.clone())?;
             let past_files = PastFiles::open(data_dir.as_ref(), are_rivals)?;
             Ok::<_, Error>((credentials, notes, moves, past_files, fences))
         });

@@ -62,16 +62,12 @@ pub enum Mistake {
     OwnRecordIsIgnored,
     /// A server with a gap counts itself towards a quorum.
     OwnGapIsIgnored,
-    /// A founder begins the epoch before its record says so.
-    FoundsUnrecorded,
-    /// An order that failed takes the earlier ones with it.
-    FailureLiftsEarlier,
+    /// An order holds nobody up once its founder says that it failed.
+    FailureRevokes,
     /// Seeing the group run changes no record (P105, P107).
     SightIsIgnored,
     /// What one server knows to be later than an order does not hold for another's record (P37).
     NothingIsShared,
-    /// A founder does not tell that its order failed.
-    FailureIsUntold,
 }
 
 impl Search {

@@ -27,7 +27,7 @@ const FIRST: Epoch = Epoch { mark: FIRST_EPOCH, lineage: FIRST_EPOCH };
 struct Record {
     /// For each order that it has: its mark, and what is known to be later.
     passes: [Marks; MOST_ORDERS],
-    /// The orders that it was to found, and has not.
+    /// The orders that it was to found, and has not. Only a mistake goes by this.
     unfounded: Marks,
     /// What is known to be later than its gap, if it has one.
     gap: Option<Marks>,
@@ -163,7 +163,7 @@ impl Fleet {
             Step::Stop => self.running = None,
             Step::Resume(server) => self.running = self.places[server],
             Step::Order(founder, silent) => self.record_order(founder, silent),
-            Step::Found => self.found(search),
+            Step::Found => self.found(),
             Step::Fail => self.is_ordering = false,
             Step::See(server, mark) => {
                 self.looks += 1;
@@ -214,15 +214,13 @@ impl Fleet {
         (self.is_ordering, self.onlookers) = (true, Set::NONE);
     }
 
-    fn found(&mut self, search: &Search) {
+    fn found(&mut self) {
         let index = self.orders.len() - 1;
         let Order { founder, silent, .. } = self.orders[index];
         let mark = 1 << (index + MOST_ORDERS * usize::from(self.old_builds.has(founder)));
         let given_up = (all() - silent).iter().filter_map(|it| self.places[it].take());
         self.latest = Epoch { mark, lineage: given_up.fold(mark, |all, it| all | it.lineage) };
-        if !search.makes(Mistake::FoundsUnrecorded) {
-            self.records[founder].unfounded &= !mark;
-        }
+        self.records[founder].unfounded &= !mark;
         (self.places[founder], self.running) = (Some(self.latest), Some(self.latest));
         self.is_ordering = false;
     }
@@ -249,11 +247,7 @@ impl Fleet {
             let sources =
                 if search.makes(Mistake::NothingIsShared) { Set::only(keeper) } else { keepers };
             let is_earlier = sources.iter().any(|it| self.records[it].passes[index] & lineage != 0);
-            let has_failed = match search.mistake {
-                Some(Mistake::FailureIsUntold) => false,
-                Some(Mistake::FailureLiftsEarlier) => unfounded >> index != 0,
-                _ => unfounded & 1 << index != 0,
-            };
+            let has_failed = search.makes(Mistake::FailureRevokes) && unfounded & 1 << index != 0;
             let is_exempt =
                 search.makes(Mistake::OnlySilentAreFenced) && !self.orders[index].silent.has(asker);
             self.records[keeper].passes[index] != 0 && !is_earlier && !has_failed && !is_exempt
@@ -271,11 +265,17 @@ impl Fleet {
         keepers.has(asker) && (consenting == all() || consenting.filter(remembers).len() >= QUORUM)
     }
 
-    /// Some server of this release has a record of each order, and those who lack it unawares are no quorum.
+    /// Some server of this release has a record of each order, or of a later one against the same servers,
+    /// and those who lack that unawares are no quorum.
     pub fn is_within_the_promises(&self) -> bool {
-        self.orders.iter().enumerate().all(|(index, order)| {
+        let is_remembered = |index: usize| {
             let mut keepers = (all() - self.old_builds).iter();
-            order.unaware.len() < QUORUM && keepers.any(|it| self.records[it].passes[index] != 0)
+            self.orders[index].unaware.len() < QUORUM
+                && keepers.any(|it| self.records[it].passes[index] != 0)
+        };
+        self.orders.iter().enumerate().all(|(index, order)| {
+            let repeats = |it: &usize| order.silent - self.orders[*it].silent == Set::NONE;
+            (index..self.orders.len()).filter(repeats).any(is_remembered)
         })
     }
 
@@ -284,8 +284,12 @@ impl Fleet {
             return Some(Flaw::GoneResume);
         }
         let has_answered_all = |it| self.orders.iter().all(|order| !order.silent.has(it));
-        let is_plain =
-            self.losses + self.rollbacks + self.builds == 0 && all().iter().any(has_answered_all);
+        // An order that was cut short must be repeated.
+        let is_finished =
+            self.orders.is_empty() || self.latest.mark == 1 << (self.orders.len() - 1);
+        let is_plain = is_finished
+            && self.losses + self.rollbacks + self.builds == 0
+            && all().iter().any(has_answered_all);
         let waits = |asker| {
             let is_seen = self.onlookers.has(asker) && self.onlookers.len() >= QUORUM;
             is_plain && !self.has_consent(search, asker, all())

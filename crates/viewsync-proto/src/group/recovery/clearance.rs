@@ -41,7 +41,7 @@ pub(crate) struct Clearance {
     fears_rival: BTreeMap<Name, bool>,
     /// What each has recorded against this roster.
     orders: BTreeMap<Name, Vec<RecordedOrder>>,
-    /// The marks of those that some answer shows to be earlier than the view, or to have failed.
+    /// The marks of those that some answer shows to be earlier than the view.
     harmless: BTreeSet<u64>,
     /// Those that may have forgotten an order, with their passes. Any server of 0.2.0 may have.
     gaps: BTreeMap<Name, Vec<u64>>,
@@ -147,22 +147,15 @@ impl Clearance {
             self.cleared_by.insert(cx.server().clone());
             self.fears_rival.insert(cx.server().clone(), false);
         }
-        // The founder's disk may have been rolled back, so the others must know of no such epoch either.
-        let knows_of_none = |it: &Name| self.cleared_by.contains(it);
         let records = self.orders.values().flatten();
-        let was_seen =
-            |mark| records.clone().any(|it| it.mark == mark && it.passes.contains(&mark));
-        let harmless = records.clone().filter(|it| {
-            self.has_pass(it.passes.iter().chain([&it.mark]))
-                || it.has_failed && it.chosen.iter().all(knows_of_none) && !was_seen(it.mark)
-        });
+        let harmless = records.filter(|it| self.has_pass(it.passes.iter().chain([&it.mark])));
         self.harmless = harmless.map(|it| it.mark).collect();
         let would_know = |it: &Name| self.fears_rival.contains_key(it) && self.remembers(it);
         self.has_met_a_gap = self.gaps.keys().any(|it| !self.remembers(it))
             && !Quorum::new(cx.group(), cx.fleet()).is_met_by(would_know);
     }
 
-    /// An order may have failed, so a server with a fence only does not consent.
+    /// Another may know the order to be earlier, so a server with a fence only does not consent.
     fn fences_at(&self, server: &Name) -> impl Iterator<Item = &RecordedOrder> + use<'_> {
         self.orders.get(server).into_iter().flatten().filter(|it| !self.harmless.contains(&it.mark))
     }
