@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rustix::fs::statvfs;
 use tempfile::TempDir;
+use viewsync_conditions::Rig;
 
 use crate::account::Timings;
 use crate::clock::{Clock, MILLISECOND, Micros, from_seconds, to_millis};
@@ -19,12 +20,14 @@ use crate::record::diary::Diary;
 use crate::record::history;
 use crate::record::part::Part;
 use crate::record::timeline::Timeline;
+use crate::report::format::{NetworkLine, Report};
 use crate::report::{self, outside, page, table};
-use crate::supervisor::network::Network;
+use crate::supervisor::network::{ADDRESSING, Network};
 use crate::supervisor::site::{Site, issue_certificates};
 use crate::{account, supervisor};
 
 const PART: &str = "part.bin";
+const MEMORY: &str = "/dev/shm";
 
 #[derive(Args)]
 struct Source {
@@ -63,10 +66,9 @@ impl Outputs {
         layout: &Layout,
         parts: &[Part],
         timeline: &Timeline,
-        outages: &[Timeline],
+        report: Report,
         skew: Micros,
     ) -> Result<bool> {
-        let report = report::build(layout, parts, timeline, outages, skew);
         say(&table::render(&report));
         if let Some(folder) = &self.history {
             history::write_faults(folder, layout, timeline, parts[0].finished - skew, skew)?;
@@ -122,7 +124,11 @@ impl Run {
             if scenario.drops_packets() { Network::isolated()? } else { Network::loopback()? };
         self.outputs.prepare()?;
         self.keep.iter().try_for_each(|folder| make_empty(folder))?;
-        let (disks, scratch) = (TempDir::with_prefix("viewsync-lab-")?, scratch_folder()?);
+        // A simulated disk adds its time to the real one's, which in memory is none.
+        let under = if scenario.disk.is_some() { MEMORY.into() } else { std::env::temp_dir() };
+        let (disks, scratch) =
+            (TempDir::with_prefix_in("viewsync-lab-", under)?, scratch_folder()?);
+        let rig = Rig::start(scenario.conditions(), ADDRESSING)?;
         let layout = Layout::deal(scenario, 1);
         let certificates =
             (self.tls || layout.scenario.fleet.tls).then(|| disks.path().join("certs"));
@@ -131,6 +137,7 @@ impl Run {
             layout,
             machine: 0,
             network,
+            rig,
             clock: Clock::set_to_date(),
             diary: Diary::open(self.keep.as_deref().unwrap_or(scratch.path()))?,
             data: disks.path().into(),
@@ -145,7 +152,11 @@ impl Run {
         if let Some((path, timings)) = self.slowest.zip(timings) {
             write_slowest(&path, timings)?;
         }
-        self.outputs.write(&site.layout, &parts, &report::timeline_of(&parts), &[], 0)
+        let timeline = report::timeline_of(&parts);
+        let mut report = report::build(&site.layout, &parts, &timeline, &[], 0);
+        let payload = report.stable_per_s * site.layout.scenario.load.mean_bytes();
+        report.network = site.rig.figures()?.map(|figures| NetworkLine::new(figures, payload));
+        self.outputs.write(&site.layout, &parts, &timeline, report, 0)
     }
 }
 
@@ -250,6 +261,11 @@ impl Share {
             scenario.faults.iter().all(|fault| fault.kind != Kind::Cut),
             "the lab cuts no links between machines: do that from outside, and tell `merge --faults`"
         );
+        let conditions = scenario.conditions();
+        ensure!(
+            conditions.network.is_none() && conditions.disk.is_none(),
+            "`[network]`, `[disk]` and do = \"lose\" are only for `run`: many machines use their real ones"
+        );
         let window = scenario.window(from_seconds(self.start));
         // Runs are told apart by their start, so that one never takes up another's records.
         let run = format!("{}-{index}", self.start);
@@ -259,6 +275,7 @@ impl Share {
             layout: Layout::deal(scenario, hosts.len()),
             machine: index,
             network: Network::Machines { hosts, base_port: self.base_port },
+            rig: Rig::start(conditions, ADDRESSING)?,
             clock: Clock::set_to_date(),
             diary: Diary::open(&records)?,
             data: self.data.map_or(records.join("data"), |folder| folder.join(&run)),
@@ -330,7 +347,8 @@ impl Merge {
         }
         let (mut timeline, skew) = (report::timeline_of(&parts), self.clock_skew_ms * MILLISECOND);
         let outages = outside::apply(&outside, &layout, &mut parts, &mut timeline, skew);
-        self.outputs.write(&layout, &parts, &timeline, &outages, skew)
+        let report = report::build(&layout, &parts, &timeline, &outages, skew);
+        self.outputs.write(&layout, &parts, &timeline, report, skew)
     }
 }
 
@@ -368,9 +386,9 @@ fn log_filter(default: &str) -> String {
 
 /// A folder for records, in memory if there is room: a server must never wait for a disk.
 fn scratch_folder() -> Result<TempDir> {
-    let is_roomy = statvfs("/dev/shm").is_ok_and(|disk| disk.f_bavail * disk.f_bsize > 2 << 30);
+    let is_roomy = statvfs(MEMORY).is_ok_and(|disk| disk.f_bavail * disk.f_bsize > 2 << 30);
     let in_memory =
-        is_roomy.then(|| TempDir::with_prefix_in("viewsync-lab-", "/dev/shm").ok()).flatten();
+        is_roomy.then(|| TempDir::with_prefix_in("viewsync-lab-", MEMORY).ok()).flatten();
     Ok(in_memory.map_or_else(|| TempDir::with_prefix("viewsync-lab-"), Ok)?)
 }
 

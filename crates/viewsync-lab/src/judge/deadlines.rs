@@ -30,7 +30,9 @@ fn after_calm(story: &Story<'_>, calm: Micros, deadline: Micros, findings: &mut 
         actor.stay.joined_at() <= calm
             && actor.is_in(deadline)
             && !story.is_down(&actor.stay.me, calm)
-            && !story.timeline.suffers(actor.life.server, Kind::Slow, calm)
+            && ![Kind::Slow, Kind::Lose]
+                .iter()
+                .any(|&kind| story.timeline.suffers(actor.life.server, kind, calm))
     };
     let awake: Vec<&Actor<'_>> = story.actors.iter().filter(is_awake).collect();
     let since = story.when(calm);

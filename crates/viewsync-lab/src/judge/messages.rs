@@ -108,8 +108,9 @@ fn refusals(story: &Story<'_>, actor: Actor<'_>, findings: &mut Findings) {
             story.chapters.iter().filter(|c| Some(c.view.id) == view).flat_map(Chapter::survivors);
         let survived =
             visits.map(|visit| &visit.actor.stay.me).any(|survivor| *survivor == stay.me);
-        let hears_late =
-            [Kind::Pause, Kind::Slow].iter().any(|&kind| story.timeline.suffers(server, kind, at));
+        let hears_late = [Kind::Pause, Kind::Slow, Kind::Lose]
+            .iter()
+            .any(|&kind| story.timeline.suffers(server, kind, at));
         let told_by = if hears_late { NEVER } else { at + GRACE };
         let explains = |spell: &Spell| spell.from <= told_by && spell.until + GRACE >= at;
         if survived && !stay.spells.iter().any(explains) {

@@ -71,7 +71,10 @@ impl Firing {
                 present.sort_by_cached_key(|&server| !layout.rate_of(server).to_bits());
             }
         }
-        let mut others = present.split_off(self.spec.count.min(present.len()));
+        let mut others = match self.spec.zone {
+            Some(zone) => present.extract_if(.., |it| layout.zone_of(*it) != zone).collect(),
+            None => present.split_off(self.spec.count.min(present.len())),
+        };
         let far = self.spec.from_count.map(|count| {
             let shares_a_group = |other: &usize| {
                 let mut groups =

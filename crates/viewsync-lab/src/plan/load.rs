@@ -5,12 +5,12 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow};
 use toml::de::DeTable;
 use viewsync::{MAX_MEMBERS, MAX_MESSAGE_BYTES};
+use viewsync_conditions::{BadKey, MAX_ZONES, between, require};
 
 use super::scenario::{FaultSpec, Kind, Pick, Scenario};
 
 /// Each server needs a port of its own below the range that the kernel hands out.
 const MAX_SERVERS: usize = 20_000;
-const MAX_ZONES: usize = 64;
 /// Keeps every time well inside its integer.
 const MAX_SECONDS: f64 = 1e6;
 
@@ -72,20 +72,7 @@ fn line_of(text: &str, key: &str) -> usize {
     1 + text[..place.map_or(0, |place| place.span().start)].matches('\n').count()
 }
 
-struct Bad {
-    key: String,
-    problem: String,
-}
-
-fn require(holds: bool, key: impl Into<String>, problem: impl Into<String>) -> Result<(), Bad> {
-    if holds { Ok(()) } else { Err(Bad { key: key.into(), problem: problem.into() }) }
-}
-
-fn between(value: f64, least: f64, most: f64, key: impl Into<String>) -> Result<(), Bad> {
-    require((least..=most).contains(&value), key, format!("must be from {least} to {most}"))
-}
-
-fn check(scenario: &Scenario) -> Result<(), Bad> {
+fn check(scenario: &Scenario) -> Result<(), BadKey> {
     let Scenario { fleet, load, .. } = scenario;
     between(scenario.warmup_s, 0.0, MAX_SECONDS, "warmup_s")?;
     between(scenario.duration_s, 0.001, MAX_SECONDS, "duration_s")?;
@@ -121,13 +108,14 @@ fn check(scenario: &Scenario) -> Result<(), Bad> {
             between(value, 0.0, MAX_SECONDS, format!("load.bursts.{index}.{name}"))?;
         }
     }
+    scenario.conditions().check()?;
     scenario.faults.iter().enumerate().try_for_each(|(index, fault)| {
         check_fault(scenario, fault)
-            .map_err(|bad| Bad { key: format!("fault.{index}.{}", bad.key), ..bad })
+            .map_err(|bad| BadKey { key: format!("fault.{index}.{}", bad.key), ..bad })
     })
 }
 
-fn check_fault(scenario: &Scenario, fault: &FaultSpec) -> Result<(), Bad> {
+fn check_fault(scenario: &Scenario, fault: &FaultSpec) -> Result<(), BadKey> {
     let fleet = &scenario.fleet;
     between(fault.at_s, 0.0, MAX_SECONDS, "at_s")?;
     between(fault.every_s.unwrap_or(1.0), 0.01, MAX_SECONDS, "every_s")?;
@@ -135,7 +123,7 @@ fn check_fault(scenario: &Scenario, fault: &FaultSpec) -> Result<(), Bad> {
     let mut sizes =
         fleet.groups.iter().flat_map(|shape| std::iter::repeat_n(shape.size, shape.count));
     let among = match fault.group {
-        Some(group) => sizes.nth(group).ok_or_else(|| Bad {
+        Some(group) => sizes.nth(group).ok_or_else(|| BadKey {
             key: "group".into(),
             problem: format!("must be from 0 to {}", fleet.groups_per_copy() - 1),
         })?,
@@ -144,11 +132,17 @@ fn check_fault(scenario: &Scenario, fault: &FaultSpec) -> Result<(), Bad> {
     between(fault.count as f64, 1.0, among as f64, "count")?;
     let needs_group = fault.pick == Pick::Coordinator;
     require(fault.group.is_some() || !needs_group, "pick", "needs a `group` to be coordinator of")?;
+    if let Some(zone) = fault.zone {
+        between(zone as f64, 0.0, (fleet.zones.min(fleet.servers) - 1) as f64, "zone")?;
+        let is_alone = fault.count == 1 && fault.pick == Pick::Random;
+        require(is_alone, "zone", "hits all of its servers, so it takes no `pick` or `count`")?;
+    }
     for (key, given, fits) in [
         ("disk", fault.disk.is_some(), fault.kind.is_deadly()),
         ("deliveries_per_s", fault.deliveries_per_s.is_some(), fault.kind == Kind::Slow),
         ("blocking", fault.blocking.is_some(), fault.kind == Kind::Slow),
-        ("direction", fault.direction.is_some(), fault.kind == Kind::Cut),
+        ("direction", fault.direction.is_some(), matches!(fault.kind, Kind::Cut | Kind::Lose)),
+        ("percent", fault.percent.is_some(), fault.kind == Kind::Lose),
         ("from_count", fault.from_count.is_some(), fault.kind == Kind::Cut),
     ] {
         require(fits || !given, key, format!("means nothing with do = \"{}\"", fault.kind))?;
@@ -158,6 +152,10 @@ fn check_fault(scenario: &Scenario, fault: &FaultSpec) -> Result<(), Bad> {
         // A process that never gets its thread back could not write its last notes. That is a pause.
         let least = if fault.blocking == Some(true) { 1.0 } else { 0.0 };
         between(fault.deliveries_per_s.unwrap_or_default(), least, 1e9, "deliveries_per_s")?;
+    }
+    if fault.kind == Kind::Lose {
+        require(fault.percent.is_some(), "percent", "is needed")?;
+        between(fault.percent.unwrap_or_default(), 0.0, 100.0, "percent")?;
     }
     let peers = (among - fault.count) as f64;
     fault.from_count.map_or(Ok(()), |count| between(count as f64, 1.0, peers, "from_count"))
@@ -180,6 +178,8 @@ payload = [{ bytes = 64, share = 1.0 }]
     #[test]
     fn an_error_names_the_key_and_the_line() {
         let fault = |keys| format!("{SMALL}[[fault]]\nat_s = 1\n{keys}\n");
+        let link = |keys| format!("{SMALL}[[network.links]]\n{keys}\n");
+        let disk = |keys| format!("{SMALL}[disk]\nsync_ms = 1\n{keys}\n");
         for (text, key, line) in [
             (SMALL.replace("servers", "serfers"), "serfers", 4),
             (SMALL.replace("size = 5", "size = 6"), "fleet.groups.0.size", 5),
@@ -189,6 +189,17 @@ payload = [{ bytes = 64, share = 1.0 }]
             (fault("do = \"pause\"\ndisk = \"old\""), "fault.0.disk", 12),
             (fault("do = \"pause\"\nblocking = true"), "fault.0.blocking", 12),
             (fault("do = \"slow\""), "fault.0.deliveries_per_s", 9),
+            (fault("do = \"lose\""), "fault.0.percent", 9),
+            (fault("do = \"kill\"\nzone = 3"), "fault.0.zone", 12),
+            (fault("do = \"kill\"\nzone = 1\ncount = 2"), "fault.0.zone", 12),
+            (link("between = 'east'"), "`between` must be", 10),
+            (link("between = 's5:*'"), "network.links.0.between", 10),
+            (link("between = 'all'\nloss = 1"), "loss", 11),
+            (link("between = 'all'\nrtt_ms = nan"), "network.links.0.rtt_ms", 11),
+            (link("between = 'all'\nfor_s = 1"), "network.links.0.for_s", 11),
+            (disk("iops = 0"), "disk.iops", 11),
+            (disk("slow = [{ server = 5, times = 2 }]"), "disk.slow.0.server", 11),
+            (disk("stalls_in_turn = { every_ms = 5, for_ms = 6 }"), "in_turn.for_ms", 11),
         ] {
             let error = parse(&text).unwrap_err().to_string();
             assert!(error.contains(key) && error.contains(&format!("line {line}")), "{error}");

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use viewsync::{Delivery, MessageOrder, Settings};
+use viewsync_conditions::{self as conditions, Conditions};
 
 use crate::clock::{Micros, Window, from_seconds};
 
@@ -21,6 +22,8 @@ pub struct Scenario {
     pub load: Load,
     #[serde(default)]
     pub settings: Settings,
+    pub network: Option<conditions::Network>,
+    pub disk: Option<conditions::Disk>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultSpec>,
 }
@@ -31,8 +34,21 @@ impl Scenario {
         Window { warmup, start, end: start + from_seconds(self.duration_s) }
     }
 
+    /// A fault that loses packets needs the emulator, even if the links are otherwise perfect.
+    pub fn conditions(&self) -> Conditions {
+        let loses = self.faults.iter().any(|fault| fault.kind == Kind::Lose);
+        Conditions {
+            servers: self.fleet.servers * self.fleet.copies,
+            zones: self.fleet.zones,
+            seed: self.seed,
+            network: self.network.clone().or_else(|| loses.then(Default::default)),
+            disk: self.disk.clone(),
+        }
+    }
+
     pub fn drops_packets(&self) -> bool {
-        self.faults.iter().any(|fault| matches!(fault.kind, Kind::Cut | Kind::Vanish))
+        self.conditions().network.is_some()
+            || self.faults.iter().any(|fault| matches!(fault.kind, Kind::Cut | Kind::Vanish))
     }
 }
 
@@ -45,8 +61,8 @@ pub struct FleetShape {
     pub state_kib: usize,
     #[serde(default = "one")]
     pub copies: usize,
-    /// Server N is in zone N mod this. Three, as fleets are deployed.
-    #[serde(default = "three")]
+    /// Server N is in zone N mod this.
+    #[serde(default = "default_zones")]
     pub zones: usize,
     // As the lab's `--tls`, which says what it gains and why it is off.
     #[serde(default)]
@@ -89,6 +105,13 @@ pub struct Load {
     pub bursts: Vec<Burst>,
 }
 
+impl Load {
+    pub fn mean_bytes(&self) -> f64 {
+        let total = |of: fn(&PayloadShare) -> f64| self.payload.iter().map(of).sum::<f64>();
+        total(|it| it.bytes as f64 * it.share) / total(|it| it.share)
+    }
+}
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PayloadShare {
@@ -113,6 +136,8 @@ pub struct FaultSpec {
     #[serde(rename = "do")]
     pub kind: Kind,
     pub group: Option<usize>,
+    /// Hits every server of this zone, in place of `pick` and `count`.
+    pub zone: Option<usize>,
     #[serde(default)]
     pub pick: Pick,
     #[serde(default = "one")]
@@ -123,6 +148,7 @@ pub struct FaultSpec {
     pub blocking: Option<bool>,
     pub direction: Option<Direction>,
     pub from_count: Option<usize>,
+    pub percent: Option<f64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +160,7 @@ pub enum Kind {
     Pause,
     Slow,
     Cut,
+    Lose,
 }
 
 impl Kind {
@@ -173,7 +200,7 @@ pub enum Disk {
     Old,
 }
 
-/// Which packets a cut drops, as the picked servers see it.
+/// Which packets a cut drops or a server loses, as the picked servers see it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
@@ -187,8 +214,8 @@ fn one() -> usize {
     1
 }
 
-fn three() -> usize {
-    3
+fn default_zones() -> usize {
+    conditions::DEFAULT_ZONES
 }
 
 fn rate_or_max<'de, D: Deserializer<'de>>(from: D) -> Result<Option<f64>, D::Error> {

@@ -102,7 +102,9 @@ fn write_record(
             Dating::Latest => (time + slack).min(end),
         };
         let servers = layout.server_names(&fault.servers);
-        let mut line = json!({ "id": fault.id, "do": fault.kind, "servers": servers });
+        // To a checker, a server that loses packets is one more that is reachable but late.
+        let kind = if fault.kind == Kind::Lose { Kind::Slow } else { fault.kind };
+        let mut line = json!({ "id": fault.id, "do": kind, "servers": servers });
         if fault.kind == Kind::Cut {
             let far: Vec<usize> = (0..layout.servers()).filter(|&s| fault.is_far(s)).collect();
             line["from"] = json!(layout.server_names(&far));

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use viewsync::Settings;
+use viewsync_conditions::Figures;
 
 use crate::plan::scenario::Kind;
 use crate::record::life::Violation;
@@ -30,6 +31,8 @@ pub struct Report {
     pub views: Views,
     pub cpu_cores: f64,
     pub rss_mib: Memory,
+    /// Only on an emulated network.
+    pub network: Option<NetworkLine>,
     pub faults: Vec<FaultLine>,
     pub outages: Vec<OutageLine>,
     /// How many deliveries were held against the time at which their message was reported stable.
@@ -66,6 +69,21 @@ pub struct Views {
 pub struct Memory {
     pub median: f64,
     pub max: f64,
+}
+
+#[derive(Serialize)]
+pub struct NetworkLine {
+    /// The bytes that crossed between zones for each byte of payload that became stable.
+    pub cross_zone_copies: Option<f64>,
+    #[serde(flatten)]
+    pub figures: Figures,
+}
+
+impl NetworkLine {
+    pub fn new(figures: Figures, payload_bytes_per_s: f64) -> NetworkLine {
+        let copies = figures.cross_zone_bytes_per_s as f64 / payload_bytes_per_s;
+        NetworkLine { cross_zone_copies: copies.is_finite().then(|| super::round(copies)), figures }
+    }
 }
 
 #[derive(Serialize)]

@@ -154,6 +154,7 @@ fn traffic(layout: &Layout, parts: &[Part], window: Window) -> Report {
         views: Views::default(),
         cpu_cores: round(whole.cpu as f64 / length as f64),
         rss_mib: Memory::default(),
+        network: None,
         faults: Vec::new(),
         outages: Vec::new(),
         stable_checked: 0,

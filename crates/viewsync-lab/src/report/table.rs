@@ -69,6 +69,11 @@ pub fn figures(report: &Report) -> Vec<(&'static str, String)> {
         ),
     ];
     rows.retain(|&(label, _)| label != "to delivery" || report.machines == 1);
+    if let Some(network) = &report.network {
+        let copies = shown(network.cross_zone_copies, 1, "no");
+        rows.push(("network", network.figures.to_string()));
+        rows.push(("", format!("{copies} copies of each byte crossed between zones")));
+    }
     rows.extend(report.outages.iter().flat_map(outage));
     rows
 }

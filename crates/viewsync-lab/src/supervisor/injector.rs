@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
+use viewsync_conditions::Loss;
 use viewsync_harness::Signal;
 
 use super::network;
@@ -266,6 +267,12 @@ impl<'a> Injector<'a> {
                     process.board.set(Gauge::Blocking, i64::from(spec.blocking == Some(true)));
                     process.board.set(Gauge::DeliveryNanos, nanos.clamp(1.0, 1e15) as i64);
                 }
+                Kind::Lose => {
+                    let unless = |spared| spec.percent.filter(|_| fault.direction != spared);
+                    let [outgoing, incoming] =
+                        [Direction::In, Direction::Out].map(|it| unless(it).unwrap_or(0.0));
+                    self.site.rig.set_loss(server, Loss { outgoing, incoming });
+                }
                 Kind::Cut | Kind::Pause => {}
             }
         }
@@ -290,6 +297,7 @@ impl<'a> Injector<'a> {
         let at = self.site.clock.now();
         self.site.diary.jot(&Jotting::Undo { id: *id, at })?;
         for &server in &active.servers {
+            self.site.rig.set_loss(server, Loss::default());
             if spec.kind.is_deadly() {
                 self.site.swap_disk(server, spec.disk.unwrap_or_default())?;
                 servers.start(server)?;

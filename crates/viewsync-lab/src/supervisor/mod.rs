@@ -61,6 +61,8 @@ pub fn run_alone(site: &Site) -> Result<(Window, Micros)> {
     let window = layout
         .scenario
         .window(site.clock.now() + 50 * MILLISECOND + layout.servers() as Micros * 200);
+    let span = |micros: Micros| Duration::from_micros(micros.max(0) as u64);
+    site.rig.measure(span(window.start - site.clock.now()), span(window.end - window.start))?;
     run.servers.go(window);
     run.measure(window, Injector::new(site, window))?;
     run.until(window.end + DRAIN_LIMIT, Run::has_drained)?;

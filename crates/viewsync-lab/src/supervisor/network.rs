@@ -3,12 +3,15 @@
 use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result};
+use viewsync_conditions::{Addressing, address_of};
 use viewsync_harness::network::{self, run, tool};
 
 use crate::plan::layout::Layout;
 use crate::plan::scenario::Direction;
 
 const FIRST_ISOLATED_PORT: usize = 10_000;
+/// How [`Network::Isolated`] names the ends of a connection.
+pub const ADDRESSING: Addressing = Addressing::ByPort(FIRST_ISOLATED_PORT as u16);
 
 pub enum Network {
     /// Each server has its own loopback address, from a block drawn at random, so that labs can
@@ -62,7 +65,7 @@ impl Network {
         match self {
             Network::Loopback { block, port } => format!("{}:{port}", loopback_address(*block, to)),
             Network::Isolated => {
-                format!("{}:{}", loopback_address(1, from), FIRST_ISOLATED_PORT + to)
+                format!("{}:{}", address_of(from), FIRST_ISOLATED_PORT + to)
             }
             Network::Machines { hosts, base_port } => {
                 let port = usize::from(*base_port) + to / layout.machines;
@@ -95,14 +98,14 @@ pub fn cut(id: usize, near: &[usize], far: &[usize], direction: Direction) -> Re
             servers.iter().map(|&server| word(server)).collect::<Vec<_>>().join(", ")
         )
     };
-    let addresses = |servers| set(servers, &|server| loopback_address(1, server).to_string());
+    let addresses = |servers| set(servers, &|server| address_of(server).to_string());
     let ports = |servers| set(servers, &|server| (FIRST_ISOLATED_PORT + server).to_string());
     let mut packets = Vec::new();
     for (from, to, spared_by) in [(near, far, Direction::In), (far, near, Direction::Out)] {
         if direction != spared_by && !far.is_empty() {
             // On the connections that `from` dialled, and then on those that it accepted.
-            packets.push(format!("ip daddr {} tcp dport {}", addresses(from), ports(to)));
-            packets.push(format!("ip saddr {} tcp sport {}", addresses(to), ports(from)));
+            packets.push(format!("ip daddr {} th dport {}", addresses(from), ports(to)));
+            packets.push(format!("ip saddr {} th sport {}", addresses(to), ports(from)));
         }
     }
     let mut script = tempfile::NamedTempFile::new()?;

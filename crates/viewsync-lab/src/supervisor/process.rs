@@ -56,6 +56,7 @@ impl Process {
             .stdout(Stdio::null())
             .stderr(File::create(folder.join("log"))?)
             .process_group(0);
+        site.rig.host(server, &mut command)?;
         let child =
             viewsync_harness::Process::spawn(&mut command).context("cannot start a server")?;
         Ok(Process {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use viewsync::Fleet;
+use viewsync_conditions::Rig;
 
 use super::network::Network;
 use crate::clock::{Clock, Micros, Window};
@@ -23,6 +24,7 @@ pub struct Site {
     pub layout: Layout,
     pub machine: usize,
     pub network: Network,
+    pub rig: Rig,
     pub clock: Clock,
     pub diary: Diary,
     /// Holds each server's data directory.
@@ -149,6 +151,7 @@ mod tests {
     use super::*;
     use crate::plan::load::parse;
     use crate::plan::load::tests::SMALL;
+    use crate::supervisor::network::ADDRESSING;
 
     #[test]
     fn a_server_is_told_every_peers_zone() {
@@ -159,6 +162,7 @@ mod tests {
                 layout: Layout::deal(parse(text).unwrap(), 1),
                 machine: 0,
                 network: Network::Isolated,
+                rig: Rig::start(Default::default(), ADDRESSING).unwrap(),
                 clock: Clock::set_to_date(),
                 diary: Diary::open(folder.path()).unwrap(),
                 data: folder.path().into(),

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
+use viewsync_conditions::Rig;
 use viewsync_harness::{Process, Signal};
 
 use super::clock::Clock;
@@ -38,6 +39,7 @@ enum Step {
 
 pub struct Machine<'a> {
     plan: &'a Plan,
+    rig: &'a Rig,
     dir: PathBuf,
     index: usize,
     /// By server. `None` for one that is down, or on another machine.
@@ -49,11 +51,17 @@ pub struct Machine<'a> {
 }
 
 impl<'a> Machine<'a> {
-    pub fn start(plan: &'a Plan, dir: &Path, index: usize) -> anyhow::Result<Machine<'a>> {
+    pub fn start(
+        plan: &'a Plan,
+        rig: &'a Rig,
+        dir: &Path,
+        index: usize,
+    ) -> anyhow::Result<Machine<'a>> {
         ensure!(index < plan.options.hosts.len(), "there is no machine {index}");
         let processes = (0..plan.servers()).map(|_| None).collect();
         let (dir, last_reading) = (dir.to_owned(), (Instant::now(), 0.0, 0.0));
-        let mut machine = Machine { plan, dir, index, processes, ended_cpu_s: 0.0, last_reading };
+        let mut machine =
+            Machine { plan, rig, dir, index, processes, ended_cpu_s: 0.0, last_reading };
         let mut own = (0..plan.servers()).filter(|server| plan.machine_of(*server) == index);
         own.try_for_each(|server| machine.spawn(server))?;
         Ok(machine)
@@ -70,6 +78,7 @@ impl<'a> Machine<'a> {
             command.arg(format!("-n{nice}")).arg(program(name)?);
         }
         command.args(words).current_dir(&self.dir);
+        self.rig.host(server, &mut command)?;
         let child = Process::spawn(command.stderr(self.append_to(&format!("logs/s{server}.log"))?));
         self.processes[server] = Some(child.with_context(|| format!("cannot run {name}"))?);
         Ok(())

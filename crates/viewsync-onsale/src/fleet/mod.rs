@@ -5,6 +5,7 @@
 
 mod buyers;
 mod clock;
+mod conditions;
 mod floor;
 mod judge;
 mod machine;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use tokio::runtime::{Builder, Runtime};
 use viewsync::Fleet;
+use viewsync_conditions::{Addressing, Conditions, Rig};
 use viewsync_ops::{Health, Overview};
 
 use self::clock::Clock;
@@ -51,6 +53,11 @@ pub enum Command {
         /// Where the servers' data directories are
         #[arg(long, value_enum, default_value_t = Data::Memory)]
         data: Data,
+        // Gains: figures as a deployed fleet would have them. Off because the emulator takes a quarter of the
+        // cores. Turn it on to size a real fleet. See journal/2027-01-09-conditions-in-the-lab.md.
+        /// Emulate the zones, `[network]` and `[disk]` of one of the lab's scenario files. Buyers are in no zone
+        #[arg(long, value_name = "FILE")]
+        conditions: Option<PathBuf>,
         #[command(flatten)]
         options: Options,
     },
@@ -96,16 +103,24 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::Run { dir, data, options } => {
+            Command::Run { dir, data, conditions, mut options } => {
                 ensure!(options.hosts == ["127.0.0.1"], "`run` is for one machine");
                 ensure!(options.floor.is_none(), "--floor is for `write`, `serve` and `buy`");
+                let conditions = conditions.map(|path| conditions::load(&path, &options));
+                let conditions = conditions.transpose()?.unwrap_or_default();
+                ensure!(
+                    conditions.disk.is_none() || data == Data::Memory,
+                    "a simulated disk needs --data memory"
+                );
+                options.zones = conditions.network.is_some().then_some(conditions.zones);
                 network::enter_namespaces()?;
-                run_here(&dir, data, options)
+                run_here(&dir, data, conditions, options)
             }
             Command::Write { dir, options } => write(&dir, &Plan::new(options)?),
             Command::Serve { dir, index, start, linger } => {
                 let plan = Plan::load(&dir)?;
-                let mut machine = Machine::start(&plan, &dir, index)?;
+                let rig = Rig::start(Conditions::default(), Addressing::ByAddress)?;
+                let mut machine = Machine::start(&plan, &rig, &dir, index)?;
                 let outcome = machine.follow_plan(Clock::starting_at(start));
                 outcome.iter().for_each(|()| eprintln!("this machine's records are complete"));
                 std::thread::sleep(Duration::from_secs(linger));
@@ -125,9 +140,15 @@ impl Command {
     }
 }
 
-fn run_here(dir: &Path, data: Data, options: Options) -> anyhow::Result<()> {
-    let (plan, threads) = (Arc::new(Plan::new(options)?), threads()?);
+fn run_here(
+    dir: &Path,
+    data: Data,
+    conditions: Conditions,
+    options: Options,
+) -> anyhow::Result<()> {
     viewsync_harness::network::bring_up_loopback()?;
+    let rig = Rig::start(conditions, Addressing::ByAddress)?;
+    let (plan, threads) = (Arc::new(Plan::new(options)?), threads()?);
     write(dir, &plan)?;
     if data == Data::Memory {
         fs::create_dir(dir.join("data"))?;
@@ -136,7 +157,7 @@ fn run_here(dir: &Path, data: Data, options: Options) -> anyhow::Result<()> {
     }
     println!("{} servers in {} groups, with TLS", plan.servers(), plan.rosters[0].len());
 
-    let mut machine = Machine::start(&plan, dir, 0)?;
+    let mut machine = Machine::start(&plan, &rig, dir, 0)?;
     until(dir, &threads, "every server answers", |it| it.unreachable.is_empty())?;
     println!("waiting for init: {:.2} cores", cores_at_rest(&mut machine));
     let began = Instant::now();
@@ -146,7 +167,10 @@ fn run_here(dir: &Path, data: Data, options: Options) -> anyhow::Result<()> {
     println!("from `viewsync init` until every group is whole: {:.1?}", began.elapsed());
     println!("idle: {:.2} cores", cores_at_rest(&mut machine));
 
-    let clock = Clock::starting_in(1.0);
+    let (lead, length_s) =
+        (Duration::from_secs(1), plan.phases.last().map_or(0.0, |it| it.span.end));
+    let clock = Clock::starting_in(lead.as_secs_f64());
+    rig.measure(lead, Duration::from_secs_f64(length_s))?;
     let served = std::thread::scope(|scope| {
         let serving = scope.spawn(|| machine.follow_plan(clock));
         let (plan, most) = (&plan, plan.phases.iter().map(|it| it.rate).max().unwrap_or(1));
@@ -157,6 +181,7 @@ fn run_here(dir: &Path, data: Data, options: Options) -> anyhow::Result<()> {
         }
         anyhow::Ok(serving.join().expect("the machine's thread does not panic"))
     })?;
+    rig.figures()?.iter().for_each(|figures| println!("network: {figures}"));
     judge(dir, &plan, &threads)?;
     let last = until(dir, &threads, "every group is whole again", is_whole)?;
     println!("view changes: {}", views(&last).saturating_sub(views(&first)));

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
+use viewsync_conditions::address_of;
 
 /// How many groups of each size 600 servers have, the busiest first: as in `scenarios/fleet-peak.toml`.
 const SHAPE: [(usize, usize); 5] = [(5, 40), (10, 20), (15, 9), (30, 5), (90, 3)];
@@ -83,6 +84,9 @@ pub struct Options {
     /// Each machine uses three ports for each of its servers, from this one up
     #[arg(long, default_value_t = 7100)]
     pub base_port: u16,
+    /// On an emulated network, how many zones there are
+    #[arg(skip)]
+    pub zones: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
@@ -200,9 +204,15 @@ impl Plan {
         );
         for server in 0..self.servers() {
             let (host, port) = self.address(server);
-            let [client, address, http] = [0, 1, 2].map(|next| format!("{host}:{}", port + next));
+            let [client, mut address, http] =
+                [0, 1, 2].map(|next| format!("{host}:{}", port + next));
+            let mut rack = String::new();
+            if let Some(zones) = self.options.zones {
+                address = format!("{}:{}", address_of(server), port + 1);
+                rack = format!(", rack = 'z{}'", server % zones);
+            }
             let addresses = format!("client = '{client}', address = '{address}', http = '{http}'");
-            writeln!(text, "servers.s{server} = {{ {addresses} }}")?;
+            writeln!(text, "servers.s{server} = {{ {addresses}{rack} }}")?;
         }
         for (group, roster) in self.rosters[usize::from(is_edited)].iter().enumerate() {
             let names: Vec<_> = roster.iter().map(|server| format!("s{server}")).collect();
