@@ -5,7 +5,7 @@ root=$PWD bin=$(realpath "${BIN:-target/release}")
 declare -A pids
 set -E
 trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT
-trap 'echo "${BASH_SOURCE[0]}:$LINENO failed: see $PWD" >&2' ERR
+trap 'echo "${BASH_SOURCE[0]}:$LINENO failed, from line ${BASH_LINENO[*]}: see $PWD" >&2' ERR
 
 new_fleet() {
   rm -rf "${root:?}/$1"
@@ -42,13 +42,71 @@ stop() {
   for it; do kill "${pids[$it]}"; done
   for it; do wait "${pids[$it]}"; done
 }
+crash() {
+  for it; do kill -STOP "${pids[$it]}"; done
+  for it; do kill -KILL "${pids[$it]}"; done
+  for it; do wait "${pids[$it]}" 2>/dev/null || true; done
+}
 
 client() { REDISCLI_AUTH=$(cat client.token) redis-cli --tls --cacert certs/ca.pem -p "$@"; }
 operator() { REDISCLI_AUTH=$(cat operator.token) redis-cli --tls --cacert certs/ca.pem --user operator -p 7003 "$@"; }
 status() { "$bin/viewsync" status "$@" || true; }
 offers_force() { [ "$(status --json | grep -c '"viewsync force ')" = "$1" ]; }
+all_answer() { for port in 700{1..4}; do client $port PING || return; done; }
+has_primary() { [[ $(status --json "$1") == *'"has_primary": true'* ]]; }
+has_format() { [ "$(status --json | grep -oE '"format": [0-9]+' | sort -u)" = "\"format\": $1" ]; }
 halts() { status | grep -oE 'REFILL [^ ]+ [0-9]+-[0-9a-f]+' | sort -u >halts.txt && [ "$(wc -l <halts.txt)" = "$1" ]; }
 resume_halts() { while read -r _ group epoch; do [ "$(operator RESUME "$group" EPOCH "$epoch")" = OK ]; done <halts.txt; }
+
+# refuses WORDS COMMAND...
+refuses() { ! timeout 20 "${@:2}" >last.txt 2>&1 && grep -qF -- "$1" last.txt; }
+fingerprint() { find "$@" -type f -printf '%p %i %T@\n' -exec sha256sum {} + | sort; }
+migrate() { for it in ${2:-a b c d}; do "$bin/viewsync-cache" migrate --name "$it" --data-dir "$it" "$1"; done >migrated.txt; }
+use_format() {
+  sed -i "/^format = /d; 1a format = $1" fleet.toml
+  "${2:-$bin}/viewsync" reload >last.txt
+}
+# accept_loss GROUPS   So many need an order, and then halt.
+accept_loss() {
+  eventually offers_force "$1"
+  "$bin/viewsync" force --all --yes >last.txt
+  eventually halts "$1"
+  resume_halts
+}
+
+# sample_fleet [LINE]   Adds the groups of the samples.
+sample_fleet() {
+  sed -i "1a ${1:-#}" fleet.toml
+  cat >>fleet.toml <<'END'
+groups.logged = { roster = ["a", "b", "c"], app.prefix = "logged:" }
+groups.saved = { roster = ["a", "b", "c"], app.prefix = "saved:", durable = false }
+END
+}
+
+write_keys() {
+  for key in {logged,saved}:$1; do
+    client 7001 >/dev/null <<END
+SET $key:string ann
+SET $key:held bob PXAT 32503680000000
+INCRBY $key:count 7
+HSET $key:hash seat A1
+SADD $key:set A2
+ZADD $key:sorted 1.5 A3
+RPUSH $key:list A4 A5
+LPOP $key:list
+SET $key:gone x
+DEL $key:gone
+END
+  done
+}
+
+has_keys() {
+  for key; do
+    found=$(printf '%s\n' "MGET $key:string $key:held $key:count" "PEXPIRETIME $key:held" "HGETALL $key:hash" "SMEMBERS $key:set" \
+      "ZSCORE $key:sorted A3" "LRANGE $key:list 0 -1" "EXISTS $key:gone" | client 7004 | xargs)
+    [ "$found" = "ann bob 7 32503680000000 seat A1 A2 1.5 A5 0" ] || { echo "$key has $found" >&2 && return 1; }
+  done
+}
 
 counts_as_unchanged() {
   eventually "$bin/viewsync" status

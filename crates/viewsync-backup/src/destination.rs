@@ -138,7 +138,7 @@ fn check_builds(survey: &Survey, group: &Name, roster: &[Name]) -> anyhow::Resul
 }
 
 fn has_old_build(survey: &Survey, server: &Name) -> bool {
-    survey.answers.get(server).is_some_and(|it| it.newest_format < Format::SECOND)
+    survey.answers.get(server).is_some_and(|it| it.newest_format < Format::V7)
 }
 
 /// Unlike `init`, it claims nothing of a group's past, and so the group begins halted.

@@ -169,7 +169,7 @@ impl<R: Read> Reader<R> {
                 next = self.next()?;
             }
             ensure!(loader.is_whole(), "its copy of {name} is not whole");
-            let (was_halted, format) = (was_halted == Some(true), format.unwrap_or(Format::FIRST));
+            let (was_halted, format) = (was_halted == Some(true), format.unwrap_or(Format::V6));
             let earlier =
                 groups.insert(name, Held { app: app.into(), keys, was_halted, lineage, format });
             ensure!(earlier.is_none(), "it has one group twice");

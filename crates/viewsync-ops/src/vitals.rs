@@ -41,7 +41,7 @@ pub struct Vitals {
     /// Whether its build records orders.
     #[serde(default)]
     pub keeps_fences: bool,
-    /// Whether 0.2.0 has used its data directory.
+    /// Whether a build with an older format has used its data directory.
     pub is_upgraded: bool,
 }
 

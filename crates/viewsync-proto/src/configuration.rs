@@ -64,7 +64,7 @@ impl Configuration {
             evict_after: Self::EVICT_AFTER,
             app,
             durable,
-            format: Format::FIRST,
+            format: Format::V6,
             order,
         };
         empty.with_roster(roster)

@@ -330,7 +330,7 @@ impl Fences {
         are_rivals: &AreRivals,
     ) -> Rivals {
         // Release 0.2.0 knows of no fences, but does stop for a rival.
-        answer.is_noted |= format < Format::SECOND
+        answer.is_noted |= format < Format::V7
             && self.against(server, (group, its), are_rivals).any(|it| it.awaits(group, server));
         let orders = Some(self.orders_against(server, (group, its), are_rivals));
         let since_gap = self.since_gap.as_ref().map(|since| {

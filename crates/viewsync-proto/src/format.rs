@@ -1,6 +1,7 @@
 //! The one number that says what servers may send each other, and what they may store.
 //!
-//! A build has every format up to its newest. A connection has the newest that both ends have. A group has the one
+//! A build reads every stored format up to its newest, and speaks those from its oldest.
+//! A connection has the newest that both ends have. A group has the one
 //! in its [`Configuration`](crate::Configuration), and nothing that an older build would misread is broadcast or
 //! stored until that has risen. `docs/upgrades.md` says how to add one.
 
@@ -17,12 +18,14 @@ use serde::{Deserialize, Serialize};
 pub struct Format(#[n(0)] pub u16);
 
 impl Format {
-    /// That of release 0.2.0, and the least that a file can ask for.
-    pub const FIRST: Format = Format(6);
-    /// The one after that.
-    pub const SECOND: Format = Format(7);
+    /// That of release 0.2.0. Stored views and fleet files may name it, and such a group behaves as in the next.
+    pub const V6: Format = Format(6);
+    /// That of release 0.3.0.
+    pub const V7: Format = Format(7);
     /// That of release 0.4.0.
     pub const V8: Format = Format(8);
+    /// The oldest that a connection or a new group can have.
+    pub const OLDEST: Format = Format::V7;
     /// The newest that this build has.
     pub const NEWEST: Format = Format(8);
 
@@ -34,7 +37,7 @@ impl Format {
 
 impl Default for Format {
     fn default() -> Format {
-        Format::FIRST
+        Format::V6
     }
 }
 

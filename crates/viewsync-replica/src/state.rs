@@ -95,7 +95,7 @@ impl State {
             self.host.share.get_or_init(|| settings.share.clone());
         }
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
-        if view.configuration.format >= Format::SECOND {
+        if view.configuration.format >= Format::V7 {
             self.engine.allow_compact_snapshots();
         }
         let previous = self.epoch.replace(view.id.epoch);

@@ -21,6 +21,10 @@ enum Command {
     Serve(sidecar::ServeArgs),
     /// Run a cluster on this machine, with a channel `chat` to talk through
     Dev(sidecar::DevArgs),
+    /// Make a stopped server's data directory usable, if its groups are in format 6
+    ///
+    /// It is safe to interrupt and to repeat. Do not start 0.2.0 on the directory afterwards.
+    Migrate(viewsync_ops::MigrateArgs),
     #[command(flatten)]
     Operate(commands::Command),
 }
@@ -33,6 +37,7 @@ async fn run() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Serve(args) => sidecar::serve(args).await,
         Command::Dev(args) => sidecar::dev(args).await.map(|()| ExitCode::SUCCESS),
+        Command::Migrate(args) => args.run().await.map(|()| ExitCode::SUCCESS).map_err(Into::into),
         Command::Operate(command) => command.run().await,
     };
     result.unwrap_or_else(|error| {

@@ -8,9 +8,8 @@
 //! stamp = nanoseconds:u64 checksum:u32 "was born"
 //! ```
 //!
-//! It lies where 0.2.0 does not look: at the end of a segment, and at the end of a saved file's head, under that
-//! record's checksum. A checkpoint has a shorter one in its first record.
-//! The files of 0.2.0 have none.
+//! It lies at the end of a segment, and at the end of a saved file's head, under that record's checksum. A checkpoint
+//! has a shorter one in its first record. The files of 0.2.0 have none.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -65,7 +64,7 @@ pub(crate) fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
     Ok(birth_of(file)?.map(stamp_for))
 }
 
-/// Less than a whole number, which 0.2.0 ignores at the end of a checkpoint's first record. It may be empty.
+/// Less than a whole number, so that it stands out after those of a checkpoint's first record. It may be empty.
 pub(crate) fn short_stamp_of(file: &dyn File) -> io::Result<Vec<u8>> {
     Ok(birth_of(file)?.map_or(Vec::new(), |it| it[..7].to_vec()))
 }

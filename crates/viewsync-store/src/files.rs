@@ -26,13 +26,11 @@ pub fn states_set_aside(dir: &dyn Dir) -> io::Result<BTreeMap<String, Vec<String
 pub(crate) struct Files {
     pub dir: Arc<dyn Dir>,
     pub group: Arc<str>,
-    /// Whether the server has long since left 0.2.0, so that files as that release left them must be copies.
-    pub is_past_upgrade: bool,
 }
 
 impl Files {
     pub fn new(dir: Arc<dyn Dir>, group: &str) -> Files {
-        Files { dir, group: group.into(), is_past_upgrade: false }
+        Files { dir, group: group.into() }
     }
 
     /// The groups that have a file of such a kind.

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 
-use rustix::fs::{FlockOperation, flock, fstatfs};
+use rustix::fs::fstatfs;
 
 /// The `libc` crate lacks it.
 const F_SETSIG: c_int = 10;
@@ -28,18 +28,9 @@ pub(crate) fn is_btrfs(file: &File) -> bool {
     is_on(file, &[BTRFS])
 }
 
-/// Shows that the file's writer heeds the directory's lock. A server that has stopped may still have files open.
-pub(crate) fn announce_writer(file: &File) {
-    if has_leases(file) {
-        _ = flock(file, FlockOperation::NonBlockingLockShared);
-    }
-}
-
-/// Whether somebody has it open for writing, and has not announced that.
-pub(crate) fn has_foreign_writer(file: File) -> bool {
-    has_leases(&file)
-        && take_lease(&file).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
-        && flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok()
+/// Whether any process has it open for writing.
+pub(crate) fn has_writer(file: File) -> bool {
+    has_leases(&file) && take_lease(&file).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
 }
 
 /// The kernel refuses it while a process in any container has the file open for writing. It ends with the file.

@@ -32,8 +32,8 @@ impl RealDir {
         path.ancestors().skip(1).take(missing).try_for_each(|it| fs::File::open(it)?.sync_all())
     }
 
-    /// Whether a program that takes no locks, such as release 0.2.0, is known to be writing a state here.
-    pub fn has_foreign_writer(&self) -> io::Result<bool> {
+    /// Whether a state here is known to be open for writing. That gives away a server of 0.2.0, which takes no lock.
+    pub fn has_writer(&self) -> io::Result<bool> {
         let takes_records = |name: &&String| {
             let kind = name.rsplit_once('.').map_or("", |(_, kind)| kind);
             kind == crate::saved::DRAFT || crate::log::is_ours(kind)
@@ -42,7 +42,7 @@ impl RealDir {
         // Whatever keeps a file from being opened is reported when it is read.
         let mut files =
             names.iter().filter(takes_records).flat_map(|it| fs::File::open(self.0.join(it)));
-        Ok(files.any(local::has_foreign_writer))
+        Ok(files.any(local::has_writer))
     }
 }
 
@@ -66,7 +66,7 @@ impl Dir for RealDir {
         RealDir::make(&self.0)?;
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).truncate(true).mode(0o600);
-        Ok(Box::new(options.open(self.0.join(name)).inspect(local::announce_writer)?))
+        Ok(Box::new(options.open(self.0.join(name))?))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -81,8 +81,7 @@ impl Dir for RealDir {
     }
 
     fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = OpenOptions::new().read(true).write(true).open(self.0.join(name));
-        Ok(Box::new(file.inspect(local::announce_writer)?))
+        Ok(Box::new(OpenOptions::new().read(true).write(true).open(self.0.join(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

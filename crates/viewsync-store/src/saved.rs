@@ -50,11 +50,6 @@ impl SavedFile {
         SavedFile(Files::new(dir, group))
     }
 
-    /// Says whether the upgrade from 0.2.0 is over. A file of that release then counts as a copy.
-    pub fn past_upgrade(self, is_past_upgrade: bool) -> SavedFile {
-        SavedFile(Files { is_past_upgrade, ..self.0 })
-    }
-
     /// The groups that have such a file in a directory, or the draft of one.
     pub fn groups(dir: &dyn Dir) -> io::Result<BTreeSet<String>> {
         Files::groups(dir, |kind| [DRAFT, SAVED, SPENT].contains(&kind))
@@ -75,9 +70,7 @@ impl SavedFile {
         let Some(kind) = self.newest()? else { return Ok(Found::Nothing) };
         let checked = Records::open_stamped(&self.0, kind).and_then(|(mut records, stamp)| {
             let head = records.require()?;
-            let is_copy =
-                stamp == Stamp::Foreign || stamp == Stamp::Missing && self.0.is_past_upgrade;
-            let is_spent = kind == SPENT || is_copy;
+            let is_spent = kind == SPENT || matches!(stamp, Stamp::Foreign | Stamp::Missing);
             records.verify().map(|()| Found::Whole { head, is_spent })
         });
         match checked {
@@ -87,6 +80,23 @@ impl SavedFile {
             }
             found => found,
         }
+    }
+
+    /// Takes an unspent file of 0.2.0 for the original, and writes it again with a stamp. It leaves any other as it is,
+    /// and a damaged one for [`find`](SavedFile::find) to report.
+    pub fn migrate(&self) -> io::Result<()> {
+        if !self.0.has(SAVED)? {
+            return Ok(());
+        }
+        let rewritten = Records::open_stamped(&self.0, SAVED).and_then(|(mut records, stamp)| {
+            if stamp != Stamp::Missing {
+                return Ok(());
+            }
+            let mut saving = self.begin()?;
+            records.try_for_each(|record| saving.append(&record?))?;
+            saving.finish()
+        });
+        rewritten.or_else(|error| if is_damage(&error) { Ok(()) } else { Err(error) })
     }
 
     /// The records, from the head on. They can be read while the file is spent.

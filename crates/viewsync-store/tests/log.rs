@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::panic::Location;
 use std::sync::Arc;
 
-use viewsync_store::log::{Doubt, Log, Opened, Position, Room, Upkeep, Writer};
+use viewsync_store::log::{Log, Opened, Position, Room, Upkeep, Writer};
 use viewsync_store::{Dir, Image, MemoryDir, RealDir};
 
 const PAGE: usize = 4 << 10;
@@ -80,8 +80,8 @@ impl Promised {
             }
             other => return Err(format!("{other:?}, against {self:?}")),
         };
-        if upkeep.doubt().is_some() && !self.may_be_in_doubt {
-            return Err(format!("{:?}, against {self:?}", upkeep.doubt()));
+        if upkeep.is_outdated() && !self.may_be_in_doubt {
+            return Err(format!("outdated, against {self:?}"));
         }
         let (mut checkpoint, replay) = upkeep.read().unwrap();
         let checkpointed = checkpoint.next().map_or(0, |it| it.unwrap()[0].into());
@@ -345,27 +345,28 @@ fn a_batch_whose_sync_failed_as_its_process_died_leaves_no_hole() {
 
 #[test]
 fn a_lost_last_batch_leaves_a_doubt_that_only_a_checkpoint_ends() {
-    for doubt in [Doubt::Torn, Doubt::Outdated] {
+    for has_mark in [false, true] {
         let dir = MemoryDir::default();
         let (_, mut app) = running(&log(&dir), 0);
         Promised::exactly(None).commit(&mut app, 1).unwrap();
         // An end mark shows the loss even of a batch that has left no trace.
-        let lost = if doubt == Doubt::Torn { 20..30 } else { 0..PAGE };
+        let lost = if has_mark { 0..PAGE } else { 20..30 };
         let mut image = dir.image();
         // Release 0.2.0 makes none.
-        image.retain(|name, _| doubt == Doubt::Outdated || !is_end_mark(name));
+        image.retain(|name, _| has_mark || !is_end_mark(name));
         image.get_mut("g.log-0").unwrap()[lost].fill(0);
         dir.restore(image);
+        log(&dir).migrate().unwrap();
 
         let mut promised = Promised::exactly(Some((0, 0)));
         for _start in 0..2 {
             promised.may_be_in_doubt = true;
             app = promised.start(&log(&dir)).unwrap().unwrap();
-            assert_eq!(app.upkeep.doubt(), Some(doubt));
+            assert!(app.upkeep.is_outdated());
             promised.commit(&mut app, 1).unwrap();
         }
         promised.round(&mut app).unwrap();
-        assert_eq!(promised.start(&log(&dir)).unwrap().unwrap().upkeep.doubt(), None);
+        assert!(!promised.start(&log(&dir)).unwrap().unwrap().upkeep.is_outdated());
     }
 }
 
@@ -408,7 +409,7 @@ fn used_log() -> (Promised, Image, Image) {
 fn is_outdated(image: &Image) -> bool {
     let dir = MemoryDir::default();
     dir.restore(image.clone());
-    matches!(log(&dir).open().unwrap(), Opened::Whole(it) if it.1.doubt() == Some(Doubt::Outdated))
+    matches!(log(&dir).open().unwrap(), Opened::Whole(it) if it.1.is_outdated())
 }
 
 /// Says whether damage was reported. If not, nothing may be lost.
@@ -486,7 +487,11 @@ fn short_and_missing_files_are_reported_or_harmless() {
         short.get_mut(name).unwrap().pop();
         let must_be_reported = name == "g.checkpoint" || number(name) >= last.map(|it| it - 6);
         assert!(is_reported(&promised, short) || !must_be_reported, "{name}");
-        is_reported(&promised, missing);
+        if is_end_mark(name) {
+            assert!(is_outdated(&missing));
+        } else {
+            is_reported(&promised, missing);
+        }
         no_end.retain(|other, _| number(other) <= number(name));
         is_reported(&promised, no_end);
     }
@@ -615,40 +620,61 @@ fn a_copy_that_is_put_back_over_the_same_files_is_in_doubt_until_a_checkpoint() 
 
         promised.may_be_in_doubt = true;
         app = promised.start(&log).unwrap().unwrap();
-        assert_eq!(app.upkeep.doubt(), Some(Doubt::Outdated));
+        assert!(app.upkeep.is_outdated());
         promised.round(&mut app).unwrap();
         app = promised.start(&log).unwrap().unwrap();
-        assert_eq!(app.upkeep.doubt(), None);
+        assert!(!app.upkeep.is_outdated());
     }
 }
 
 #[test]
-fn a_log_that_only_the_last_release_has_had_is_in_doubt_just_if_the_upgrade_is_over() {
+fn a_log_with_no_end_mark_is_outdated_unless_it_is_migrated_first() {
     let dir = MemoryDir::default();
     let (_, mut image, _) = used_log();
     image.retain(|name, _| !is_end_mark(name));
-    let doubt = |is_past_upgrade| match log(&dir).past_upgrade(is_past_upgrade).open().unwrap() {
-        Opened::Whole(halves) => halves.1.doubt(),
+    let is_outdated = |open: fn(&Log) -> io::Result<Opened>| match open(&log(&dir)).unwrap() {
+        Opened::Whole(halves) => halves.1.is_outdated(),
         other => panic!("{other:?}"),
     };
     dir.restore(image.clone());
-    assert_eq!([false, true].map(doubt), [None; 2]);
+    assert_eq!([Log::migrate, Log::open, Log::migrate].map(is_outdated), [false; 3]);
     dir.restore(image);
-    assert_eq!([true, false].map(doubt), [Some(Doubt::Outdated); 2]);
+    assert_eq!([Log::open, Log::migrate].map(is_outdated), [true; 2]);
 }
 
 #[test]
-fn only_a_writer_of_another_kind_counts_as_foreign() {
+fn a_migration_that_is_interrupted_at_any_step_can_be_repeated() {
+    let (promised, mut image, _) = used_log();
+    image.retain(|name, _| !is_end_mark(name));
+    for (step, seed) in (0..).flat_map(|step| (0..40).map(move |seed| (step, seed))) {
+        let dir = MemoryDir::default();
+        dir.restore(image.clone());
+        dir.kill_at(step);
+        let is_done = log(&dir).migrate().is_ok();
+        dir.cut_power(seed);
+        dir.fail_steps(0..0);
+        if !is_done {
+            log(&dir).migrate().unwrap();
+        }
+        promised.clone().start(&log(&dir)).unwrap();
+        if is_done && seed == 39 {
+            return assert!(step > 3);
+        }
+    }
+}
+
+#[test]
+fn only_a_file_of_a_state_that_is_open_for_writing_shows_a_writer() {
     let temp = tempfile::tempdir_in("/dev/shm").unwrap();
     let dir = RealDir::new(temp.path());
     let log = Log::new(Arc::new(dir.clone()), "g");
     let (mut promised, mut app) = running(&log, 0);
     promised.commit(&mut app, 1).unwrap();
+    drop(app);
     let _output = std::fs::File::create(temp.path().join("server.log")).unwrap();
     let _reader = std::fs::File::open(temp.path().join("g.log-1")).unwrap();
-    assert!(!dir.has_foreign_writer().unwrap());
+    assert!(!dir.has_writer().unwrap());
 
-    drop(app);
     let _writer = std::fs::File::options().write(true).open(temp.path().join("g.log-0")).unwrap();
-    assert!(dir.has_foreign_writer().unwrap());
+    assert!(dir.has_writer().unwrap());
 }

@@ -92,6 +92,22 @@ pub enum Error {
          in it. Empty it only if that cluster no longer needs it"
     )]
     DataDirOfAnotherCluster(std::path::PathBuf, Name),
+    /// The group is in format 6, as 0.2.0 or 0.3.0 left it. Nothing has been changed. See [`migrate`](crate::migrate).
+    #[error(
+        "group {group} in {dir} is in format 6, and nothing has been changed. If the fleet runs 0.3.0, start \
+         that build here again, put `format = 7` at the top of the fleet file, run `viewsync reload`, and then \
+         upgrade. If it runs 0.2.0, or is stopped, or has moved on without this server, run `viewsync migrate` \
+         on this directory. See docs/upgrades.md"
+    )]
+    NeedsMigration {
+        /// One such group.
+        group: Name,
+        /// The data directory.
+        dir: std::path::PathBuf,
+    },
+    /// A [migration](crate::migrate) has not finished. It has lost nothing, and can be repeated.
+    #[error("cannot migrate the data directory {0}: {1}")]
+    NotMigrated(std::path::PathBuf, io::Error),
     /// This build cannot read the group's files, and has left them as they are.
     #[error(
         "the files of group {group} in {dir} are from a later build ({why}), and are unchanged: start \

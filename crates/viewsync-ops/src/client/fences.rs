@@ -19,7 +19,7 @@ impl Client {
         let mut plans = BTreeMap::from_iter(plans);
         let format_limit = survey.format_limit();
         // A group that is forced, or a fleet that was upgraded, may have run before in any format that the file allows.
-        let oldest = self.fleet.named_format().unwrap_or(Format::FIRST);
+        let oldest = self.fleet.named_format().unwrap_or(Format::V6);
         let is_upgraded = survey.vitals.values().any(|it| it.is_upgraded);
         for plan in plans.values_mut() {
             let has_a_past = is_upgraded || matches!(plan.order, Some(Order::Force { .. }));
@@ -70,7 +70,7 @@ impl Survey {
         let in_use =
             groups.filter_map(|it| Some(it.configuration.as_ref()?.format)).chain(noted).max();
         let is_any_silent = !self.unreachable.is_empty() || !self.unlisted.is_empty();
-        in_use.or(is_any_silent.then_some(Format::FIRST))
+        in_use.or(is_any_silent.then_some(Format::V6))
     }
 
     pub(crate) fn keeps_fences(&self, server: &Name) -> bool {

@@ -355,7 +355,7 @@ impl Group {
             server: cx.server().clone(),
             backings: cx.file().backings().clone(),
             is_broken_off: false,
-            doubt: None,
+            is_outdated: false,
         };
         debug!(group = %cx.group(), "began a checkpoint");
         let logging = &mut self.logging;

@@ -3,7 +3,6 @@
 use super::flush::ClosedView;
 use super::membership::Membership;
 use super::recovery::Clearance;
-use super::store::Doubt;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
 use crate::status::{GroupStatus, Need, Phase, Wait, Why};
@@ -144,12 +143,8 @@ impl Group {
 
     /// As much of that as proves anything, if its state is still the one that it loaded.
     fn proven_reach(&self, cx: &Context) -> Option<Reach> {
-        let reach = self.reach(cx)?;
-        match self.restart.saved_at_ms.and(cx.saved_head()).and_then(|it| it.doubt) {
-            None => Some(reach),
-            Some(Doubt::Torn) => Some(Reach { is_torn: Some(true), ..reach }),
-            Some(Doubt::Outdated) => None,
-        }
+        let loaded = self.restart.saved_at_ms.and(cx.saved_head());
+        self.reach(cx).filter(|_| loaded.is_none_or(|it| !it.is_outdated))
     }
 
     pub fn standing(&self, cx: &Context) -> Standing {

@@ -129,7 +129,7 @@ impl Group {
             server: own.server,
             backings: Default::default(),
             is_broken_off: false,
-            doubt: None,
+            is_outdated: false,
         };
         Save::Writing(Box::new(Saver::new(cx.now, head, records)))
     }

@@ -219,7 +219,7 @@ impl Links {
     /// But a server with only the first format lets go of it as soon as it is called, and so does any whose
     /// own dial has crossed this one.
     pub(super) fn withdraw_dials(&mut self, now: Uptime, server: &Name) {
-        if self.format_with(server) >= Some(Format::SECOND)
+        if self.format_with(server) >= Some(Format::V7)
             && let Some(peer) = self.peers.get_mut(server).filter(|it| it.is_direct())
             && peer.dialled_at > peer.opened_at
         {

@@ -36,7 +36,8 @@ pub(crate) struct Reach {
     /// Whether they follow on from its application's state without a gap.
     #[n(2)]
     pub is_reached: bool,
-    /// Set if they come from a log whose last write cannot be read, and may have been synced.
+    /// Set if they come from a log whose last write cannot be read, and may have been synced. Only 0.3.0 says so,
+    /// since a later release does not count such a log.
     #[n(3)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_torn: Option<bool>,

@@ -257,7 +257,7 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
 /// So the view is on disk once the lag is less than the time for which the view is known to have stood.
 fn logging_at_old_builds(survey: &Survey, group: &Name, has_stood: Duration) -> Progress {
     let behind = survey.statuses(group).filter(|(server, it)| {
-        survey.answers.get(*server).is_some_and(|it| it.newest_format < Format::SECOND)
+        survey.answers.get(*server).is_some_and(|it| it.newest_format < Format::V7)
             && it.phase == Phase::Primary
             && u128::from(it.lag_ms) >= has_stood.as_millis()
     });
@@ -446,7 +446,7 @@ mod tests {
         for (server, lag_ms) in [("a", 5), ("b", 300), ("c", 300)] {
             survey.answers.get_mut(server).unwrap().groups[0].lag_ms = lag_ms;
         }
-        survey.answers.get_mut("c").unwrap().newest_format = Format::SECOND;
+        survey.answers.get_mut("c").unwrap().newest_format = Format::V7;
         let after = |ms| logging_at_old_builds(&survey, &name("g"), Duration::from_millis(ms));
         assert!(matches!(after(200), Progress::Moving(it) if it == [name("b")]));
         assert!(matches!(after(400), Progress::Done));

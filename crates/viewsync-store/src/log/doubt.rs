@@ -1,4 +1,6 @@
 //! Whether a log that can be read has all that was ever committed to it.
+//!
+//! One that may not is **outdated**: it is a copy, or its end is damaged or unproven. That lasts until the next checkpoint.
 
 use std::io;
 
@@ -6,26 +8,23 @@ use super::layout::{self, Layout, segment_kind};
 use crate::copies::{self, OUTDATED, Stamp};
 use crate::files::Files;
 
-/// Why a log may lack records whose commit succeeded. It lasts until the next checkpoint.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Doubt {
-    /// Its last batch cannot be read, and 0.2.0 wrote that. A power cut may have torn it, or it was committed and
-    /// has been damaged.
-    Torn,
-    /// It is a copy, or it is known to have been longer.
-    Outdated,
-}
-
-/// Whether the files show that, whatever their records say. A log gets its end mark before any of them is stamped.
-pub(super) fn is_outdated(files: &Files, has_end_mark: bool) -> io::Result<bool> {
+/// Whether the files show that, whatever their records and their end mark say.
+pub(super) fn is_outdated(files: &Files) -> io::Result<bool> {
     let mut stamps = vec![layout::checkpoint_stamp(files)?];
     for segment in layout::segments(files)? {
         stamps.push(copies::segment_stamp(files, &segment_kind(segment))?);
     }
-    let needs_end_mark = files.is_past_upgrade || stamps.contains(&Stamp::Own);
-    Ok(stamps.contains(&Stamp::Foreign)
-        || needs_end_mark && !has_end_mark
-        || files.has(OUTDATED)?)
+    Ok(stamps.contains(&Stamp::Foreign) || files.has(OUTDATED)?)
+}
+
+/// Whether the log is known to have had an end mark, since it gets one before any of its files is stamped.
+pub(super) fn has_a_stamp(files: &Files) -> io::Result<bool> {
+    for segment in layout::segments(files)? {
+        if copies::segment_stamp(files, &segment_kind(segment))? == Stamp::Own {
+            return Ok(true);
+        }
+    }
+    Ok(layout::checkpoint_stamp(files)? == Stamp::Own)
 }
 
 /// Call it once a new checkpoint stands for all that was in doubt. The caller syncs the directory.

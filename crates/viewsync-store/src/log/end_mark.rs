@@ -5,17 +5,16 @@
 //! the log's files. It has a stamp, in case an older mark takes its place.
 //!
 //! ```text
-//! GROUP.end-LOG-REACH-STAMP[-torn|-outdated]
+//! GROUP.end-LOG-REACH-STAMP[-outdated]
 //! ```
 //!
-//! It names its log, since 0.2.0 knows of no marks, and may have made another log beside it.
+//! It names its log, so that the mark of an earlier one does not count.
 //!
 //! A rename adds the new name before it drops the old, which on a full disk needs room. So an empty file keeps a place
 //! in the directory, and the mark's contents are ballast, in case the directory must grow even so.
 
 use std::io;
 
-use super::doubt::Doubt;
 use super::layout::{DRAFT, Layout, Position};
 use crate::copies;
 use crate::dir::{Dir, PAGE_BYTES, is_full};
@@ -27,7 +26,9 @@ pub(super) const SPARE_NAME: &str =
     "spare-name-keeps-room-in-this-directory-for-the-next-name-of-the-end-mark";
 /// The usual number, and those that give the same mark other names.
 const REACH_DIGITS: [usize; 9] = [20, 19, 18, 17, 16, 15, 14, 13, 12];
-const DOUBTS: [(Doubt, &str); 2] = [(Doubt::Torn, "-torn"), (Doubt::Outdated, "-outdated")];
+const OUTDATED: &str = "-outdated";
+/// Release 0.3.0 wrote it for a log whose last batch cannot be read.
+const TORN: &str = "-torn";
 
 /// How far a log has come: to the end of a batch, or some way into one that may grow.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,10 +49,10 @@ impl Reach {
 pub(super) struct EndMark {
     files: Files,
     log_prefix: String,
-    /// `None` in a log that only 0.2.0 has had.
+    /// `None` if it is lost, or in a log of 0.2.0.
     file: Option<MarkFile>,
     reach: Reach,
-    doubt: Option<Doubt>,
+    is_outdated: bool,
     has_spare_name: bool,
 }
 
@@ -110,19 +111,18 @@ pub(super) fn is_end_mark(kind: &str) -> bool {
 }
 
 impl EndMark {
-    /// A mark that is a copy puts the log in doubt.
+    /// A mark that is a copy makes the log outdated.
     pub fn find(files: &Files, layout: Layout) -> io::Result<EndMark> {
         let log_prefix = format!("{PREFIX}{:08x}-", layout.tag());
-        let (file, reach, doubt, has_spare_name) = Default::default();
+        let (file, reach, is_outdated, has_spare_name) = Default::default();
         let mut mark =
-            EndMark { files: files.clone(), log_prefix, file, reach, doubt, has_spare_name };
+            EndMark { files: files.clone(), log_prefix, file, reach, is_outdated, has_spare_name };
         for kind in files.kinds()? {
             let mut fields = kind.strip_prefix(&mark.log_prefix).unwrap_or_default().split('-');
             let Some(Ok(reach)) = fields.next().map(|it| it.parse().map(Reach)) else { continue };
             let (stamp, file) = (fields.next().unwrap_or_default(), MarkFile::open(files, &kind)?);
             let is_copy = !stamp.is_empty() && !file.stamp.is_empty() && stamp != file.stamp;
-            let named = DOUBTS.iter().find(|(_, word)| kind.ends_with(word)).map(|&(it, _)| it);
-            mark.doubt = mark.doubt.max(named).max(is_copy.then_some(Doubt::Outdated));
+            mark.is_outdated |= is_copy || kind.ends_with(OUTDATED) || kind.ends_with(TORN);
             if reach >= mark.reach {
                 (mark.file, mark.reach) = (Some(file), reach);
             }
@@ -134,8 +134,8 @@ impl EndMark {
         self.file.as_ref().map(|_| self.reach)
     }
 
-    pub fn doubt(&self) -> Option<Doubt> {
-        self.doubt
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
     }
 
     /// The kind of its file, if that has gone.
@@ -155,23 +155,23 @@ impl EndMark {
 
     /// Call it once the log is synced so far. Once this has succeeded, no power cut undoes it.
     pub fn set_reach(&mut self, reach: Reach) -> io::Result<()> {
-        self.set(reach, self.doubt)
+        self.set(reach, self.is_outdated)
     }
 
     /// Likewise. It makes the mark if there is none, and removes any other.
-    pub fn set_doubt(&mut self, doubt: Option<Doubt>) -> io::Result<()> {
-        self.set(self.reach, doubt)?;
+    pub fn set_outdated(&mut self, is_outdated: bool) -> io::Result<()> {
+        self.set(self.reach, is_outdated)?;
         let (files, own) = (&self.files, self.file.as_ref().map(|it| &it.kind));
         let mut others = files.kinds()?.into_iter().filter(|it| is_end_mark(it) && Some(it) != own);
         others.try_for_each(|it| files.dir.remove(&files.name(&it)))
     }
 
-    fn set(&mut self, reach: Reach, doubt: Option<Doubt>) -> io::Result<()> {
+    fn set(&mut self, reach: Reach, is_outdated: bool) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             none => none.insert(MarkFile::make(&self.files)?),
         };
-        let word = DOUBTS.iter().find(|(it, _)| Some(*it) == doubt).map_or("", |(_, word)| word);
+        let word = if is_outdated { OUTDATED } else { "" };
         // Of one length, so that each name fits where an earlier one was, even on a full disk.
         let kind_with =
             |digits| format!("{}{:0digits$}-{}{word}", self.log_prefix, reach.0, file.stamp);
@@ -192,7 +192,7 @@ impl EndMark {
         if !file.is_synced {
             self.files.dir.sync()?;
         }
-        (file.is_synced, self.reach, self.doubt) = (true, reach, doubt);
+        (file.is_synced, self.reach, self.is_outdated) = (true, reach, is_outdated);
         Ok(())
     }
 }

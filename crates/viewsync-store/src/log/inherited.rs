@@ -4,7 +4,6 @@
 
 use std::io;
 
-use super::doubt::Doubt;
 use super::end_mark::{EndMark, Reach};
 use super::last_batch::LastBatch;
 use super::layout::{Start, segment_kind};
@@ -15,7 +14,7 @@ use crate::files::Files;
 pub(super) struct Inherited {
     pub start: Start,
     /// The next write may destroy the evidence for it.
-    pub doubt: Option<Doubt>,
+    pub is_outdated: bool,
     /// Where the end mark belongs.
     pub reach: Reach,
     /// Unless it is known to be synced.
@@ -25,7 +24,7 @@ pub(super) struct Inherited {
 impl Inherited {
     pub fn secure(&mut self, files: &Files, mark: &mut EndMark) -> io::Result<()> {
         let Start { layout, from, .. } = self.start;
-        mark.set_doubt(self.doubt)?;
+        mark.set_outdated(self.is_outdated)?;
         // This one lasts as long as the checkpoint, which cannot safely be added to.
         upkeep::prepare_segment(files, &segment_kind(layout.segment_of(from)), layout)?;
         self.last_batch.iter_mut().try_for_each(|it| it.write_again(files, layout))?;

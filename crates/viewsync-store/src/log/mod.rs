@@ -6,7 +6,7 @@
 //! | `GROUP.checkpointing` | the room for the next checkpoint, and then its draft |
 //! | `GROUP.log-N` | a segment. All have one size, and are written over, since that halves the time of a sync |
 //! | `GROUP.log-new` | a segment that is being filled with zeros |
-//! | `GROUP.end-…` | the end mark, which says how far the log is synced, and whether it is in [`Doubt`] |
+//! | `GROUP.end-…` | the end mark, which says how far the log is synced, and whether it is outdated |
 //! | `GROUP.spare-name-…` | empty. It keeps a place in the directory for the mark's next name |
 //! | `GROUP.outdated` | says that the log must count as a copy |
 //! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
@@ -28,7 +28,6 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-pub use doubt::Doubt;
 pub use layout::Position;
 pub use replay::{Batch, Replay};
 pub use upkeep::{Room, Upkeep};
@@ -54,7 +53,7 @@ pub enum Opened {
     /// There is no log.
     Nothing,
     /// It has every record whose commit succeeded, and perhaps the first of those that came next, unless
-    /// there is a [doubt](Upkeep::doubt).
+    /// it is [outdated](Upkeep::is_outdated).
     Whole(Box<(Writer, Upkeep)>),
     /// It was damaged, so its files have been set aside, and now there is none.
     Damaged {
@@ -126,32 +125,9 @@ impl Log {
         Log(Files::new(dir, group))
     }
 
-    /// Says whether the upgrade from 0.2.0 is over. A log that no later build has opened then counts as a copy.
-    pub fn past_upgrade(self, is_past_upgrade: bool) -> Log {
-        Log(Files { is_past_upgrade, ..self.0 })
-    }
-
     /// The groups that have any file of a log in a directory.
     pub fn groups(dir: &dyn Dir) -> io::Result<BTreeSet<String>> {
         Files::groups(dir, |kind| kind == VOID || is_ours(kind))
-    }
-
-    /// Whether another process tends it during `wait`. That would replace the room for the next checkpoint, which
-    /// is hidden meanwhile.
-    pub fn is_tended_during(&self, wait: impl FnOnce()) -> io::Result<bool> {
-        let Log(files @ Files { dir, .. }) = self;
-        let (draft, hidden, had_draft) =
-            (files.name(DRAFT), files.name(NEW_SEGMENT), files.has(DRAFT)?);
-        if had_draft {
-            dir.rename(&draft, &hidden)?;
-        }
-        wait();
-        match (had_draft, files.has(DRAFT)?) {
-            (true, true) => _ = dir.remove(&hidden),
-            (true, false) => return dir.rename(&hidden, &draft).map(|()| false),
-            (false, is_made) => return Ok(is_made),
-        }
-        Ok(true)
     }
 
     /// Makes a log with an empty checkpoint, in place of any other. It has no [room](Upkeep::make_room) yet.
@@ -203,6 +179,24 @@ impl Log {
         &self,
         scan: impl FnOnce(Records, Appended) -> io::Result<()>,
     ) -> io::Result<Opened> {
+        self.open_with(true, scan)
+    }
+
+    /// Takes a log of 0.2.0, which has no end mark, for the original, and gives it one. It is outdated all the same if
+    /// its last batch cannot be read, since that may have been committed. It opens any other log as usual.
+    pub fn migrate(&self) -> io::Result<Opened> {
+        let opened = self.open_with(false, |checkpoint, _| checkpoint.verify())?;
+        if let Opened::Whole(halves) = &opened {
+            halves.1.shared.secure()?;
+        }
+        Ok(opened)
+    }
+
+    fn open_with(
+        &self,
+        needs_end_mark: bool,
+        scan: impl FnOnce(Records, Appended) -> io::Result<()>,
+    ) -> io::Result<Opened> {
         // The last process may have been killed between a rename and its sync.
         self.0.dir.sync()?;
         if self.0.has(VOID)? {
@@ -214,16 +208,19 @@ impl Log {
         match self.verify(scan) {
             Ok((start, replay, mark)) => {
                 let (end, marked) = (replay.end(), replay.mark_at_end());
-                let is_outdated = doubt::is_outdated(&self.0, mark.reach().is_some())?;
-                let doubt =
-                    is_outdated.then_some(Doubt::Outdated).max(mark.doubt()).max(replay.doubt());
+                let lacks_end_mark =
+                    mark.reach().is_none() && (needs_end_mark || doubt::has_a_stamp(&self.0)?);
+                let is_outdated = lacks_end_mark
+                    || mark.is_outdated()
+                    || replay.may_lack_a_commit()
+                    || doubt::is_outdated(&self.0)?;
                 let last_batch = (end > start.committed && marked.is_none())
                     .then(|| LastBatch::read(&self.0, start.layout, replay.last_copy(), end))
                     .transpose()?;
                 let reach = marked.unwrap_or(Reach::to(end));
-                let inherited = Inherited { start, doubt, reach, last_batch };
+                let inherited = Inherited { start, is_outdated, reach, last_batch };
                 let (writer, mut upkeep) = self.halves(start, end, mark, Some(inherited))?;
-                upkeep.doubt = doubt;
+                upkeep.is_outdated = is_outdated;
                 Ok(Opened::Whole(Box::new((writer, upkeep))))
             }
             Err(error) if is_damage(&error) => {

@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 
-use super::doubt::Doubt;
 use super::end_mark::Reach;
 use super::layout::{Layout, Position, Start, segment_kind};
 use crate::dir::{Cursor, PAGE_BYTES};
@@ -81,9 +80,8 @@ impl Replay {
     }
 
     /// Call it at the end.
-    pub(super) fn doubt(&self) -> Option<Doubt> {
-        let may_have_counted = self.is_torn && self.mark_at_end().is_none();
-        self.is_short.then_some(Doubt::Outdated).or(may_have_counted.then_some(Doubt::Torn))
+    pub(super) fn may_lack_a_commit(&self) -> bool {
+        self.is_short || self.is_torn && self.mark_at_end().is_none()
     }
 
     pub(super) fn end(&self) -> Position {

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::doubt::{self, Doubt};
+use super::doubt;
 use super::layout::{self, CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Start, segment_kind};
 use super::writer::SPARED_BY_SENDS;
 use super::{Replay, Shared};
@@ -28,22 +28,22 @@ pub struct Room {
 /// The half of a log that does not hold up commits.
 #[derive(Debug)]
 pub struct Upkeep {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     start: Start,
     /// Those before the start's are spare.
     segments: BTreeSet<u64>,
     checkpoint: Option<(Start, Draft)>,
-    pub(super) doubt: Option<Doubt>,
+    pub(super) is_outdated: bool,
 }
 
 impl Upkeep {
     pub(super) fn new(shared: Arc<Shared>, start: Start, segments: BTreeSet<u64>) -> Upkeep {
-        Upkeep { shared, start, segments, checkpoint: None, doubt: None }
+        Upkeep { shared, start, segments, checkpoint: None, is_outdated: false }
     }
 
-    /// Why the log may lack records whose commit succeeded, if it may.
-    pub fn doubt(&self) -> Option<Doubt> {
-        self.doubt
+    /// Whether the log may lack records whose commit succeeded. That lasts until the next checkpoint.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
     }
 
     /// The checkpoint's records, and the batches that have been committed from its position on.
@@ -202,12 +202,12 @@ impl Upkeep {
         self.start = start;
         // After a failure, closing it frees the rest.
         let _ = old.map(|file| free_by_steps(file?));
-        if self.doubt.is_some() {
+        if self.is_outdated {
             self.shared.or_fail(|| {
                 doubt::dispel(&self.shared.files, self.shared.layout)?;
-                self.shared.end_mark().set_doubt(None)
+                self.shared.end_mark().set_outdated(false)
             })?;
-            self.doubt = None;
+            self.is_outdated = false;
         }
         Ok(())
     }

@@ -27,8 +27,8 @@ fn check_format(format: Format) -> Result<(), ConfigError> {
             "this build's newest is {}: upgrade every server before you set {format}",
             Format::NEWEST
         )
-    } else if format < Format::FIRST {
-        format!("the first is {}, so there is no {format}", Format::FIRST)
+    } else if format < Format::V6 {
+        format!("the first is {}, so there is no {format}", Format::V6)
     } else {
         return Ok(());
     };

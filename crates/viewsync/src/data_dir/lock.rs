@@ -4,16 +4,9 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
 
 use rustix::fs::{FlockOperation, flock};
-use viewsync_proto::Name;
-use viewsync_store::log::Log;
-use viewsync_store::{Dir, RealDir};
-
-/// Release 0.2.0 tends an idle log every five seconds.
-const LAST_RELEASE_TENDS_WITHIN: Duration = Duration::from_millis(5500);
+use viewsync_store::RealDir;
 
 /// It is on the directory itself, so it needs no room, and no deletion of a file undoes it.
 #[derive(Debug)]
@@ -28,9 +21,6 @@ impl Lock {
         RealDir::make(path)?;
         let dir = File::open(path)?;
         flock(&dir, FlockOperation::NonBlockingLockExclusive)?;
-        if RealDir::new(path).has_foreign_writer()? {
-            return Err(ErrorKind::WouldBlock.into());
-        }
         Ok(Lock { inode: Inode::of(&dir.metadata()?), dir })
     }
 
@@ -41,14 +31,6 @@ impl Lock {
     pub fn is_deleted(&self) -> io::Result<bool> {
         Ok(self.dir.metadata()?.nlink() == 0)
     }
-}
-
-/// Whether a server of 0.2.0, which takes no lock, is waiting to resume this group. It has no file open meanwhile,
-/// so this blocks for seconds.
-pub(super) fn has_waiting_server(dir: Arc<dyn Dir>, group: &Name) -> bool {
-    let wait = || std::thread::sleep(LAST_RELEASE_TENDS_WITHIN);
-    // A disk that fails is reported when the log is used.
-    Log::new(dir, group).is_tended_during(wait).unwrap_or(false)
 }
 
 /// Tells a file from all others, for as long as it is open.

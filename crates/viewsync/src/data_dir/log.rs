@@ -6,9 +6,9 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use tracing::{error, info, warn};
+use tracing::{error, info};
 use viewsync_proto::{BadRecord, LogSummary, Name};
-use viewsync_store::log::{Doubt, Log, Opened, Position, Replay, Room, Upkeep, Writer};
+use viewsync_store::log::{Log, Opened, Position, Replay, Room, Upkeep, Writer};
 use viewsync_store::{Dir, is_full};
 
 use super::lock;
@@ -65,9 +65,9 @@ pub(super) struct Appended {
 }
 
 impl GroupLog {
-    pub fn new(dir: Arc<dyn Dir>, group: &Name, is_past_upgrade: bool) -> GroupLog {
+    pub fn new(dir: Arc<dyn Dir>, group: &Name) -> GroupLog {
         let (writer, upkeep, accounting, meter) = Default::default();
-        let log = Log::new(dir.clone(), group).past_upgrade(is_past_upgrade);
+        let log = Log::new(dir.clone(), group);
         GroupLog { group: group.clone(), dir, log, writer, upkeep, accounting, meter }
     }
 
@@ -88,19 +88,11 @@ impl GroupLog {
         }
         lock(&self.accounting).sizes.appended_bytes = bytes;
         lock(&self.accounting).is_length_outdated = true;
-        let (group, doubt) = (&self.group, self.with_upkeep(|it| Ok(it.doubt()))?);
-        let qualify = |summary: LogSummary| match doubt {
-            None => summary,
-            Some(Doubt::Torn) => {
-                warn!(%group, "the log's last write cannot be read: it was torn, or has been damaged");
-                summary.torn()
-            }
-            Some(Doubt::Outdated) => {
-                error!(%group, "the log is a copy or lacks its end, so it has no vote, and cannot show that nothing was lost");
-                summary.outdated()
-            }
-        };
-        Ok(summary.map(|it| it.map(qualify)))
+        if !self.with_upkeep(|it| Ok(it.is_outdated()))? {
+            return Ok(summary);
+        }
+        error!(group = %self.group, "the log is a copy or lacks its end, so it has no vote, and cannot show that nothing was lost");
+        Ok(summary.map(|it| it.map(LogSummary::outdated)))
     }
 
     /// Returns whether there is a log.
@@ -369,7 +361,7 @@ mod tests {
     #[test]
     fn records_that_were_on_their_way_as_the_disk_filled_take_the_next_checkpoints_room() {
         let disk = MemoryDir::default();
-        let log = GroupLog::new(Arc::new(disk.clone()), &"g".parse().unwrap(), false);
+        let log = GroupLog::new(Arc::new(disk.clone()), &"g".parse().unwrap());
         let records = vec![Bytes::from(vec![1; 100_000]); 200];
         assert_eq!(log.append(&records, false).unwrap().only, None);
         log.tend();

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::{info, warn};
 use viewsync_proto::{Format, Name, Note, SavedNote};
@@ -25,6 +26,16 @@ pub(crate) struct Notes {
     latest: Mutex<BTreeMap<Name, Latest>>,
     /// A group's is held while its file is changed, so that an older note never lands on top of a newer one.
     turns: Mutex<BTreeMap<Name, Arc<Mutex<()>>>>,
+}
+
+/// A note as this build writes it.
+#[derive(Serialize)]
+struct Stored<'a> {
+    #[serde(flatten)]
+    note: &'a Note,
+    /// Set in format 6, which is otherwise [refused](Notes::is_unmigrated). An earlier build that writes the note drops it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_migrated: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -49,6 +60,31 @@ impl Notes {
     pub fn format(&self, group: &Name) -> io::Result<Option<Format>> {
         let note = self.read::<serde_json::Value>(group)?.unwrap_or_default();
         Ok(note["configuration"]["format"].as_u64().and_then(|it| it.try_into().ok()).map(Format))
+    }
+
+    /// Whether an earlier build wrote the group's note, in format 6. A note of 0.1.0 names no format, and stands beside no state.
+    pub fn is_unmigrated(&self, group: &Name) -> io::Result<bool> {
+        let note = self.read::<serde_json::Value>(group)?.unwrap_or_default();
+        Ok(note["configuration"]["format"] == Format::V6.0 && note["is_migrated"] != true)
+    }
+
+    /// Writes the note again as this build's. One with no stamp counts as a copy, unless it is said to be the original.
+    pub fn migrate(&self, group: &Name, is_original: bool) -> io::Result<()> {
+        let (stored, found) = (self.read::<Stamped<Note>>(group)?, self.read_note(group)?);
+        let (Some(Stamped { contents, born }), Some(found)) = (stored, found) else {
+            return Err(io::Error::other(format!("{} cannot be read", file_name(group))));
+        };
+        let note = match (is_original, born) {
+            (true, None) => contents,
+            (true, Some(_)) => found,
+            (false, _) => Note { is_restored: Some(true), ..found },
+        };
+        self.store(group, &note)
+    }
+
+    fn store(&self, group: &Name, note: &Note) -> io::Result<()> {
+        let stored = Stored { note, is_migrated: note.configuration.format == Format::V6 };
+        checked_json::replace_stamped(&*self.dir, &file_name(group), &stored)
     }
 
     /// The files that some build has written, by group. Any others are the operator's own.
@@ -134,7 +170,7 @@ impl Notes {
 
     fn replace(&self, group: &Name, note: &Note) -> io::Result<()> {
         let name = file_name(group);
-        let written = checked_json::replace_stamped(&*self.dir, &name, note);
+        let written = self.store(group, note);
         // An empty file fits on a full disk, and says that the group has run.
         if written.is_err() && self.dir.list().is_ok_and(|names| !names.contains(&name)) {
             _ = self.dir.create(&name).and_then(|_| self.dir.sync());

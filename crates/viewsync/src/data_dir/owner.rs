@@ -12,7 +12,7 @@ use viewsync_store::{Dir, small_file};
 
 use super::lock;
 
-const FILE: &str = "owner";
+pub(super) const FILE: &str = "owner";
 const CLUSTER_FILE: &str = "cluster";
 const MAX_FILE_BYTES: u64 = 1 << 10;
 
@@ -28,13 +28,14 @@ fn read_name(dir: &dyn Dir, file: &str) -> io::Result<Option<Name>> {
     }
 }
 
-/// Takes the directory for this server, unless it is another's. Returns whose it is.
-pub(super) fn claim(dir: &dyn Dir, server: &Name) -> io::Result<Name> {
-    Ok(read(dir)?.unwrap_or_else(|| {
+/// Takes the directory for this server, if it has no owner. Returns whether it had none.
+pub(super) fn claim(dir: &dyn Dir, server: &Name) -> io::Result<bool> {
+    let is_new = read(dir)?.is_none();
+    if is_new {
         // A disk that takes no writes is reported with the first note.
         _ = write_name(dir, FILE, server);
-        server.clone()
-    }))
+    }
+    Ok(is_new)
 }
 
 fn write_name(dir: &dyn Dir, file: &str, name: &Name) -> io::Result<()> {
@@ -54,6 +55,11 @@ impl ClusterClaim {
     pub fn open(&self, dir: &dyn Dir, cluster: &Name) -> io::Result<Name> {
         let found = read_name(dir, CLUSTER_FILE)?;
         Ok(found.unwrap_or_else(|| lock(&self.unwritten).insert(cluster.clone()).clone()))
+    }
+
+    /// Call it once it is open.
+    pub fn is_recorded(&self) -> bool {
+        lock(&self.unwritten).is_none()
     }
 
     pub fn confirm(&self) {

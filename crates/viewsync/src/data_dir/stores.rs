@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
@@ -36,18 +35,12 @@ pub(crate) struct Stores {
     queues: Mutex<BTreeMap<Name, Queues>>,
     /// The groups that would become durable if there were room.
     without_room: Mutex<Vec<Name>>,
-    is_past_upgrade: AtomicBool,
 }
 
 impl Stores {
     pub(super) fn new(path: Arc<Path>, dir: Arc<dyn Dir>, notes: Arc<Notes>) -> Stores {
-        let (logs, queues, without_room, is_past_upgrade) = Default::default();
-        Stores { path, dir, notes, logs, queues, without_room, is_past_upgrade }
-    }
-
-    /// Files as 0.2.0 left them have no stamps. Once the upgrade is over, they can only be copies or long outdated.
-    pub fn set_past_upgrade(&self, is_past_upgrade: bool) {
-        self.is_past_upgrade.store(is_past_upgrade, SeqCst);
+        let (logs, queues, without_room) = Default::default();
+        Stores { path, dir, notes, logs, queues, without_room }
     }
 
     /// Checks every file whole, and tells the node of it. Those of groups that are not `noted` are set aside.
@@ -89,8 +82,7 @@ impl Stores {
     }
 
     fn find_saved(&self, shared: &Shared, group: &Name, is_noted: bool) -> io::Result<()> {
-        let file =
-            SavedFile::new(self.dir.clone(), group).past_upgrade(self.is_past_upgrade.load(SeqCst));
+        let file = SavedFile::new(self.dir.clone(), group);
         let why = match file.find()? {
             Found::Nothing => None,
             Found::Damaged { why, kept_as } => {
@@ -130,8 +122,7 @@ impl Stores {
     }
 
     fn log(&self, group: &Name) -> Arc<GroupLog> {
-        let new =
-            || Arc::new(GroupLog::new(self.dir.clone(), group, self.is_past_upgrade.load(SeqCst)));
+        let new = || Arc::new(GroupLog::new(self.dir.clone(), group));
         lock(&self.logs).entry(group.clone()).or_insert_with(new).clone()
     }
 

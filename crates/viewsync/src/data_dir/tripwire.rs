@@ -1,11 +1,14 @@
-//! A file that shows whether 0.2.0 has started on the directory since this build did.
+//! A file that shows whether 0.2.0 has started on the directory since a later release did.
 //!
-//! That release moves no end marks, so nothing else would give away a copy that undoes its writes. It takes this file
-//! for the draft of a save, and deletes it. A copy brings it back with another birth time.
+//! That release moves no end marks and records no orders, so nothing else would give it away. It takes this file for the
+//! draft of a save, and deletes it. A copy brings it back with another birth time.
+//!
+//! Release 0.3.0 does not trust its record of orders without this file, so it stays for as long as a fleet can roll back there.
 
 use std::io::{self, ErrorKind};
 
 use serde::{Deserialize, Serialize};
+use viewsync_proto::Format;
 use viewsync_store::{Dir, small_file};
 
 use super::checked_json::{self, Stamped};
@@ -25,10 +28,10 @@ pub(super) enum Tripwire {
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Tenure {
-    /// Drawn anew whenever 0.2.0 may have run here.
+    /// Drawn anew whenever the file has gone, or is a copy.
     pub id: u64,
-    /// Whether it ever has.
-    pub follows_last_release: bool,
+    /// The newest format of the build that first used the directory. Builds before 0.4.0 did not say.
+    pub began_with: Option<Format>,
 }
 
 pub(super) fn inspect(dir: &dyn Dir) -> io::Result<(Tripwire, Tenure)> {
@@ -44,9 +47,9 @@ pub(super) fn inspect(dir: &dyn Dir) -> io::Result<(Tripwire, Tenure)> {
     Ok((tripwire, found.map(|it| it.contents).unwrap_or_default()))
 }
 
-pub(super) fn lay(dir: &dyn Dir, follows_last_release: bool) -> Tenure {
+pub(super) fn lay(dir: &dyn Dir, began_with: Option<Format>) -> Tenure {
     let id = getrandom::u64().expect("the operating system has randomness");
-    let tenure = Tenure { id, follows_last_release };
+    let tenure = Tenure { id, began_with };
     // A disk that takes no writes is reported with the next note.
     _ = checked_json::replace_stamped(dir, FILE, &tenure);
     tenure

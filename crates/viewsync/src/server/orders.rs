@@ -33,10 +33,13 @@ impl Server {
         Ok(others.cloned().chain([own]).collect())
     }
 
-    /// Whether release 0.2.0 has used this server's data directory. If so, a plan needs a [`Plan::format_limit`]
+    /// Whether a build with an older format has used this server's data directory. If so, a plan needs a [`Plan::format_limit`]
     /// for the fleet to keep its way back.
     pub fn is_upgraded(&self) -> bool {
-        self.0.data_dir.as_ref().is_some_and(|it| it.tenure().follows_last_release)
+        self.0
+            .data_dir
+            .as_ref()
+            .is_some_and(|it| it.tenure().began_with < Some(crate::Format::NEWEST))
     }
 
     /// Syncs the records of orders that are about to be given. If any server is silent, call it at every other

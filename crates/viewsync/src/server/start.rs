@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
-use viewsync_proto::{AreRivals, Config, Configuration, Format};
+use viewsync_proto::{AreRivals, Config, Configuration};
 
 use super::fences::FenceFile;
 use super::first_logs::FirstLogs;
@@ -144,7 +144,6 @@ impl ServerBuilder {
         fences.brief(&mut shared.lock().ok_or(Error::Stopped)?.node);
         if let Some(dir) = &data_dir {
             let noted = notes.keys().cloned().collect();
-            dir.stores.set_past_upgrade(fleet.named_format() >= Some(Format::SECOND));
             dir.stores.clone().find_all(shared.clone(), name.clone(), noted).await?;
             dir.look(&name).await;
         }

@@ -100,7 +100,7 @@ impl SavedFile {
     }
 
     fn is_in_doubt(&self) -> bool {
-        self.head().is_some_and(|it| it.doubt.is_some())
+        self.head().is_some_and(|it| it.is_outdated)
     }
 
     pub fn want_checkpoint(&mut self) {

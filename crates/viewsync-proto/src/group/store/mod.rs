@@ -11,4 +11,4 @@ mod tests;
 pub(crate) use self::file::{Kind, SavedFile};
 pub(super) use self::log::Position;
 pub use self::record::LogSummary;
-pub(crate) use self::record::{Doubt, Head, LeftoversMarks, Record, StreamMarks, Votes};
+pub(crate) use self::record::{Head, LeftoversMarks, Record, StreamMarks, Votes};

@@ -122,17 +122,9 @@ pub(crate) struct Head {
     /// Whether it has followed a [`Record::Break`].
     #[cbor(skip)]
     pub is_broken_off: bool,
+    /// Whether it is of a log that may lack what was synced to it. That is a state, and neither a vote nor a proof.
     #[cbor(skip)]
-    pub doubt: Option<Doubt>,
-}
-
-/// Why a log that was found at the start may lack what was synced to it.
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub(crate) enum Doubt {
-    /// It lacks one write at most, and another disk has whatever that committed.
-    Torn,
-    /// It is a state, and neither a vote nor a proof.
-    Outdated,
+    pub is_outdated: bool,
 }
 
 /// How far a process has come with loading it is not stored.
@@ -311,15 +303,6 @@ impl LogSummary {
 
     /// Says that the log is a copy, or is known to have been longer. It is then a state, and neither a vote nor a proof.
     pub fn outdated(self) -> LogSummary {
-        LogSummary(Head { has_place: false, doubt: Some(Doubt::Outdated), ..self.0 })
-    }
-
-    /// Says that the log's last write cannot be read, and may have been synced. The group then reports a possible
-    /// loss, unless another disk is sure to have that write.
-    pub fn torn(self) -> LogSummary {
-        if !self.0.view.commits_on_two_disks() {
-            return self.outdated();
-        }
-        LogSummary(Head { doubt: Some(Doubt::Torn), ..self.0 })
+        LogSummary(Head { has_place: false, is_outdated: true, ..self.0 })
     }
 }

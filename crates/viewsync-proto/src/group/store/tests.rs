@@ -38,7 +38,7 @@ fn head() -> Head {
         server: name(A),
         backings: Default::default(),
         is_broken_off: false,
-        doubt: None,
+        is_outdated: false,
     }
 }
 
