@@ -19,11 +19,14 @@ $tools/bin/ruff check --isolated --no-cache --target-version py311 --select E4,E
 # One at a time, since scripts in different folders may have the same name.
 for file in "${files[@]}"; do
   case /$file in
-    /tests/runner/*) ;;
+    /tests/rig/*) continue ;;
+    /tests/runner/* | /tests/bugs/run) ;;
     */tests/* | */test_*.py) continue ;;
   esac
   echo "mypy $file"
   $tools/bin/mypy --cache-dir $tools/cache --disallow-untyped-defs --follow-imports silent \
     --ignore-missing-imports --no-error-summary "$file" || failed=1
 done
+echo "mypy tests/rig"
+$tools/bin/mypy --cache-dir $tools/cache --disallow-untyped-defs --no-error-summary tests/rig || failed=1
 exit $failed

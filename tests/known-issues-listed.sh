@@ -6,8 +6,8 @@
 set -euo pipefail
 
 marked() { git grep --untracked -ohP '^\s*(#|//) known issue: \K.+' -- ':!journal' ':!*.md'; }
-# A row that names a run of the outside check needs no mark.
-listed() { grep -vP '^\| (issue|---) \||`check/run ' docs/known-issues.md | grep -oP '^\| \K.+?(?= \|)'; }
+# A row that names a run of the outside check, or says that no test shows it, needs no mark.
+listed() { grep -vP '^\| (issue|---) \||`check/run |No test shows it' docs/known-issues.md | grep -oP '^\| \K.+?(?= \|)'; }
 
 diff --unchanged-line-format= --old-line-format='a test has this mark, but the page has no such row: %L' \
   --new-line-format='the page has this row, but no test has its mark: %L' <(marked | sort -u) <(listed | sort)

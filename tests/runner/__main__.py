@@ -56,6 +56,8 @@ def main() -> int:
         packages.install(sorted({package for lane in scripts for package in lane.needs}))
 
     builds = [Lane("build/release", lanes.BUILD_RELEASE), Lane("build/tests", lanes.BUILD_TESTS)]
+    steps = {lane.build for lane in scripts if lane.build and not packages.missing(lane.needs)}
+    builds += [Lane(f"build/{step}", [step]) for step in sorted(steps)]
     print(f"Building, which takes a few minutes the first time. All output goes to {LOGS}.")
     if list_failures(run_all(builds, report, share_cores=True)):
         return 1

@@ -19,6 +19,7 @@ class Lane:
     minutes: float = 1  # a rough length, so that the longest lanes can start first
     crowd: int = 1  # how many Rust tests run at once for each core
     needs: list[str] = field(default_factory=list)  # Debian packages
+    build: str = ""  # a command that runs beside the main builds, before any lane
     folder: Path = Path()
     env: dict[str, str] = field(default_factory=dict)
 
@@ -28,7 +29,7 @@ DOC_TESTS = Lane("rust/doc", ["cargo", "test", "--workspace", "--locked", "--doc
 
 def _header(path: Path) -> dict[str, str]:
     """docs/testing.md explains it."""
-    return dict(re.findall(r"^(?:#|//) (needs|cores|minutes|parts|crowd):(.*)$", path.read_text(), re.MULTILINE))
+    return dict(re.findall(r"^(?:#|//) (needs|build|cores|minutes|parts|crowd):(.*)$", path.read_text(), re.MULTILINE))
 
 
 def of_script(path: Path) -> list[Lane]:
@@ -36,6 +37,7 @@ def of_script(path: Path) -> list[Lane]:
     header = _header(path)
     cores, minutes = int(header.get("cores", Lane.cores)), float(header.get("minutes", Lane.minutes))
     whole = Lane(str(path), [str(path)], cores, minutes, needs=header.get("needs", "").split())
+    whole.build = header.get("build", "").strip()
     if "parts" not in header:
         return [whole]
     parts = int(header["parts"])

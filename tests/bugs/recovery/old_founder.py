@@ -2,23 +2,23 @@
 to just before it began that epoch, and has the old fleet file. cd return out of reach of b.
 """
 
+import signal
 from pathlib import Path
 
-from rig import CONTROL, Fleet, need, sh, sleep, until
+from rig import CONTROL, Cache, need, sh, sleep, wait_for
 
 ALL = "abcdefghij"
 
 
-def force(f: Fleet, onto: str, gone: str) -> None:
+def force(f: Cache, onto: str, gone: str) -> None:
     f.write(ALL, {"seats": (onto, "")}, to=onto)
-    f.tell(onto, 1)
-    until(lambda: f.tool("force", "seats", "--gone", ",".join(gone), "--yes")[0] == 0, 20, "the order was refused", 2)
+    f.tell(onto, signal.SIGHUP)
+    f.insist("force", "seats", "--gone", ",".join(gone), "--yes", step=2)
     f.refill_and_resume(onto[0], "seats")
 
 
 def return_beside_a_rolled_back_founder(roster: str) -> tuple[bool, str]:
-    f = Fleet(ALL, {"seats": ("ab", "")})
-    f.up(ALL, count=2)
+    f = Cache(ALL, {"seats": ("ab", "")}, apart=True).up()
     f.kill("ab")
     force(f, "cd", gone="ab")
     f.kill("cd")
@@ -26,7 +26,7 @@ def return_beside_a_rolled_back_founder(roster: str) -> tuple[bool, str]:
     f.write(ALL, {"seats": (roster, "")}, to="ab")
     f.start("ab")
     record = Path("data/a/known-orders.json")
-    until(lambda: '"silent"' in record.read_text(), 20, "a does not hear of the first order")
+    wait_for(lambda: '"silent"' in record.read_text(), 20, "a does not hear of the first order")
     force(f, roster, gone="cd")
     need(f.sell("a", "ann") == 100, "the group does not sell")
     if roster == "a":
@@ -38,8 +38,8 @@ def return_beside_a_rolled_back_founder(roster: str) -> tuple[bool, str]:
     sh("rm data/a/seats.*; cp c.toml a.toml")
     for n in "efghij":
         sh(f"cp c.toml {n}.toml")
-    f.tell("efghij", 1)
-    f.cut("b", "acd")
+    f.tell("efghij", signal.SIGHUP)
+    f.net.cut("b", "acd")
     f.start("acd")
     sleep(6)
     again = f.sell("c", "bob", timeout=4)

@@ -2,21 +2,23 @@
 their old fleet file. The group must still restart by itself, since there has never been a second primary.
 """
 
-from rig import CONTROL, Fleet, need, sh, sleep, until
+import signal
+
+from rig import CONTROL, Cache, need, sh, sleep
 
 ALL = "abcdef"
 
 
 def restart_beside_the_gone(is_durable: bool) -> tuple[bool, str]:
     more = "" if is_durable else "durable = false"
-    f = Fleet(ALL, {"seats": ("abc", more)})
+    f = Cache(ALL, {"seats": ("abc", more)}, apart=True)
     end = f.kill if is_durable else f.stop
-    f.up(ALL, count=3)
+    f.up()
     need(f.serves("a", 10), "the group does not serve")
     end("abc")
     f.write(ALL, {"seats": ("def", more)}, to="def")
-    f.tell("def", 1)
-    until(lambda: f.tool("force", "seats", "--gone", "a,b,c", "--yes", show=False)[0] == 0, 20, "the order was refused", 1)
+    f.tell("def", signal.SIGHUP)
+    f.insist("force", "seats", "--gone", "a,b,c", "--yes", step=1)
     f.refill_and_resume("d", "seats")
     need(f.sell("d", "ann") == 100, "the new servers do not sell")
     if CONTROL:
