@@ -5,6 +5,7 @@
 //! show as delays and retransmissions.
 
 mod congestion;
+mod datagrams;
 
 use std::collections::VecDeque;
 
@@ -60,6 +61,10 @@ impl Path {
             Path::Lossy(_) => Some(LONGEST_TIMEOUT),
             _ => None,
         }
+    }
+
+    fn extra(self) -> Micros {
+        if let Path::Slow(extra) = self { extra } else { 0 }
     }
 
     fn lost_per_mille(self) -> u64 {
@@ -429,10 +434,7 @@ impl Network {
         if self.ends[to.0].severed && packet.bytes().is_some() {
             return;
         }
-        let extra = match self.path(self.server_at(to.peer()), self.server_at(to)) {
-            Path::Slow(extra) => extra,
-            _ => 0,
-        };
+        let extra = self.path(self.server_at(to.peer()), self.server_at(to)).extra();
         let delay = self.wiring.latency + self.dice.between(0, self.wiring.jitter) + extra;
         self.ends[to.0].inbound.push_back((self.due.now() + delay, packet));
         if self.ends[to.0].inbound.len() == 1 {

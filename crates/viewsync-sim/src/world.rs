@@ -305,6 +305,11 @@ impl World {
         self.network.path(from, to)
     }
 
+    /// The times at which copies of a datagram that is sent now would arrive. There may be none.
+    pub fn datagram_arrivals(&mut self, from: usize, to: usize, bytes: usize) -> Vec<Micros> {
+        self.network.datagram_arrivals(from, to, bytes)
+    }
+
     /// What one server's kernel has sent to another since the run began.
     pub fn tcp_counts(&self, from: usize, to: usize) -> crate::TcpCounts {
         self.network.tcp_counts_between(from, to)

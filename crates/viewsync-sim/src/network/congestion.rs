@@ -5,7 +5,7 @@
 use crate::agenda::{MS, Micros, SECOND};
 use crate::dice::Dice;
 
-const SEGMENT_BYTES: usize = 1_448;
+pub(super) const SEGMENT_BYTES: usize = 1_448;
 /// The least retransmission timeout that the library asks of Linux.
 const LEAST_TIMEOUT: Micros = 20 * MS;
 /// Linux backs off for longer, but by then the protocol has dialled again.
