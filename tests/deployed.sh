@@ -12,11 +12,12 @@ target/release/viewsync-lab run tests/lab/deployed.toml --report "$out/report.js
 target/release/viewsync-lab run tests/lab/deployed.toml --report "$out/disks.json" \
   --set 'fault=[]' --set 'network.links=[]' --set duration_s=3 \
   --set 'disk.slow=[{server=0,times=8,at_s=1},{server=1,times=8,at_s=1},{server=2,times=8,at_s=1}]'
+target/release/viewsync-lab floor tests/lab/deployed.toml --beat 4000 --set duration_s=1 >"$out/floor.json"
 
-python3 - "$out/report.json" "$out/disks.json" <<'END'
+python3 - "$out/report.json" "$out/disks.json" "$out/floor.json" <<'END'
 import json, sys
 
-report, disks = (json.load(open(path)) for path in sys.argv[1:])
+report, disks, floor = (json.load(open(path)) for path in sys.argv[1:])
 sends, views, network = report["sends"], report["views"], report["network"]
 assert sends["stable"] > 0 and sends["unanswered"] == 0, sends
 assert views["healthy_evicted"] == 0 and views["missing_at_end"] == 0, views
@@ -27,6 +28,8 @@ assert network["cross_zone_copies"] >= 2 and network["emulator_late_ms"]["p99"] 
 assert report["seconds"][1]["stable_ms"]["p50"] >= 120, report["seconds"][1]
 medians = [second["stable_ms"]["p50"] for second in disks["seconds"]]
 assert medians[0] >= 10 and medians[2] >= 80, medians
+# The floor loses no send, and pays for a sync and for a round trip between zones.
+assert 340 < floor["stable_per_s"] < 460 and floor["stable_ms"]["p50"] >= 14, floor
 END
 
 audit=../shared/audit/audit

@@ -24,7 +24,7 @@ use crate::report::format::{NetworkLine, Report};
 use crate::report::{self, outside, page, table};
 use crate::supervisor::network::{ADDRESSING, Network};
 use crate::supervisor::site::{Site, issue_certificates};
-use crate::{account, supervisor};
+use crate::{account, floor, supervisor};
 
 const PART: &str = "part.bin";
 const MEMORY: &str = "/dev/shm";
@@ -124,10 +124,7 @@ impl Run {
             if scenario.drops_packets() { Network::isolated()? } else { Network::loopback()? };
         self.outputs.prepare()?;
         self.keep.iter().try_for_each(|folder| make_empty(folder))?;
-        // A simulated disk adds its time to the real one's, which in memory is none.
-        let under = if scenario.disk.is_some() { MEMORY.into() } else { std::env::temp_dir() };
-        let (disks, scratch) =
-            (TempDir::with_prefix_in("viewsync-lab-", under)?, scratch_folder()?);
+        let (disks, scratch) = (data_folder(&scenario)?, scratch_folder()?);
         let rig = Rig::start(scenario.conditions(), ADDRESSING)?;
         let layout = Layout::deal(scenario, 1);
         let certificates =
@@ -165,6 +162,25 @@ fn write_slowest(path: &Path, mut timings: Timings) -> Result<()> {
     let slowest = timings.iter().rev().take(timings.len().div_ceil(100));
     let lines: String = slowest.map(|(took, due)| format!("{due} {took}\n")).collect();
     fs::write(path, lines).with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[derive(Args)]
+pub struct Floor {
+    #[command(flatten)]
+    source: Source,
+    /// The time between the root's batches
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 1_000, value_parser = clap::value_parser!(i64).range(1..=1_000_000))]
+    beat: Micros,
+}
+
+impl Floor {
+    pub fn execute(self) -> Result<()> {
+        let layout = Layout::deal(self.source.load()?, 1);
+        Network::isolated()?;
+        let report = floor::run(&layout, self.beat, &data_folder(&layout.scenario)?)?;
+        say(&serde_json::to_string_pretty(&report)?);
+        Ok(())
+    }
 }
 
 #[derive(Args)]
@@ -382,6 +398,12 @@ fn say(words: &str) {
 
 fn log_filter(default: &str) -> String {
     std::env::var("RUST_LOG").unwrap_or_else(|_| default.into())
+}
+
+/// A simulated disk adds its time to the real one's, which in memory is none.
+fn data_folder(scenario: &Scenario) -> Result<TempDir> {
+    let under = if scenario.disk.is_some() { MEMORY.into() } else { std::env::temp_dir() };
+    Ok(TempDir::with_prefix_in("viewsync-lab-", under)?)
 }
 
 /// A folder for records, in memory if there is room: a server must never wait for a disk.

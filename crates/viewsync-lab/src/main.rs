@@ -8,6 +8,7 @@
 mod account;
 mod clock;
 mod commands;
+mod floor;
 mod histogram;
 mod judge;
 mod paths;
@@ -30,6 +31,8 @@ use clap::Parser;
 enum Command {
     /// Runs a scenario on this machine, with a process for each server
     Run(commands::Run),
+    /// Runs a bare program with no fault tolerance under a scenario's load and conditions, and prints its figures as JSON
+    Floor(commands::Floor),
     /// Tries the paths that this machine's share will need. Exits with 1 if any is dead
     Paths(commands::Paths),
     /// Runs this machine's share of a scenario that is spread over many, and writes its part
@@ -41,11 +44,16 @@ enum Command {
     /// Is one server. The lab starts these itself
     #[command(hide = true)]
     Serve { folder: PathBuf },
+    /// Is one of the floor's servers
+    #[command(hide = true)]
+    ServeFloor { brief: String },
 }
 
 fn main() -> ExitCode {
     let all_held = match Command::parse() {
         Command::Run(run) => run.execute(),
+        Command::Floor(floor) => floor.execute().map(|()| true),
+        Command::ServeFloor { brief } => floor::server::main(&brief).map(|()| true),
         Command::Paths(paths) => paths.execute(),
         Command::Share(share) => share.execute().map(|()| true),
         Command::Merge(merge) => merge.execute(),

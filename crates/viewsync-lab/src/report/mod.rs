@@ -259,7 +259,7 @@ fn fault_line(layout: &Layout, fault: &Fault, window: Window) -> FaultLine {
     }
 }
 
-fn quantiles(times: &Histogram, lost: u64) -> Quantiles {
+pub fn quantiles(times: &Histogram, lost: u64) -> Quantiles {
     let [p50, p99, p999, max] =
         [0.5, 0.99, 0.999, 1.0].map(|share| times.quantile(share, lost).map(to_millis));
     Quantiles { p50, p99, p999, max }
@@ -275,6 +275,6 @@ fn rate(count: u64, length: Micros) -> f64 {
     round(count as f64 / to_seconds(length))
 }
 
-fn round(figure: f64) -> f64 {
+pub fn round(figure: f64) -> f64 {
     (figure * 1e4).round() / 1e4
 }
