@@ -39,8 +39,28 @@ datagrams larger than a packet. Here each fragment meets its own fate.
 Its weakness is that it sees only the C library's calls. If the store moved to raw system calls or io_uring, every sync would
 silently be free. `tests/deployed.sh` guards against that: it fails if a write is confirmed sooner than the disk allows.
 
+## Beside the prototypes
+
+`deployed-churn` was cut down to five members, 2,000 messages a second, 1 MiB and 6 s with no faults. The two rigs took turns, with one
+forwarding thread that sleeps, on two cores of an overloaded machine. Both were 5 to 7 ms late at p99, so this compares medians and traffic, and not tails.
+
+| rig | p50 to stable, ms | p99 | packets a second | MB/s across zones |
+| --- | --- | --- | --- | --- |
+| the prototypes | 29.4, 31.5, 30.5 | 63, 77, 74 | 4,479, 4,006, 4,122 | 1.6 |
+| this one | 31.2, 32.3, 33.3 | 65, 69, 88 | 4,519, 4,238, 4,138 | 1.7 |
+
+The prototype's counts are medians over the whole run, and ours over the measured time.
+
+## The floor
+
+`viewsync-lab floor` sends a batch each millisecond through one relay in each zone, and every member syncs it. It uses TCP, so with loss it
+shows what bare TCP allows. With `--set network.links.1.loss_percent=0` it shows what parity could reach at best. Seven members at
+10,000 messages a second, on those two cores, had a median of 5.3 ms, and 1.9 copies crossed between zones.
+
 ## The simulator
 
 `Path::Lossy` decides each segment's fate when it is due to arrive, and not when it is written. Deciding at the write is simpler, but a
 full buffer would then carry seconds of timeouts past the moment at which the path healed. A lossless path draws no dice, so
 recorded seeds keep their meaning.
+
+Datagrams can be lost by the fragment, overtaken and repeated (`World::datagram_arrivals`). The protocol sends none yet, so only unit tests use that.
