@@ -14,7 +14,7 @@ import (
 )
 
 // submit runs look, if there is one, in the view in which the message was answered.
-func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent message, look func()) (*answer, error) {
+func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent message, look func()) (*heard, error) {
 	ctx, cancel := withDeadline(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.closing, cancel)()
@@ -66,22 +66,20 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 		} else if sent.Zone != "" && r.doubters.hasOtherZone(sent.Zone) {
 			return nil, fmt.Errorf("%w: %v", failure, errZonesDiffer)
 		} else {
-			var told *answer
-			sentAt, hasLooked := time.Now(), false
+			var told *heard
+			sentAt := time.Now()
 			if problem = r.send(ctx, sent, view); problem == nil {
-				told, hasLooked = r.conclude(ctx, sent, sentAt, view, look)
+				told = r.conclude(ctx, sent, sentAt, view, look)
 				problem = errors.New("this replica could not confirm its answer")
 			}
 			isCode := func(code string) bool { return redis.HasErrorPrefix(problem, code) }
 			switch {
-			case told != nil && !told.Halted:
+			case told != nil && !told.answer.Halted:
 				return told, nil
 			case told != nil && failure == ErrInDoubt:
 				return nil, fmt.Errorf("%w: %v", ErrInDoubt, ErrHalted)
 			case told != nil:
 				return nil, ErrHalted
-			case hasLooked: // A second look might add to what the first has kept.
-				return nil, fmt.Errorf("%w: %v", failure, problem)
 			case (sent.Command != nil || sent.Resume != "") && !slices.ContainsFunc([]string{"REFUSED", "FULL", "NOGROUP"}, isCode):
 				failure = ErrInDoubt
 			}
@@ -162,7 +160,7 @@ func (r *Replica[State, Command, Result]) hear(sent message, told *answer) {
 
 // conclude gives the answer to a stable message, once every copy is known to be like the one that gave it, and runs
 // its read. With none, it must be sent again.
-func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent message, sentAt time.Time, view string, look func()) (told *answer, hasLooked bool) {
+func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent message, sentAt time.Time, view string, look func()) *heard {
 	var since time.Time
 	if time.Since(sentAt) > lateAfter {
 		since = time.Now()
@@ -171,23 +169,18 @@ func (r *Replica[State, Command, Result]) conclude(ctx context.Context, sent mes
 	defer r.lock.Unlock()
 	got := r.open[sent.Number]
 	if got.answer == nil || !sent.inspects() && !r.awaitAgreement(ctx, got.ledger, got.position, since) {
-		return nil, false
+		return nil
 	} else if look == nil || got.answer.Halted {
-		return got.answer, false
+		return &got
 	}
 	l := got.ledger
-	isSound := func() bool {
-		return len(l.Doubts) == 0 || sent.inspects() || sent.Review || r.awaitAgreement(ctx, l, l.Commands, time.Time{}) && !l.Halted
-	}
 	// It looks at a copy in doubt only if doubts keep coming, since it cannot look twice.
-	if !isSound() || r.view != view || r.problem != nil { // The state may be half way through a rejoin.
-		return nil, false
+	isSound := len(l.Doubts) == 0 || sent.inspects() || sent.Review || r.awaitAgreement(ctx, l, l.Commands, time.Time{}) && !l.Halted
+	if !isSound || r.view != view || r.problem != nil { // The state may be half way through a rejoin.
+		return nil
 	}
 	look()
-	if !isSound() {
-		return nil, true
-	}
-	return got.answer, true
+	return &got
 }
 
 // awaitAgreement says whether all copies turn out to be like this one at that position. Later doubts may never cease.

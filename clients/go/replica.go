@@ -132,13 +132,13 @@ func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command C
 	if dependsOnZone(&read) {
 		sent.Zone = localZone()
 	}
-	answer, err := r.submit(ctx, sent, nil)
+	got, err := r.submit(ctx, sent, nil)
 	if err != nil {
 		return result, err
-	} else if answer.Error != "" {
-		return result, fmt.Errorf("%w: %s", ErrRejected, answer.Error)
+	} else if got.answer.Error != "" {
+		return result, fmt.Errorf("%w: %s", ErrRejected, got.answer.Error)
 	}
-	if result, err = decode[Result](answer.Result, nil); err != nil {
+	if result, err = decode[Result](got.answer.Result, nil); err != nil {
 		err = fmt.Errorf("%w: %s%w", ErrRejected, uncarried, err)
 	}
 	return result, err
@@ -147,7 +147,23 @@ func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command C
 // Read looks at a state that has every command which was answered before this call, at any member.
 // look holds this member up. It must not change the state, and must copy whatever it keeps.
 func (r *Replica[State, Command, Result]) Read(ctx context.Context, look func(State)) error {
-	_, err := r.submit(ctx, message{DespiteHalt: isDespiteHalt(ctx)}, func() { look(r.machine.State) })
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	var seen uint64
+	first, err := r.submit(ctx, message{DespiteHalt: isDespiteHalt(ctx)}, func() {
+		look(r.machine.State)
+		seen = r.machine.Ledger.Commands
+	})
+	if err != nil || isDespiteHalt(ctx) || seen == first.position {
+		return err
+	}
+	// It has seen later commands, which the group can still lose until a message after them is answered.
+	second, err := r.submit(ctx, message{}, nil)
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	if err == nil && (second.ledger != first.ledger || first.ledger.Halted) { // A second look might add to what the first has kept.
+		return fmt.Errorf("%w: this replica could not confirm what it has read", ErrUnavailable)
+	}
 	return err
 }
 

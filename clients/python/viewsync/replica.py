@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 import redis
 from msgspec import json, structs
@@ -36,6 +36,14 @@ TIME_WITH_OFFSET = re.compile(rb'T\d\d:\d\d:\d\d(?:\.\d+)?[+-]\d\d:\d\d"')
 FORKED = "this replica belongs to the process that made it: make one after the fork"
 
 
+class Heard(NamedTuple):
+    """An answer, with the copy that gave it and its position."""
+
+    answer: Answer
+    ledger: Ledger
+    position: int
+
+
 class Replica(Generic[State, Command, Result]):
     """One copy of a state that every member of a group changes by the same commands, in the same order.
 
@@ -53,7 +61,7 @@ class Replica(Generic[State, Command, Result]):
         self._sidecar, self._group, self._machine = Sidecar(url), group, Machine(initial, apply)
         self._client, self._numbers = secrets.token_hex(12), itertools.count(1)
         self._process = os.getpid()
-        self._open: dict[int, tuple[Answer, Ledger, int] | None] = {}  # oldest first, with the copy that answered and its position
+        self._open: dict[int, Heard | None] = {}  # oldest first
         self._repair = ""  # the history in which this replica's own calls began to inspect or repair a halt
         self._member = Member(url, group, self._machine, self._hear, self._sidecar.close_spare)
         self._member.thread.start()
@@ -65,7 +73,7 @@ class Replica(Generic[State, Command, Result]):
         commands.decode_own(encoded)  # A command of the wrong type fails here, and is not sent.
         commands.check_unchanged(encoded)
         zone = ANY_ZONE if TIME_WITH_OFFSET.search(memoryview(encoded)) else ""
-        answer = self._submit(deadline, command=encoded, readable=True, zone=zone, despite_halt=despite_halt)
+        answer = self._submit(deadline, command=encoded, readable=True, zone=zone, despite_halt=despite_halt).answer
         if answer.error:
             raise Rejected(answer.error)
         try:
@@ -85,19 +93,19 @@ class Replica(Generic[State, Command, Result]):
         deadline = self._begin(timeout)
         while True:
             view = self._member.view
-            self._submit(deadline, despite_halt=despite_halt)
+            _, ledger, stable = self._submit(deadline, despite_halt=despite_halt)
             with self._member.changed:
-                ledger, position = self._machine.ledger, self._machine.ledger.commands
                 if self._member.view != view or self._member.problem:  # The state may be half way through a rejoin.
                     continue
-                if despite_halt or not ledger.doubts:
+                if despite_halt or ledger.commands == stable and not ledger.doubts:
                     return look(self._machine.state)
                 found: Future[Found] = Future()
                 try:
                     found.set_result(look(self._machine.state))
                 except Exception as error:
                     found.set_exception(error)
-            if self._await_agreement(ledger, position, 0, deadline) and not ledger.halted:
+            # It has seen later commands, which the group can still lose until a message after them is answered.
+            if self._submit(deadline).ledger is ledger and not ledger.halted:
                 return found.result()
 
     def resume(self, timeout: float = TIMEOUT_S) -> None:
@@ -148,7 +156,7 @@ class Replica(Generic[State, Command, Result]):
         is_halted = ledger.halted or ledger.has_old_doubts()
         if message.client == self._client:
             if message.number in self._open:
-                self._open[message.number] = answer, ledger, ledger.commands
+                self._open[message.number] = Heard(answer, ledger, ledger.commands)
             if message.despite_halt and is_halted:
                 self._repair = self._repair or ledger.history
         if not is_halted and not self._member.problem:
@@ -162,7 +170,7 @@ class Replica(Generic[State, Command, Result]):
             raise RuntimeError("apply must not call its replica")
         return time.monotonic() + min(timeout, LONGEST_TIMEOUT_S)
 
-    def _submit(self, deadline: float, **fields: Any) -> Answer:
+    def _submit(self, deadline: float, **fields: Any) -> Heard:
         with self._member.changed:
             number = next(self._numbers)
             self._open[number] = None
@@ -173,7 +181,7 @@ class Replica(Generic[State, Command, Result]):
             with self._member.changed:
                 del self._open[number]
 
-    def _send(self, message: Message, deadline: float) -> Answer:
+    def _send(self, message: Message, deadline: float) -> Heard:
         member, problem = self._member, "there was no time to send it"
         if len(json.encode(message)) + REPAIR_BYTES * (message.despite_halt + bool(self._machine.ledger.initial)) > MAX_PAYLOAD_BYTES:
             raise ValueError(f"a command and its header must fit in {MAX_PAYLOAD_BYTES} bytes")
@@ -211,11 +219,11 @@ class Replica(Generic[State, Command, Result]):
                 problem = str(error)
                 is_in_doubt |= has_effect and not problem.startswith(NOT_SENT)
             else:
-                answer = self._sound_answer(message, sent_at, deadline)
-                if answer and answer.halted:
+                heard = self._sound_answer(message, sent_at, deadline)
+                if heard and heard.answer.halted:
                     raise InDoubt(HALTED) if is_in_doubt else Halted(HALTED)
-                if answer:
-                    return answer
+                if heard:
+                    return heard
                 is_in_doubt, problem = has_effect, "this replica could not confirm its answer"
             with member.changed:
                 member.changed.wait_for(lambda: member.view != view, RETRY_AFTER_S)  # noqa: B023
@@ -236,15 +244,14 @@ class Replica(Generic[State, Command, Result]):
             return whole
         return json.encode(message)
 
-    def _sound_answer(self, message: Message, sent_at: float, deadline: float) -> Answer | None:
+    def _sound_answer(self, message: Message, sent_at: float, deadline: float) -> Heard | None:
         """The answer to a stable message, once every copy is known to be like the one that gave it."""
         now = time.monotonic()
         with self._member.changed:
             if not (heard := self._open[message.number]):
                 return None
-        answer, ledger, position = heard
         since = now if now - sent_at > LATE_AFTER_S else 0
-        return answer if inspects(message) or self._await_agreement(ledger, position, since, deadline) else None
+        return heard if inspects(message) or self._await_agreement(heard.ledger, heard.position, since, deadline) else None
 
     def _await_agreement(self, ledger: Ledger, position: int, since: float, deadline: float) -> bool:
         """Whether all copies turn out to be like this one at that position. Later doubts may never cease."""
