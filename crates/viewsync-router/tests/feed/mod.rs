@@ -70,6 +70,31 @@ fn a_bcast_client_is_told_of_no_key_outside_its_prefixes() {
 }
 
 #[test]
+fn a_bcast_client_may_not_keep_a_key_that_its_script_did_not_name() {
+    for (mode, invalidation) in [("BCAST", SEAT_IS_STALE), ("BCAST PREFIX other", "")] {
+        let mut it = Outsider::tracking(mode);
+        it.say("EVAL script 0\n");
+        let touched_seat = b"\xa3\x00\x81\x01\x01\x81\x0e\x02\x4e\0\x82\x81\x44seat\xf4+OK\r\n";
+        let answer = Answer::Replies(minicbor::decode(touched_seat).unwrap(), EraAge::default());
+        let batch = it.end(Reply::AnswerAfter(answer, position(5)));
+        assert_eq!(batch.runs[0].caller.wants_touched_keys, Some(true));
+        assert_eq!(it.heard(), format!("+OK\r\n{invalidation}"));
+    }
+}
+
+#[test]
+fn a_key_that_a_bcast_client_has_read_with_a_write_is_named_after_a_missed_change() {
+    let writes = [("GETEX seat", true), ("SET seat ann NX GET", true), ("SET seat get", false)];
+    for (write, is_named) in writes {
+        let mut it = Outsider::tracking("BCAST");
+        it.say(&format!("{write}\n"));
+        it.serve();
+        it.wait(4000);
+        assert_eq!(it.heard().contains(SEAT_IS_STALE), is_named, "{write}");
+    }
+}
+
+#[test]
 fn a_stale_key_is_named_although_its_script_touched_too_many_to_list() {
     let mut it = Outsider::tracking("");
     it.say("EVAL script 1 seat\n");

@@ -104,7 +104,7 @@ impl Listening {
 
     /// Whether the owner should say which keys this connection's scripts touch.
     pub fn has_tracked_reads(&self) -> bool {
-        !self.reads.is_empty() && !self.is_broadcast()
+        self.reads.values().any(|it| !self.is_broadcast() || it.touched.is_some())
     }
 
     fn is_broadcast(&self) -> bool {
@@ -139,6 +139,12 @@ impl Listening {
     fn count(&mut self, kind: Kind) -> &mut usize {
         &mut self.counts[usize::from(kind == Kind::Shard)]
     }
+}
+
+/// Whether a write may answer with a value that it leaves in place, as `SET seat buyer NX GET` does.
+fn may_give_present_value(command: &Command, words: &Words) -> bool {
+    let has_get = || words.iter().skip(3).any(|it| it.eq_ignore_ascii_case(b"get"));
+    command.name == "getex" || command.name == "set" && has_get()
 }
 
 fn bulk(word: &[u8]) -> Value {
@@ -398,10 +404,12 @@ impl Connection {
                 (reads.is_uncovered || feeds.is_lost(id), &mut feeds.tracking);
             let (mut keys, mut unnamed) = (reads.named, reads.touched.unwrap_or_default());
             let is_broadcast = tracking.is_broadcast(client);
+            keys.iter().for_each(|key| _ = unnamed.keys.remove(key));
             if is_broadcast {
                 keys.retain(|_| is_deaf);
+                // The walk that names keys after a missed change may be over, so these must not be kept at all.
+                keys.extend(unnamed.keys.into_iter().filter(|it| self.listening.has_prefix_of(it)));
             } else {
-                keys.iter().for_each(|key| _ = unnamed.keys.remove(key));
                 keys.retain(|key| tracking.note_reply(client, key, seen) || is_deaf);
                 let is_stale =
                     |key: &Bytes| tracking.note_unnamed_read(client, id, key, seen) || is_deaf;
@@ -467,8 +475,9 @@ impl Connection {
         let mut reads = Vec::new();
         let is_script = command.name.starts_with("eval");
         let is_broadcast = self.listening.is_broadcast();
-        self.listening.next_has_script |= is_tracked && is_script && !is_broadcast;
-        if is_tracked && (!command.writes || is_script) {
+        self.listening.next_has_script |= is_tracked && is_script;
+        let is_read = !command.writes || is_broadcast && may_give_present_value(command, words);
+        if is_tracked && (is_read || is_script) {
             for key in command.keys(words) {
                 if is_broadcast && !self.listening.has_prefix_of(key) {
                     continue;
