@@ -9,7 +9,7 @@ languages=(python go)
 language=${languages[$1 - 1]}
 deps=$PWD/target/clients/$language
 VIEWSYNC=$(realpath "${BIN:-target/release}/viewsync")
-export VIEWSYNC GO_INVENTORY=$deps/app/inventory PYTHONDONTWRITEBYTECODE=1
+export VIEWSYNC GO_INVENTORY=$deps/app/inventory PYTHONDONTWRITEBYTECODE=1 TZ=UTC
 [ -d "$deps/venv" ] || python3 -m venv "$deps/venv"
 "$deps/venv/bin/pip" install --quiet --disable-pip-version-check ./clients/python
 python() { tests/lib/private-network "$deps/venv/bin/python" "$@"; }

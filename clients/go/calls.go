@@ -46,11 +46,7 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 		}
 		loss, isRepair := r.loss, sent.DespiteHalt || sent.Review
 		r.acceptsLoss = r.acceptsLoss || loss != "" && isRepair && !sent.inspects()
-		var since time.Time
-		if sent.Zone != "" {
-			since = r.viewBegan
-		}
-		objection := r.doubters.objection(l.trusted(), since)
+		objection := r.doubters.objection(l.trusted(), time.Time{})
 		r.lock.Unlock()
 		if loss != "" && !isRepair && failure == ErrInDoubt {
 			return nil, fmt.Errorf("%w: %s", ErrInDoubt, loss)
@@ -63,8 +59,6 @@ func (r *Replica[State, Command, Result]) submit(ctx context.Context, sent messa
 		} else if objection != nil && !sent.inspects() { // It could not be answered, so it is better not sent.
 			problem, pause = objection, r.doubters.ask(ctx, r.pool, r.group, pause)
 			continue
-		} else if sent.Zone != "" && r.doubters.hasOtherZone(sent.Zone) {
-			return nil, fmt.Errorf("%w: %v", failure, errZonesDiffer)
 		} else {
 			var told *heard
 			sentAt := time.Now()

@@ -48,8 +48,6 @@ type doubters struct {
 	// While it is asking, this is there to be closed.
 	asked   chan struct{}
 	askedAt time.Time
-	// The time zones that Go members gave then.
-	zones []string
 }
 
 func newDoubters() *doubters {
@@ -86,12 +84,6 @@ func (d *doubters) objection(position uint64, since time.Time) error {
 		return errors.New("it has not heard from the other replicas")
 	}
 	return nil
-}
-
-func (d *doubters) hasOtherZone(own string) bool {
-	d.lock.Lock()
-	defer d.lock.Unlock()
-	return slices.ContainsFunc(d.zones, func(zone string) bool { return zone != own })
 }
 
 // ask asks every member after the pause, or waits for a goroutine that is doing so. It returns the next pause.
@@ -132,11 +124,7 @@ func (d *doubters) ask(ctx context.Context, connections *pool, group string, pau
 
 func (d *doubters) take(heard []reply, askedAt time.Time) {
 	lacks := map[string]uint64{}
-	d.zones = nil
 	for _, it := range heard {
-		if it.Zone != "" {
-			d.zones = append(d.zones, it.Zone)
-		}
 		server := serverOf(it.member)
 		if it.isSilent { // That changes nothing, since a client of 0.2.0 never replies.
 			it.Lacks = d.lacks[server]

@@ -29,7 +29,6 @@ type reply struct {
 	Inherited uint64 `json:"inherited"`
 	Differs   bool   `json:"differs"`
 	Lacks     uint64 `json:"lacks"`
-	Zone      string `json:"zone"`
 
 	member   string
 	isSilent bool
@@ -57,7 +56,7 @@ func (l *ledger) reply(asked question) []byte {
 			failures[position] = failure
 		}
 	}
-	data, _ := json.Marshal(reply{Failures: failures, Commands: described, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != "", Lacks: l.lacks(), Zone: localZone()})
+	data, _ := json.Marshal(reply{Failures: failures, Commands: described, Trusted: l.trusted(), Inherited: l.Inherited, Differs: l.Differs != "", Lacks: l.lacks()})
 	return data
 }
 

@@ -40,7 +40,7 @@ type message struct {
 	Readable bool `json:"readable,omitempty"`
 	// Its sender's, if this may be the first command.
 	Initial string `json:"initial,omitempty"`
-	// The time zone of the Go members, if the command has a time that is not in UTC.
+	// A Go sender's time zone, if the command has a time that is not in UTC.
 	Zone string `json:"zone,omitempty"`
 	// The history in which the repair began, as far as its sender knows.
 	Repair string `json:"repair,omitempty"`

@@ -195,7 +195,7 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 		r.view, r.viewProblem, r.unsaved = fields[0].(string), nil, nil
 		r.me, r.loss = fields[1].(string), ""
 		r.machine.enter(epochOf(r.view), fields[2].(string), slices.ContainsFunc(r.witnesses, isGone))
-		r.witnesses, r.viewSize, r.viewBegan = members, len(members), time.Now()
+		r.witnesses, r.viewSize = members, len(members)
 		if fields[4] != "total" {
 			r.viewProblem = fmt.Errorf(`the fleet file must say groups.%s.order = "total"`, r.group)
 		}

@@ -54,10 +54,9 @@ type Replica[State, Command, Result any] struct {
 	lock    sync.Mutex
 	machine machine[State, Command, Result]
 	// The snapshot so far.
-	arriving  []byte
-	view, me  string
-	viewSize  int
-	viewBegan time.Time
+	arriving []byte
+	view, me string
+	viewSize int
 	// The members whose word on a command may be needed.
 	witnesses []any
 	// Why it cannot send, if it cannot.
@@ -81,16 +80,34 @@ type heard struct {
 	position uint64
 }
 
+// An Option is for [Join].
+type Option func(*settings)
+
+type settings struct{ zone string }
+
+// InZone declares the time zone that every replica of the program runs in, such as "Europe/Berlin". Write the name
+// into the program, like its initial state, and never take it from the machine.
+func InZone(name string) Option { return func(it *settings) { it.zone = name } }
+
 // Join takes part in a group through the sidecar at a URL, which is as for go-redis. It returns at once, and
 // keeps connecting until it is closed. The group must have `order = "total"`.
 //
 // apply changes the state, and returns a command's result. It runs at every member, so it must depend on nothing
 // else: no clock, randomness, I/O or order of a map. Nor may it call the replica. The three types travel as JSON.
+// If the state or a command can hold a [time.Time], the process must run in UTC, or in the zone given with [InZone].
 func Join[State, Command, Result any](
-	url, group string, initial State, apply func(*State, Command) (Result, error),
+	url, group string, initial State, apply func(*State, Command) (Result, error), choices ...Option,
 ) (*Replica[State, Command, Result], error) {
+	chosen := settings{zone: "UTC"}
+	for _, choose := range choices {
+		choose(&chosen)
+	}
 	options, err := redis.ParseURL(url)
-	if err = cmp.Or(err, checkType[State](true), checkType[Command](false), checkType[Result](false)); err != nil {
+	err = cmp.Or(err, checkType[State](true), checkType[Command](false), checkType[Result](false))
+	if err == nil && (holdsTime[State]() || holdsTime[Command]()) {
+		err = checkProcessZone(time.Local, chosen.zone)
+	}
+	if err != nil {
 		return nil, err
 	}
 	// No retries, since a new connection has not joined. A call waits as long as its context allows.

@@ -42,7 +42,6 @@ class Doubters:
         self._lacks: dict[bytes, int] = {}  # the first command that each may lack, by server
         self._meanwhile: dict[bytes, int] | None = None  # the warnings since it began to ask, while it is asking
         self._asked_at = 0.0
-        self.zones: set[str] = set()  # the time zones that Go members gave then
 
     def hear(self, server: bytes, lacks: int) -> None:
         with self._changed:
@@ -76,7 +75,6 @@ class Doubters:
                 began, heard = time.monotonic(), _call(sidecar, self._group, 0, within_ms, timeout - pause)
                 by_server = {_server_of(member): it for member, it in heard.items()}
                 with self._changed:
-                    self.zones = {it.zone for it in heard.values() if it and it.zone}
                     # Silence changes nothing, since a client of 0.2.0 never replies.
                     lacks = {server: it.lacks if it else self._lacks.get(server, 0) for server, it in by_server.items()}
                     self._lacks, self._asked_at = {server: at for server, at in lacks.items() if at} | self._meanwhile, began

@@ -26,7 +26,6 @@ class Reply(Struct):
     inherited: int
     differs: bool
     lacks: int = 0
-    zone: str = ""  # a Go member's time zone
 
 
 class Verdict(NamedTuple):

@@ -39,7 +39,6 @@ class Member:
         self.changed = threading.Condition()  # guards the machine, and the next four
         self.view = b""
         self.size = 0  # of the view
-        self.view_began = 0.0
         self.problem = "it has not joined yet"  # why it cannot send, if it cannot
         self._me, self._view_problem = b"", ""
         self._witnesses: set[bytes] = set()  # whose word on a command may be needed
@@ -143,7 +142,7 @@ class Member:
                     self._witnesses.discard(answered[0].yields.encode())
             case b"view":
                 self.view, self._me, origin, members, order, *_ = fields
-                self.size, self.view_began, self.unsaved = len(members), time.monotonic(), None
+                self.size, self.unsaved = len(members), None
                 self.doubters.enter(members)
                 gone, self._witnesses = self._witnesses.difference(members), set(members)
                 self._machine.enter(self.view.decode().partition("#")[0], origin.decode(), has_lost_a_member=bool(gone))

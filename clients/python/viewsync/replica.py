@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import re
 import secrets
 import threading
 import time
@@ -29,10 +28,6 @@ NOT_SENT = ("REFUSED", "FULL", "NOGROUP")
 UNREPAIRED = "no repair has begun since the latest loss: repair from the start with despite_halt=True, and call resume"
 FORGOTTEN = "the group may have lost its record of this call"
 UNCONFIRMED = "it is asking the other replicas whether its state was restored rightly"
-ZONES_DIFFER = "the Go replicas have different time zones: give all one TZ, or send times in UTC"
-ANY_ZONE = "00000000"  # counts in a message's size until the zone is known
-# Go gives such a time the machine's zone if the offset fits.
-TIME_WITH_OFFSET = re.compile(rb'T\d\d:\d\d:\d\d(?:\.\d+)?[+-]\d\d:\d\d"')
 FORKED = "this replica belongs to the process that made it: make one after the fork"
 
 
@@ -72,8 +67,7 @@ class Replica(Generic[State, Command, Result]):
         commands, results = self._machine.commands, self._machine.results
         commands.decode_own(encoded)  # A command of the wrong type fails here, and is not sent.
         commands.check_unchanged(encoded)
-        zone = ANY_ZONE if TIME_WITH_OFFSET.search(memoryview(encoded)) else ""
-        answer = self._submit(deadline, command=encoded, readable=True, zone=zone, despite_halt=despite_halt).answer
+        answer = self._submit(deadline, command=encoded, readable=True, despite_halt=despite_halt).answer
         if answer.error:
             raise Rejected(answer.error)
         try:
@@ -186,7 +180,7 @@ class Replica(Generic[State, Command, Result]):
         if len(json.encode(message)) + REPAIR_BYTES * (message.despite_halt + bool(self._machine.ledger.initial)) > MAX_PAYLOAD_BYTES:
             raise ValueError(f"a command and its header must fit in {MAX_PAYLOAD_BYTES} bytes")
         has_effect, is_in_doubt = bool(message.command or message.resume), False
-        waits, needs_zone = pauses(), bool(message.zone)
+        waits = pauses()
         while True:
             with member.changed:
                 while self._obstacle(inspects(message)) and left(deadline) and not member.closing.is_set():
@@ -201,11 +195,7 @@ class Replica(Generic[State, Command, Result]):
                     first_sent = ledger.history, ledger.commands
                 elif not ledger.remembers(*first_sent, member.size):
                     raise InDoubt(FORGOTTEN)
-                objection = "" if inspects(message) else member.doubters.objection(ledger.trusted(), member.view_began * needs_zone)
-                if needs_zone and not objection:
-                    message.zone, *others = member.doubters.zones or {""}
-                    if others:
-                        raise (InDoubt if is_in_doubt else Unavailable)(ZONES_DIFFER)
+                objection = "" if inspects(message) else member.doubters.objection(ledger.trusted(), 0)
                 payload = self._encode(message)
             if objection:  # It could not be answered, so it is better not sent.
                 problem = objection
