@@ -72,10 +72,19 @@ impl Metrics {
 impl GroupGauges {
     pub fn measure(&self, summary: &Summary) {
         self.meter.publish(summary);
+        if !summary.is_loaded {
+            return self.remove_sizes();
+        }
         let limit = summary.max_memory_bytes.try_into().unwrap_or(i64::MAX);
         self.metrics.memory_limit.get_or_create(&self.label).set(limit);
         self.metrics.keys.get_or_create(&self.label).set(summary.keys as i64);
         self.metrics.memory.get_or_create(&self.label).set(summary.memory_bytes as i64);
+    }
+
+    fn remove_sizes(&self) {
+        for family in [&self.metrics.keys, &self.metrics.memory, &self.metrics.memory_limit] {
+            family.remove(&self.label);
+        }
     }
 
     pub fn set_clock_skew(&self, seconds: f64) {
@@ -85,9 +94,7 @@ impl GroupGauges {
 
 impl Drop for GroupGauges {
     fn drop(&mut self) {
-        for family in [&self.metrics.keys, &self.metrics.memory, &self.metrics.memory_limit] {
-            family.remove(&self.label);
-        }
+        self.remove_sizes();
         self.metrics.clock_skew.remove(&self.label);
     }
 }

@@ -47,6 +47,7 @@ impl Published {
             requests.failed = failed.map(|(code, count)| (code.to_owned(), count)).collect();
             let group = |(name, (summary, answered)): (&Name, &(Summary, CommandStats))| {
                 let usage = GroupUsage {
+                    is_loading: !summary.is_loaded,
                     keys: summary.keys as u64,
                     bytes: summary.memory_bytes as u64,
                     limit_bytes: summary.max_memory_bytes as u64,

@@ -17,6 +17,9 @@ pub struct Usage {
 /// One server's copy of a group.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct GroupUsage {
+    /// It has yet to load the group's state, so its sizes say nothing of the group.
+    #[serde(default)]
+    pub is_loading: bool,
     /// How many keys it has.
     pub keys: u64,
     /// What they take.

@@ -83,6 +83,8 @@ pub struct Position {
 pub struct Summary {
     /// Whether this process has ever been in a view of the group.
     pub has_caught_up: bool,
+    /// Whether its present copy has been in a view. If not, it is still loading, and its sizes are not the group's.
+    pub is_loaded: bool,
     /// Whether it serves only the operator.
     pub is_halted: bool,
     /// Whether it is the owner, in a view whose majority it can reach.

@@ -42,6 +42,7 @@ pub struct Replica {
     owner: Option<Owner>,
     is_in_minority: bool,
     has_caught_up: bool,
+    is_loaded: bool,
     polled_at: Time,
     suspected: Option<Term>,
     /// Why the snapshot that the state came from was given up on, if it was.
@@ -72,6 +73,7 @@ impl Replica {
             owner: None,
             is_in_minority: false,
             has_caught_up: false,
+            is_loaded: false,
             polled_at: now.steady(),
             suspected: None,
             unreadable_snapshot: None,
@@ -218,6 +220,7 @@ impl Replica {
     pub fn summary(&self) -> Summary {
         Summary {
             has_caught_up: self.has_caught_up,
+            is_loaded: self.is_loaded,
             is_halted: self.state.is_halted,
             is_owner: self.owner.is_some() && !self.is_in_minority,
             keys: self.state.engine.key_count(),
@@ -324,7 +327,7 @@ impl Replica {
             Update::Reset => {
                 let empty = State::new(self.config.surroundings.clone());
                 self.old_states.push(std::mem::replace(&mut self.state, empty));
-                self.unreadable_snapshot = None;
+                (self.unreadable_snapshot, self.is_loaded) = (None, false);
                 self.outputs.push_back(Output::Gap);
             }
         }
@@ -347,7 +350,7 @@ impl Replica {
     }
 
     fn enter(&mut self, view: &View, now: Time) {
-        (self.is_in_minority, self.has_caught_up) = (false, true);
+        (self.is_in_minority, self.has_caught_up, self.is_loaded) = (false, true, true);
         self.clocks.enter_view(view, &self.config.server);
         if self.state.epoch.is_some_and(|epoch| epoch != view.id.epoch) {
             self.outputs.push_back(Output::Gap);

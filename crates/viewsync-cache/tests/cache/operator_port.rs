@@ -142,6 +142,24 @@ fn status_names_a_server_that_turns_clients_away() {
 }
 
 #[test]
+fn a_group_that_nobody_has_loaded_since_a_crash_is_not_said_to_be_empty() {
+    let mut fleet = Fleet::start(3, "groups.g.roster = ['s0', 's1', 's2']");
+    fleet.until(0..3, "members=3");
+    fleet.client(0).transcript("SET seat ann => OK");
+    (0..3).for_each(|server| fleet.kill(server));
+    let figures = |fleet: &Fleet| fleet.status().groups.remove(0).figures;
+    (0..2).for_each(|server| fleet.restart(server));
+    eventually("the servers to say what they know", || {
+        assert_eq!(figures(&fleet).keys, None);
+        figures(&fleet).is_size_unknown
+    });
+    assert!(!fleet.get(0, "/metrics").contains("viewsync_cache_keys{"));
+    fleet.restart(2);
+    eventually("the keys to be counted", || figures(&fleet).keys == Some(1));
+    assert!(!figures(&fleet).is_size_unknown);
+}
+
+#[test]
 fn status_has_a_groups_owner_size_and_traffic_and_the_errors_that_buyers_get() {
     let fleet =
         Fleet::start(3, "groups.g = { roster = ['s0', 's1', 's2'], app.max_memory_mib = 1 }");

@@ -50,6 +50,9 @@ pub struct GroupFigures {
     pub sends_per_s: f64,
     /// Its requests, timed at the owner.
     pub traffic: Option<Traffic>,
+    /// Its program keeps keys, but no server that answers has loaded this group's.
+    #[serde(default)]
+    pub is_size_unknown: bool,
     /// How many keys it has.
     pub keys: Option<u64>,
     /// What they take.
@@ -108,11 +111,13 @@ impl GroupFigures {
         let copies = || all().filter_map(|it| Some((it, it.usage.as_ref()?.groups.get(group)?)));
         let owns = |it: &&Name| survey.vitals.get(*it).is_some_and(|it| it.owns.contains(group));
         let sends = all().filter_map(|it| Some(it.per_s(*it.sends.get(group)? as f64)));
-        let best = copies().max_by_key(|(vitals, _)| vitals.owns.contains(group)).map(|it| it.1);
+        let loaded = copies().filter(|(_, copy)| !copy.is_loading);
+        let best = loaded.max_by_key(|(vitals, _)| vitals.owns.contains(group)).map(|it| it.1);
         GroupFigures {
             owner: members.iter().find(owns).cloned(),
             sends_per_s: sends.fold(0.0, |sum, it| sum + it),
             traffic: Traffic::of(copies().map(|(vitals, copy)| (vitals, &copy.requests))),
+            is_size_unknown: best.is_none() && copies().next().is_some(),
             keys: best.map(|it| it.keys),
             bytes: best.map(|it| it.bytes),
             limit_bytes: best.map(|it| it.limit_bytes),

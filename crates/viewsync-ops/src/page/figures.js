@@ -48,10 +48,11 @@ export function groupFigures(overview) {
   ];
 }
 
-export function describeFigures({ owner, keys, bytes, limit_bytes, traffic }) {
+export function describeFigures({ owner, keys, bytes, limit_bytes, is_size_unknown, traffic }) {
   return [
     owner && `Owner ${owner}`,
     keys != null && `${count(keys, "key")} in ${size(bytes)} of ${size(limit_bytes)}`,
+    is_size_unknown && "Its keys are not loaded, so their number is not known",
     traffic?.p50_ms && `median ${within(traffic.p50_ms)}`,
   ].filter(Boolean).join(" · ");
 }

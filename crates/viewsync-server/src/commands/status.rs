@@ -134,6 +134,8 @@ fn figures(GroupOverview { figures, agreed, .. }: &GroupOverview) -> String {
             size(bytes),
             size(limit)
         ));
+    } else if figures.is_size_unknown {
+        parts.push("its keys are not loaded, so their number is not known".into());
     }
     if let Some(traffic) = figures.traffic {
         parts.push(format!("{:.0} requests/s", traffic.per_s));
