@@ -121,6 +121,12 @@ pub struct Asker {
     exchange: u64,
 }
 
+impl Asker {
+    pub fn server(&self) -> &Name {
+        &self.request.from
+    }
+}
+
 impl Parts {
     /// Returns the question, once it is whole. A request that is dropped tells its asker so.
     pub fn receive(&mut self, mut request: Request) -> Option<(Bytes, Asker)> {

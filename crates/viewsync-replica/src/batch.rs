@@ -123,6 +123,13 @@ pub struct Caller {
     pub wants_touched_keys: Option<bool>,
 }
 
+impl Caller {
+    /// If a server on the group's roster says that it is the operator.
+    pub(crate) fn trusted_operator(&self) -> Option<Operator> {
+        self.operator.filter(|it| it.is_from_outside != Some(true))
+    }
+}
+
 /// What became of one attempt at a batch.
 #[derive(Debug, Clone, Encode, Decode)]
 pub enum Answer {

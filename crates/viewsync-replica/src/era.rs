@@ -33,9 +33,17 @@ pub struct Operator {
     /// The number of the `HALT` that the connection sent itself, if that is the halt that it refills.
     #[n(3)]
     pub(crate) own_halt: Option<u64>,
+    /// It has come from or through a server that is not on the group's roster, so it gives no rights.
+    #[n(4)]
+    pub(crate) is_from_outside: Option<bool>,
 }
 
 impl Operator {
+    /// Only a client's own server checks the token, and only the word of the group's own servers counts.
+    pub fn note_outsider(&mut self) {
+        self.is_from_outside = Some(true);
+    }
+
     /// For a connection that may have halted the group itself. See [`halt_number`].
     pub fn after_halt(self, number: Option<u64>) -> Operator {
         Operator { own_halt: number.filter(|_| self.refill.is_some()), ..self }
@@ -159,7 +167,8 @@ impl KnownEra {
     /// Describes an operator's connection, afresh for each new batch. `refill` is the epoch that it has named for
     /// this group. A connection that has itself resumed the group counts as opened then.
     pub fn operator(&self, opened: Time, refill: Option<Epoch>) -> Operator {
-        Operator { refill, era: self.id, is_outdated: self.began_after(opened), own_halt: None }
+        let is_outdated = self.began_after(opened);
+        Operator { refill, era: self.id, is_outdated, own_halt: None, is_from_outside: None }
     }
 }
 

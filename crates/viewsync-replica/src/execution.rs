@@ -228,6 +228,8 @@ impl<'a> Execution<'a> {
         self.may_write = writes;
         if state.is_halted && caller.operator.is_none() {
             return refuse(refusal::halted);
+        } else if state.is_halted && caller.trusted_operator().is_none() {
+            return refuse(refusal::from_outside);
         } else if !is_served {
             return refuse(refusal::foreign_key);
         } else if writes && self.is_disk_full {
@@ -255,6 +257,9 @@ impl<'a> Execution<'a> {
     }
 
     fn check_order(&self, caller: &Caller, order: Order, epoch: Epoch) -> Result<(), Bar> {
+        let Some(operator) = caller.trusted_operator() else {
+            return Err(Bar::Refused(refusal::from_outside(self.group)));
+        };
         if !self.state.has_had_epoch(epoch) {
             Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into()))
         } else if self.is_disk_full {
@@ -263,7 +268,7 @@ impl<'a> Execution<'a> {
         {
             Err(Bar::Refused(refusal::not_empty(self.group)))
         } else {
-            caller.operator.map_or(Ok(()), |operator| self.check_not_late(operator, order))?;
+            self.check_not_late(operator, order)?;
             match self.state.is_halted && !self.names_this_halt(caller, epoch) {
                 true => Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into())),
                 false => Ok(()),

@@ -43,6 +43,13 @@ pub(crate) fn halted(group: &Name) -> String {
     )
 }
 
+pub(crate) fn from_outside(group: &Name) -> String {
+    format!(
+        "NOPERM group {group} takes this only through a server on its roster: connect to one that \
+         `viewsync status {group}` lists"
+    )
+}
+
 pub(crate) fn not_halted(group: &Name) -> String {
     format!(
         "NOTHALTED group {group} holds this key and is open, so it takes no refill. \

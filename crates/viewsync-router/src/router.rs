@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{Configuration, Name, Time};
-use viewsync_replica::{Answer, Batch, Output, Position, Route, Summary};
+use viewsync_replica::{Answer, Batch, Operator, Output, Position, Route, Summary};
 use viewsync_resp::{CommandSpec, Flow, Handshake};
 
 use crate::client::{self, Clients};
@@ -15,7 +15,7 @@ use crate::lane::Lane;
 use crate::limits::IN_HAND_BYTES;
 use crate::net::{Asker, Extent, GroupId, Membership, Net, Purpose, Reach};
 use crate::timing::{CENSUS_EVERY, TICK};
-use crate::wire::{Question, Reply};
+use crate::wire::{Question, Reply, encode};
 use crate::{Action, AskFailure, ClientId, Config, Layout, Stats};
 
 /// Covers what the driver keeps for each question in hand.
@@ -224,13 +224,35 @@ impl Router {
 
 /// Other servers.
 impl Router {
-    /// Another router's question. One [`Action::Reply`] with this ticket follows.
-    pub fn handle_question(&mut self, now: Time, ticket: u64, question: &[u8]) {
+    /// The question of the server that the connection is from. One [`Action::Reply`] with this ticket follows.
+    pub fn handle_question(&mut self, now: Time, from: &Name, ticket: u64, question: &[u8]) {
         self.net.clock.set(now);
         match minicbor::decode(question) {
-            Ok(question) => self.answer(Asker::Remote(ticket), question),
+            Ok(Question::Relay(to, question)) => self.relay(from, ticket, to, question),
+            Ok(mut question) => {
+                self.mark_if_from_outside(from, &mut question);
+                self.answer(Asker::Remote(ticket), question)
+            }
             Err(_) => self.net.reply(Asker::Remote(ticket), Reply::Declined),
         }
+    }
+
+    /// Only a server on a group's roster may say that a request is the operator's. A relay judges that too, since
+    /// the owner sees only the relay's name. Returns whether it has changed the question.
+    fn mark_if_from_outside(&self, from: &Name, question: &mut Question) -> bool {
+        let Question::Execute(group, batch, _) = question else { return false };
+        let groups = &self.net.groups;
+        let is_outside = || {
+            let agreed = groups.named(group.as_bytes()).and_then(|id| groups[id].agreed.as_ref());
+            agreed.is_none_or(|(configuration, _)| !configuration.lists(from))
+        };
+        let operators = batch.runs.iter_mut().filter_map(|run| run.caller.operator.as_mut());
+        let mut operators = operators.peekable();
+        let marks = operators.peek().is_some() && is_outside();
+        if marks {
+            operators.for_each(Operator::note_outsider);
+        }
+        marks
     }
 
     /// How an [`Action::Ask`] has ended.
@@ -291,7 +313,7 @@ impl Router {
                 Reply::Declined
             }
             Question::Referred(group) => self.net.note_referral(joined(&group)),
-            Question::Relay(server, question) => return self.relay(asker, server, question),
+            Question::Relay(..) => Reply::Declined,
         };
         self.net.reply(asker, reply);
     }
@@ -310,11 +332,17 @@ impl Router {
     }
 
     /// A question goes through one relay at most.
-    fn relay(&mut self, asker: Asker, server: Name, question: Bytes) {
-        if let Ok(Question::Relay(..)) | Err(_) = minicbor::decode(&question) {
-            self.net.reply(asker, Reply::Declined);
-        } else if let Some(ticket) = self.take_in_hand(asker, None, question.len()) {
-            self.net.actions.push_back(Action::Ask(ticket, server, question));
+    fn relay(&mut self, from: &Name, ticket: u64, to: Name, mut encoded: Bytes) {
+        let asker = Asker::Remote(ticket);
+        let mut question = match minicbor::decode(&encoded) {
+            Ok(Question::Relay(..)) | Err(_) => return self.net.reply(asker, Reply::Declined),
+            Ok(question) => question,
+        };
+        if self.mark_if_from_outside(from, &mut question) {
+            encoded = encode(&question);
+        }
+        if let Some(ticket) = self.take_in_hand(asker, None, encoded.len()) {
+            self.net.actions.push_back(Action::Ask(ticket, to, encoded));
         }
     }
 

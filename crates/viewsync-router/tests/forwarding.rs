@@ -198,7 +198,7 @@ fn offer(member: &mut Router, pass: Option<u64>) -> Result<(), u64> {
     let batch = Batch::new(1, 1, PLACEMENT.term(), Vec::new());
     let sender = Sender { server: "y".parse().unwrap(), pass };
     let question = Question::Execute("g".parse().unwrap(), batch, Some(sender));
-    member.handle_question(Time::default(), 1, &encode(&question));
+    member.handle_question(Time::default(), &"y".parse().unwrap(), 1, &encode(&question));
     match member.poll_action() {
         Some(Action::Submit(..)) => Ok(()),
         Some(Action::Reply(_, reply)) => match minicbor::decode(&reply) {
@@ -322,7 +322,7 @@ fn nor_does_a_relay_or_an_owner_pass_one_on() {
     {
         let Outsider { mut router, mut now, .. } = Outsider::new();
         router.handle_summary(&group, Default::default());
-        router.handle_question(now, 1, question);
+        router.handle_question(now, &"y".parse().unwrap(), 1, question);
         let (action, end) = (router.poll_action().unwrap(), now + Duration::from_secs(1));
         while now < end {
             router.poll(now);
@@ -388,6 +388,33 @@ fn a_relay_that_withholds_a_confirmation_is_not_used_for_the_next_attempt() {
         }
     }
     assert_ne!(first_hops[0], first_hops[1]);
+}
+
+#[test]
+fn a_server_off_the_roster_is_not_believed_about_the_operator_by_an_owner_or_a_relay() {
+    let mut it = Outsider::new();
+    it.say("RESUME g EPOCH 1-1\n");
+    let (_, batch) = it.batches.pop_front().unwrap();
+    let claimed = batch.runs[0].caller.operator.unwrap();
+    let mut marked = claimed;
+    marked.note_outsider();
+    let execute = encode(&Question::Execute("g".parse().unwrap(), batch, None));
+    let relay = encode(&Question::Relay("a".parse().unwrap(), execute.clone()));
+    it.router.handle_summary(&"g".parse().unwrap(), Default::default());
+    for question in [execute, relay] {
+        for (from, expected) in [("a", claimed), ("y", marked)] {
+            it.router.handle_question(it.now, &from.parse().unwrap(), 1, &question);
+            let batch = match it.router.poll_action() {
+                Some(Action::Submit(_, _, batch)) => batch,
+                Some(Action::Ask(_, _, question)) => match minicbor::decode(&question) {
+                    Ok(Question::Execute(_, batch, _)) => batch,
+                    _ => panic!("{question:?}"),
+                },
+                other => panic!("{other:?}"),
+            };
+            assert_eq!(batch.runs[0].caller.operator, Some(expected));
+        }
+    }
 }
 
 #[test]
@@ -498,7 +525,12 @@ fn deposed_owner() -> Outsider {
     it.router.set_layout(Layout { groups, ..Layout::default() });
     it.placement = None;
     it.router.handle_replica(&name("g"), Output::Route(Route::Minority));
-    it.router.handle_question(it.now, 1, &encode(&Question::Referred(name("g"))));
+    it.router.handle_question(
+        it.now,
+        &"y".parse().unwrap(),
+        1,
+        &encode(&Question::Referred(name("g"))),
+    );
     it
 }
 

@@ -63,6 +63,24 @@ pub fn advised(fleet: &Fleet, start: &str) -> String {
 }
 
 #[test]
+fn only_a_server_on_the_roster_takes_a_refill_or_an_order() {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    fleet.client(3).transcript("SET seat ann => OK");
+    operator(&fleet, 3).transcript("GET seat => ann");
+    cut_power(&mut fleet);
+    let refused = "NOPERM group g takes this only through a server on its roster...";
+    eventually("s3 to find the halted group", || {
+        fleet.client(3).say("GET seat").starts_with("HALTED")
+    });
+    refiller(&fleet, 3, "g").transcript(&format!("SET seat eve => {refused}"));
+    operator(&fleet, 3).transcript(&format!("{} => {refused}", advised_resume(&fleet)));
+    let member = (fleet.owner(0..3, "g") + 1) % 3;
+    refiller(&fleet, member, "g").transcript("SET seat ann NX => OK \n RESUME g => OK");
+    fleet.client(3).transcript("GET seat => ann");
+}
+
+#[test]
 fn a_group_is_refilled_after_a_power_cut_while_buyers_retry_and_sells_no_seat_twice() {
     of_each_kind(|kind| {
         let mut fleet = Fleet::start(4, &format!("{FLEET}\n{kind}"));

@@ -321,7 +321,15 @@ impl Group {
     fn resume(&mut self) -> String {
         let epoch = self.replicas[self.owner()].state.epoch_of_halt().unwrap();
         self.run(ALL);
-        self.ask(encoded(|out| request::resume(out, epoch)))
+        self.ask(self.as_operator(encoded(|out| request::resume(out, epoch))))
+    }
+
+    /// On a connection that has just been opened.
+    fn as_operator(&self, run: Run) -> Run {
+        let (now, mut era) = (self.now.steady(), crate::KnownEra::default());
+        era.hear(self.replicas[self.owner()].state.era.age(now), now, now);
+        let operator = Some(era.operator(now + std::time::Duration::from_millis(1), None));
+        Run { caller: Caller { operator, ..run.caller }, ..run }
     }
 
     fn wait_ms(&mut self, ms: i64) {

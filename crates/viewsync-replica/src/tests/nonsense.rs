@@ -109,17 +109,21 @@ fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
     assert!(held < 3 << 20, "a donor exhausted this server's memory");
 }
 
-/// Only the server that a client talks to checks the operator's token.
 #[test]
-#[should_panic(expected = "any server can open a halted group")]
-// known issue: Any server can speak for the operator
-fn known_issue_an_order_needs_more_than_a_servers_word() {
+fn an_order_needs_the_word_of_a_server_on_the_roster() {
     let mut group = Group::new();
     group.lose_data();
-    assert_eq!(group.halts(), [true; 3]);
     let epoch = group.view.id.epoch;
-    group.ask(encoded(|out| request::resume(out, epoch)));
-    assert!(group.halts() == [true; 3], "any server can open a halted group");
+    let refused = format!("-{}", crate::refusal::from_outside(&super::group()));
+    let resume = encoded(|out| request::resume(out, epoch));
+    assert_eq!(group.ask(resume.clone()), refused);
+    for request in [resume, run("SET seat eve"), run("GET seat")] {
+        let mut request = group.as_operator(request);
+        request.caller.operator.iter_mut().for_each(crate::Operator::note_outsider);
+        assert_eq!(group.ask(request), refused);
+    }
+    assert_eq!(group.halts(), [true; 3]);
+    assert_eq!(group.resume(), "+OK");
 }
 
 /// Replaces a few of its bytes with integers that are small, or at the edge of their types.

@@ -244,7 +244,7 @@ fn a_joiner_reports_a_halt_before_it_is_in_a_view() {
 fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     let mut group = Group::new();
     let (epoch, mut era) = (group.view.id.epoch, KnownEra::default());
-    let reply = group.ask(encoded(|out| request::halt(out, epoch)));
+    let reply = group.ask(group.as_operator(encoded(|out| request::halt(out, epoch))));
     assert_eq!(reply, format!("+OK {}", group.replicas[0].state.exclusive_halt.unwrap()));
     assert_ne!(group.replicas[0].state.epoch_of_halt(), Some(epoch));
     let now = group.now.steady();
@@ -259,7 +259,11 @@ fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
 
     group.resume();
     assert_eq!(group.send(&group.batch(runs)), "||", "they were judged in an era that is over");
-    assert!(group.ask(encoded(|out| request::halt(out, epoch))).contains("holds keys"));
+    assert!(
+        group
+            .ask(group.as_operator(encoded(|out| request::halt(out, epoch))))
+            .contains("holds keys")
+    );
 }
 
 #[test]

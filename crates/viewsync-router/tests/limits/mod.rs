@@ -195,7 +195,7 @@ fn a_stalled_group_takes_only_so_many_questions_and_holds_up_no_other() {
     let mut taken = [0, 0];
     for ticket in 0..1000 {
         let question = Question::Execute(groups[ticket % 2].clone(), batch.clone(), None);
-        it.router.handle_question(it.now, ticket as u64, &encode(&question));
+        it.router.handle_question(it.now, &"y".parse().unwrap(), ticket as u64, &encode(&question));
         while let Some(action) = it.router.poll_action() {
             let Action::Submit(group, token, _) = action else { continue };
             taken[ticket % 2] += 1;

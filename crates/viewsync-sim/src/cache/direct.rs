@@ -57,7 +57,7 @@ impl Questions {
                 Envelope::Request(_, number) => {
                     self.taken += 1;
                     self.in_hand.insert(self.taken, (connection, number));
-                    router.handle_question(now, self.taken, &payload);
+                    router.handle_question(now, &from, self.taken, &payload);
                 }
                 Envelope::Reply(ticket)
                     if self.asked.get(&ticket).is_some_and(|it| it.on == Some(connection)) =>
