@@ -70,8 +70,9 @@ pub enum Reply {
     /// Nothing was done, since the batch's [`Sender`] did not show this pass.
     #[n(7)]
     ShowPass(#[n(0)] u64),
+    /// The second says that no group can have started without this process hearing of it.
     #[n(8)]
-    Groups(#[n(0)] Option<Vec<Name>>),
+    Groups(#[n(0)] Option<Vec<Name>>, #[n(1)] Option<bool>),
     #[n(9)]
     Noted,
 }

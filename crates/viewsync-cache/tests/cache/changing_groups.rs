@@ -47,6 +47,29 @@ fn a_server_that_missed_a_reload_lists_and_flushes_the_new_group() {
     fleet.client(1).transcript("GET gala:1 => nil");
 }
 
+/// The silent server may be the only one that was told of a group.
+#[test]
+fn after_a_restart_of_all_but_one_server_no_command_goes_to_every_group_until_it_answers() {
+    let mut fleet = fleet_of(SEATS);
+    fleet.client(0).transcript("SET seat:A1 ann => OK");
+    (0..3).for_each(|server| fleet.kill(server));
+    (0..2).for_each(|server| fleet.restart(server));
+    fleet.until([0], "state=serving");
+    for command in ["KEYS *", "SCAN 0", "SCAN 1", "DBSIZE", "FLUSHDB"] {
+        assert!(fleet.client(1).why_down(command).contains("start s2 or take it out"), "{command}");
+    }
+    let script = "EVAL return(redis.call('DBSIZE')) 0 => CROSSSLOT...";
+    fleet.client(0).transcript(&format!("GET seat:A1 => ann \n {script}"));
+
+    fleet.restart(2);
+    eventually("s2 to be heard", || fleet.client(0).say("DBSIZE") == ":1");
+    // A process that restarts beside a dead server now takes the word of s0.
+    fleet.kill(2);
+    fleet.kill(1);
+    fleet.restart(1);
+    fleet.client(1).transcript("DBSIZE => :1");
+}
+
 #[test]
 fn a_group_is_forgotten_once_it_has_been_removed_and_no_sooner() {
     let fleet = fleet_of(&format!("{SEATS}\n{GALA}"));

@@ -3,6 +3,9 @@
 //! Every server that is not absent is told as a group starts. This one may have been absent, so others are asked which
 //! groups they know, and there is an [inquiry](super::inquiry) after each that the file lacks. So an old file at
 //! another server brings back no removed group.
+//!
+//! Any one server may be the only one left that was told. So a process is *informed* only once it has heard from every
+//! server of its file, or from one that is informed. It stays so, since it is itself told of any later group.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -22,8 +25,7 @@ pub enum Extent {
     Sample,
     /// Every other server in the file. That finds any group whose start most of the fleet was told of.
     Fleet,
-    /// Those that have never answered this process, and so may alone know of a group that is older than it.
-    /// It follows a round of the fleet, and waits for all of these, but needs none.
+    /// Those that have never answered this process. It follows a round of the fleet, until this process is informed.
     Unheard,
 }
 
@@ -32,6 +34,12 @@ pub struct Census {
     by_extent: [Rounds; 3],
     /// The servers that have answered any round.
     heard: BTreeSet<Name>,
+    /// It will be informed once it has inquired after the groups that they have named.
+    has_heard_enough: bool,
+    is_informed: bool,
+    /// Until then it asks unbidden: when next, and after what pause.
+    asks_at: Time,
+    pause: Duration,
     /// The groups whose start the whole fleet has been told of.
     announced: BTreeSet<GroupId>,
 }
@@ -106,6 +114,9 @@ impl Net {
 
     /// Whether those servers have been asked since then which groups there are. If not, that is seen to.
     pub fn has_census(&mut self, extent: Extent, since: Time) -> bool {
+        if extent == Extent::Unheard && !self.is_uninformed() {
+            return true;
+        }
         if self.rounds(extent).as_of < Some(since) && self.rounds(extent).under_way.is_none() {
             self.begin_census(self.enough_for(extent));
             self.poll_census();
@@ -113,9 +124,44 @@ impl Net {
         self.rounds(extent).as_of >= Some(since)
     }
 
-    /// Whether too few servers answered the last time, although some keys are left for a group that it does not know.
+    /// Whether too few servers have answered, although some keys are left for a group that it does not know.
     pub fn may_lack_a_group(&self) -> bool {
-        self.rounds(Extent::Fleet).has_failed && self.has_keys_left
+        self.is_uninformed() || self.rounds(Extent::Fleet).has_failed && self.has_keys_left
+    }
+
+    fn is_uninformed(&self) -> bool {
+        self.has_keys_left && !self.census.is_informed
+    }
+
+    /// One of those that keep this process from being informed.
+    pub fn unheard_server(&self) -> Option<Name> {
+        self.is_uninformed().then(|| self.unheard_servers().into_iter().next())?
+    }
+
+    /// Call it when the file has changed, or a server has answered.
+    pub(super) fn count_the_heard(&mut self) {
+        self.census.has_heard_enough = self.census.has_heard_enough
+            || self.census.heard.len() >= self.paths.other_servers
+                && self.unheard_servers().is_empty();
+    }
+
+    /// A process asks from its start, since a server may have died by the time that a client needs its answer.
+    /// Only the file's first server asks the whole fleet, and the others hear from it, or from those that have.
+    fn become_informed(&mut self) {
+        if !self.is_uninformed() {
+        } else if self.census.has_heard_enough {
+            self.census.is_informed = !self.is_inquiring_after_a_new_name();
+            self.has_news |= self.census.is_informed;
+        } else if self.clock.has_reached(self.census.asks_at) {
+            self.census.pause = (2 * self.census.pause).clamp(ASK_ANOTHER, CENSUS_EVERY);
+            self.census.asks_at = self.clock.running + self.clock.paced(self.census.pause);
+            self.clock.wake_in(self.census.pause);
+            let mut round = Round { unasked: self.paths.sample.clone(), ..Round::default() };
+            if self.servers.names().first() == Some(&&self.config.server) {
+                round.unasked.append(&mut self.unheard_servers());
+            }
+            self.ask_for_groups(Extent::Unheard, &mut round, usize::MAX);
+        }
     }
 
     fn rounds(&self, extent: Extent) -> &Rounds {
@@ -144,17 +190,13 @@ impl Net {
             Some(Round { began, unasked, missing_answers, inquiries, ..Round::default() });
     }
 
-    /// One that has yet to answer an earlier round is not waited for again.
     fn unheard_servers(&self) -> Vec<Name> {
-        let silent = &self.rounds(Extent::Unheard).being_asked;
-        let names = self.servers.names().into_iter().filter(|_| self.has_keys_left);
-        names
-            .filter(|it| !self.census.heard.contains(*it) && !silent.contains(*it))
-            .cloned()
-            .collect()
+        let others = self.servers.names().into_iter().filter(|it| **it != self.config.server);
+        others.filter(|it| !self.census.heard.contains(*it)).cloned().collect()
     }
 
     pub fn poll_census(&mut self) {
+        self.become_informed();
         for extent in [Extent::Sample, Extent::Fleet, Extent::Unheard] {
             let under_way = self.census.by_extent[extent as usize].under_way.take();
             let Some(mut round) = under_way else { continue };
@@ -175,22 +217,25 @@ impl Net {
             && self.has_keys_left
             && round.missing_answers > round.declined;
         let wait = if would_fail { BELIEVE_CUT_OFF } else { LOOKUP_WAIT };
+        if extent == Extent::Unheard && self.census.has_heard_enough {
+            return !self.is_uninformed();
+        }
         let has_heard = round.missing_answers == 0
             || round.unasked.is_empty() && round.awaited.is_empty()
             || self.clock.has_reached(round.began + self.clock.paced(wait));
         if !has_heard {
-            self.ask_for_groups(extent, round);
+            // A few more than it needs, so that a slow one holds nothing up, and all the rest if they are too few.
+            let room = match self.clock.has_reached(round.began + self.clock.paced(ASK_ANOTHER)) {
+                true => usize::MAX,
+                false => (round.missing_answers + NEIGHBOURS).saturating_sub(round.awaited.len()),
+            };
+            self.ask_for_groups(extent, round, room);
         }
         round.inquiries.retain(|id| self.is_inquiring_after(*id));
         has_heard && round.inquiries.is_empty()
     }
 
-    /// It asks a few more than it needs, so that a slow one holds nothing up, and all the rest if they are too few.
-    fn ask_for_groups(&mut self, extent: Extent, round: &mut Round) {
-        let room = match self.clock.has_reached(round.began + self.clock.paced(ASK_ANOTHER)) {
-            true => usize::MAX,
-            false => (round.missing_answers + NEIGHBOURS).saturating_sub(round.awaited.len()),
-        };
+    fn ask_for_groups(&mut self, extent: Extent, round: &mut Round, room: usize) {
         let being_asked = &mut self.census.by_extent[extent as usize].being_asked;
         let next = round.unasked.extract_if(.., |it| being_asked.insert(it.clone())).take(room);
         let mut own = None;
@@ -204,13 +249,15 @@ impl Net {
     pub(super) fn handle_census_reply(&mut self, extent: Extent, asked: &Asked, reply: Reply) {
         // Release 0.2.0 declines, and is not held against the round, but nor does it end it early.
         let (is_answer, is_declined) =
-            (matches!(reply, Reply::Groups(_)), matches!(reply, Reply::Declined));
-        let names = if let Reply::Groups(Some(names)) = reply { names } else { Vec::new() };
+            (matches!(reply, Reply::Groups(..)), matches!(reply, Reply::Declined));
+        self.census.has_heard_enough |= matches!(reply, Reply::Groups(_, Some(true)));
+        let names = if let Reply::Groups(Some(names), _) = reply { names } else { Vec::new() };
         let mut new =
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
         new.retain(|id| !self.groups[*id].may_hold_keys());
         new.iter().for_each(|id| self.inquire(*id, Some(asked.to.clone())));
-        self.census.heard.extend((is_answer || is_declined).then(|| asked.to.clone()));
+        self.census.heard.extend(is_answer.then(|| asked.to.clone()));
+        self.count_the_heard();
         let rounds = &mut self.census.by_extent[extent as usize];
         rounds.being_asked.remove(&asked.to);
         let Some(round) = &mut rounds.under_way else { return };
@@ -225,7 +272,8 @@ impl Net {
     /// Answers another server's census.
     pub fn name_groups(&self, known: Option<u64>) -> Reply {
         let names = self.known_groups();
-        Reply::Groups((known != Some(digest(&names))).then(|| names.into_iter().cloned().collect()))
+        let names = (known != Some(digest(&names))).then(|| names.into_iter().cloned().collect());
+        Reply::Groups(names, self.census.is_informed.then_some(true))
     }
 
     fn known_groups(&self) -> Vec<&Name> {

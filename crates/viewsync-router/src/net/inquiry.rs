@@ -65,6 +65,10 @@ impl Net {
         self.inquiries.under_way.contains_key(&id)
     }
 
+    pub(super) fn is_inquiring_after_a_new_name(&self) -> bool {
+        self.inquiries.under_way.keys().any(|id| !self.groups[*id].may_hold_keys())
+    }
+
     /// The groups that count although this server does not vouch for them.
     pub(super) fn doubted_groups(&self) -> Vec<GroupId> {
         let unfiled = self.groups.unfiled().iter().copied();

@@ -133,6 +133,7 @@ impl Net {
         self.groups.file(layout.groups);
         (self.servers, self.has_news) = (layout.servers, true);
         self.looked_up.clear();
+        self.count_the_heard();
         self.widen_searches();
     }
 

@@ -93,7 +93,9 @@ impl Connection {
             }
             // A group that misses a script only says `NOSCRIPT`, and buyers need their scripts.
             Route::EveryGroup if command.name != "script" && cx.net.may_lack_a_group() => {
-                return fail(TOO_FEW_ANSWERS);
+                return fail(cx.net.unheard_server().map_or(TOO_FEW_ANSWERS.into(), |it| {
+                    format!("{TOO_FEW_ANSWERS}: start {it} or take it out of the fleet file")
+                }));
             }
             Route::EveryGroup if cx.net.groups.holders().len() > 1 => Span::Several,
             // Subscribers hear of every group, so it can go wherever the rest of its transaction does.
@@ -129,7 +131,7 @@ impl Connection {
             "scan" if number::<u64>(words[1]).is_ok_and(|cursor| cursor > 0) => {
                 cx.net.has_census(Extent::Sample, self.read_at)
                     && cx.net.has_census(Extent::Fleet, self.read_at - CENSUS_EVERY)
-                    && cx.net.has_census(Extent::Unheard, self.read_at - CENSUS_EVERY)
+                    && cx.net.has_census(Extent::Unheard, self.read_at)
             }
             _ => {
                 cx.net.has_census(Extent::Fleet, self.read_at)
