@@ -40,3 +40,5 @@ These were judged by reading too, with the known issues of a key's owner. None w
 | Displaced replies | Keep more than 256 MiB | Any bound can be passed, and none would let clients exhaust a member |
 | A write just after a silent loss | Ask the owner before each write | It doubles an outsider's messages, and leaves a round trip open |
 | A link that is always reset | Hold the write until a reply gets through | Every request must be answered in bounded time, and `INDOUBT` is true |
+
+**Since then.** S281 was cured [in 0.4.0](../2027-01-09-the-clients-and-the-caches-wrong-answers.md).

@@ -17,3 +17,5 @@ Nothing compares zones that differ only in another year, times that a type keeps
 **Test.** `clients/go-commands-time-takes-the-machines-zone`, which now follows the refusal's advice, and `clients/go-a-replica-in-another-zone-reads-a-time-otherwise`. Both showed it before. `clients/go-snapshot-moves-a-time-to-the-readers-zone` now has a client of 0.2.0 send its time, and upgrades that one first.
 
 **Cost.** A program in mixed zones that used only instants must also send UTC. The first such command in a view takes one more round, or 200 ms beside 0.2.0. A group whose state has such times can change its zone only after a command has moved them to UTC.
+
+**Since then.** The rest of W332 was cured [in 0.4.0](../2027-01-09-the-clients-and-the-caches-wrong-answers.md).

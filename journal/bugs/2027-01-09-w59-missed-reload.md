@@ -69,3 +69,5 @@ Later pages of a `SCAN` make do with such a round from the last 3 s. The owner o
 
 Those servers see exactly what they would if the old fleet had restarted beside a dead server. So the only cure is to fail `KEYS`, `SCAN` and `DBSIZE` after every such restart, until the file drops the dead.
 That was designed and not built. A process would count only once it had heard from every server, or from another that counts. To pass that on before the next crash, it needs a census at every start, and one of the whole fleet after a power cut or an upgrade.
+
+**Since then.** The rest of W59, but for one case, was cured [in 0.4.0](../2027-01-09-the-clients-and-the-caches-wrong-answers.md).

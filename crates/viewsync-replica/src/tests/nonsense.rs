@@ -89,8 +89,8 @@ fn a_member_that_lies_cannot_fill_the_store_without_limit() {
 /// Members go by the limit in the view, since their own files may be out of date.
 #[test]
 #[should_panic(expected = "a peer exhausted this server's memory")]
-// known issue: A lying member exceeds the memory limit
-fn known_issue_a_member_that_forges_a_view_raises_the_limit() {
+// stated limit: docs/security.md
+fn a_member_that_forges_a_view_raises_the_limit() {
     let mut group = Group::new();
     group.agree_on("1000000");
     let limit = group.replicas[0].summary().max_memory_bytes;
@@ -100,8 +100,8 @@ fn known_issue_a_member_that_forges_a_view_raises_the_limit() {
 /// A learner is told the group's limit only with its first view.
 #[test]
 #[should_panic(expected = "a donor exhausted this server's memory")]
-// known issue: A lying member exceeds the memory limit
-fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
+// stated limit: docs/security.md
+fn a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
     let mut group = Group::new();
     let other = group.overfill();
     group.load(other, &group.snapshot(group.owner()));

@@ -218,8 +218,8 @@ fn a_cut_without_end_is_malformed_before_it_outgrows_the_default_budget() {
 
 #[test]
 #[should_panic(expected = "a server spoke as another")]
-// known issue: A lying member forges a sender
-fn known_issue_a_member_forges_the_sender_of_a_message() {
+// stated limit: docs/security.md
+fn a_member_forges_the_sender_of_a_message() {
     let mut fetcher = Fetcher::new(|rig| rig.proposal(&[1, 1, 2, 1], B));
     // `C` has sent nothing. Had it sent this and died, the very same bytes would come from `B`.
     fetcher.receive(B, &[(C, 2)], 8);
