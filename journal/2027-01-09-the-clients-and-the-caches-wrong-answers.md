@@ -39,6 +39,7 @@ Still not compared: two programs that declare different zones, over a time from 
 | The owner checks the connection's name | Not enough: a member relays for outsiders, and the `Sender` in a batch is the liar's own word |
 | **The first server that sees a batch from outside the roster marks it** | Chosen. Owner and relay run one function, and the replica gives a marked caller no rights |
 
+The mark was first checked before all else, which hid the better errors for a late or unnamed refill, and left their tests through outsiders proving nothing. It is now checked last.
 The replica also took an order with no operator at all, for routers of 0.2.0. That is refused now. During a roll, a relay or an owner of 0.3.0 still believes anybody.
 The price is that a file for several groups must be sent to a member of each. The error points to `status` and gives no address, since a replica knows none.
 The gain is small: a thief who has a server's whole disk has the operator token too.

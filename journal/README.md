@@ -119,6 +119,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Clients and operators
 
+- [The clients' and the cache's wrong answers](2027-01-09-the-clients-and-the-caches-wrong-answers.md)
 - [Clients, calls, and traps in the library](2027-01-08-clients-and-calls.md)
 - [No log reader or file holds up a running server](2027-01-08-nothing-blocks-a-server.md)
 - [Nothing in deploy/ can stop a group's last copies](2027-01-08-rollouts.md)

@@ -124,9 +124,9 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// If a server on the group's roster says that it is the operator.
-    pub(crate) fn trusted_operator(&self) -> Option<Operator> {
-        self.operator.filter(|it| it.is_from_outside != Some(true))
+    /// Whether a server on the group's roster says that it is the operator.
+    pub(crate) fn is_trusted_operator(&self) -> bool {
+        self.operator.is_some_and(|it| it.is_from_outside != Some(true))
     }
 }
 

@@ -228,7 +228,7 @@ impl<'a> Execution<'a> {
         self.may_write = writes;
         if state.is_halted && caller.operator.is_none() {
             return refuse(refusal::halted);
-        } else if state.is_halted && caller.trusted_operator().is_none() {
+        } else if state.is_halted && !writes && !caller.is_trusted_operator() {
             return refuse(refusal::from_outside);
         } else if !is_served {
             return refuse(refusal::foreign_key);
@@ -248,6 +248,8 @@ impl<'a> Execution<'a> {
                 refuse(refusal::refills_another_epoch)
             }
             Some(_) if self.is_displaced(operator) => refuse(refusal::displaced),
+            // This comes last, since after any other refusal a member would not help.
+            Some(_) if !caller.is_trusted_operator() => refuse(refusal::from_outside),
             Some(_) => Ok(last),
         }
     }
@@ -257,9 +259,6 @@ impl<'a> Execution<'a> {
     }
 
     fn check_order(&self, caller: &Caller, order: Order, epoch: Epoch) -> Result<(), Bar> {
-        let Some(operator) = caller.trusted_operator() else {
-            return Err(Bar::Refused(refusal::from_outside(self.group)));
-        };
         if !self.state.has_had_epoch(epoch) {
             Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into()))
         } else if self.is_disk_full {
@@ -268,10 +267,11 @@ impl<'a> Execution<'a> {
         {
             Err(Bar::Refused(refusal::not_empty(self.group)))
         } else {
-            self.check_not_late(operator, order)?;
+            caller.operator.map_or(Ok(()), |operator| self.check_not_late(operator, order))?;
             match self.state.is_halted && !self.names_this_halt(caller, epoch) {
                 true => Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into())),
-                false => Ok(()),
+                false if caller.is_trusted_operator() => Ok(()),
+                false => Err(Bar::Refused(refusal::from_outside(self.group))),
             }
         }
     }

@@ -50,10 +50,11 @@ fn a_server_that_missed_a_reload_lists_and_flushes_the_new_group() {
 /// The silent server may be the only one that was told of a group.
 #[test]
 fn after_a_restart_of_all_but_one_server_no_command_goes_to_every_group_until_it_answers() {
-    let mut fleet = fleet_of(SEATS);
+    let mut fleet = Fleet::start(5, SEATS);
+    fleet.until([0], "state=serving");
     fleet.client(0).transcript("SET seat:A1 ann => OK");
-    (0..3).for_each(|server| fleet.kill(server));
-    (0..2).for_each(|server| fleet.restart(server));
+    (0..5).for_each(|server| fleet.kill(server));
+    [0, 1, 3, 4].into_iter().for_each(|server| fleet.restart(server));
     fleet.until([0], "state=serving");
     for command in ["KEYS *", "SCAN 0", "SCAN 1", "DBSIZE", "FLUSHDB"] {
         assert!(fleet.client(1).why_down(command).contains("start s2 or take it out"), "{command}");

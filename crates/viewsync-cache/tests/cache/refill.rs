@@ -69,14 +69,13 @@ fn only_a_server_on_the_roster_takes_a_refill_or_an_order() {
     fleet.client(3).transcript("SET seat ann => OK");
     operator(&fleet, 3).transcript("GET seat => ann");
     cut_power(&mut fleet);
-    let refused = "NOPERM group g takes this only through a server on its roster...";
     eventually("s3 to find the halted group", || {
         fleet.client(3).say("GET seat").starts_with("HALTED")
     });
-    refiller(&fleet, 3, "g").transcript(&format!("SET seat eve => {refused}"));
-    operator(&fleet, 3).transcript(&format!("{} => {refused}", advised_resume(&fleet)));
-    let member = (fleet.owner(0..3, "g") + 1) % 3;
-    refiller(&fleet, member, "g").transcript("SET seat ann NX => OK \n RESUME g => OK");
+    refiller(&fleet, 3, "g").transcript(&format!("SET seat eve => {OUTSIDE}"));
+    operator(&fleet, 3).transcript(&format!("{} => {OUTSIDE}", advised_resume(&fleet)));
+    refiller(&fleet, 0, "g").transcript("SET seat ann NX => OK");
+    refiller(&fleet, 1, "g").transcript("GET seat => ann \n RESUME g => OK");
     fleet.client(3).transcript("GET seat => ann");
 }
 
@@ -111,8 +110,8 @@ fn a_group_is_refilled_after_a_power_cut_while_buyers_retry_and_sells_no_seat_tw
             let buyers = [0, 1, 2, 3].map(buy);
             eventually("buyers to be refused", || refused.load(Relaxed) > 20);
 
-            // Through a server outside the group, and then with RESUME hard on the heels of the last sale.
-            let mut replies = refiller(&fleet, 3, "g").pipeline(sales().take(SOLD / 2));
+            // Through one member, and then through another with RESUME hard on the heels of the last sale.
+            let mut replies = refiller(&fleet, 2, "g").pipeline(sales().take(SOLD / 2));
             let rest = sales().skip(SOLD / 2).chain([advised_resume(&fleet)]);
             replies.extend(refiller(&fleet, 1, "g").pipeline(rest));
             assert!(replies.iter().all(|reply| reply == "OK"));
@@ -155,7 +154,7 @@ fn only_the_operator_is_served_and_a_refill_that_was_lost_again_does_not_open_th
 }
 
 #[test]
-fn an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try() {
+fn an_outsider_that_was_idle_through_the_loss_finds_the_halted_group_at_the_first_try() {
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     fleet.client(3).transcript("SET seat ann => OK");
@@ -164,10 +163,13 @@ fn an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try
     cut_power_and(&mut fleet, |fleet| fleet.force_as_advised_without("g", 3));
     let resume = advised_resume(&fleet);
     fleet.signal(3, "CONT");
-    operator(&fleet, 3).transcript(&format!("{resume} => OK"));
+    operator(&fleet, 3).transcript(&format!("{resume} => {OUTSIDE}"));
+    operator(&fleet, 0).transcript(&format!("{resume} => OK"));
     fleet.client(3).transcript("SET seat ann NX => OK");
 }
 
+/// It is given only for what a member's client could have done.
+const OUTSIDE: &str = "NOPERM group g takes this only through a server on its roster...";
 const OUTDATED: &str = "ERR group g has had a loss or a RESUME...";
 
 /// A server cannot tell commands that the network has held back from those that are sent late.
@@ -176,9 +178,10 @@ fn what_is_left_of_an_abandoned_refill_overwrites_no_later_sale() {
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
-    // Through a member and through an outsider: one that has written, and one that has yet to.
+    // Through a member and through an outsider: one that has sent a write, and one that has yet to.
     let mut abandoned = [0, 3, 1, 3].map(|server| refiller(&fleet, server, "g"));
-    abandoned[..2].iter_mut().for_each(|it| it.transcript("SET seat ann => OK"));
+    abandoned[0].transcript("SET seat ann => OK");
+    abandoned[1].transcript(&format!("SET seat ann => {OUTSIDE}"));
     let mut second = refiller(&fleet, 2, "g");
     second.transcript(&format!("SET seat ann => OK \n {} => OK", advised_resume(&fleet)));
     fleet.client(2).transcript("DEL seat => :1");
@@ -221,7 +224,9 @@ fn resell_beside_a_refill_that_waits_to_be_accepted(names_its_halt: bool) -> (Fl
 fn deliver(fleet: &Fleet, late: TcpStream) -> String {
     fleet.signal(3, "CONT");
     late.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    BufReader::new(late).lines().nth(2).unwrap().unwrap()
+    let answer = BufReader::new(late).lines().nth(2).unwrap().unwrap();
+    assert!(!answer.starts_with("-NOPERM"), "a member would have let it in");
+    answer
 }
 
 #[test]
@@ -455,6 +460,11 @@ fn refill(operator: &mut Client) -> Vec<String> {
     replies.iter().map(|reply| reply.split(' ').next().unwrap().to_owned()).collect()
 }
 
+/// What becomes of replies that are due from `g` at this server.
+fn through<'a>(server: usize, due: &[&'a str]) -> Vec<&'a str> {
+    due.iter().map(|it| if *it == "OK" && server >= 3 { "NOPERM" } else { it }).collect()
+}
+
 /// Sells again to bob each seat whose group is open. Returns what a refill must then be answered.
 fn resell(fleet: &Fleet, server: usize) -> Vec<&'static str> {
     let replies = fleet.client(server).pipeline((0..40).map(|seat| format!("SET seat:{seat} bob")));
@@ -482,7 +492,7 @@ fn a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix() {
     let mut abandoned = [0, 3, 6].map(|server| operator(&fleet, server));
     for server in [0, 3, 6] {
         operator(&fleet, server).transcript(&format!("{write} => NOTHALTED group h..."));
-        assert_eq!(refill(&mut refiller(&fleet, server, "g")), due);
+        assert_eq!(refill(&mut refiller(&fleet, server, "g")), through(server, &due));
     }
     operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
     abandoned.iter_mut().for_each(|late| late.transcript(&format!("{write} => NOTHALTED...")));
@@ -499,9 +509,15 @@ fn two_halted_groups_with_the_same_prefix_are_refilled_one_after_the_other() {
     fleet.until(3..6, "halted,");
     cut_power(&mut fleet);
     fleet.until(3..6, "members=3");
-    let mut both = refiller(&fleet, 0, "g");
-    both.transcript(&format!("{} => OK", advised(&fleet, "REFILL h")));
-    assert_eq!(refill(&mut both), ["OK"; 40]);
+    // One file for both goes to a member of each.
+    let [at_g, at_h] = [0, 3].map(|server| {
+        let mut both = refiller(&fleet, server, "g");
+        both.transcript(&format!("{} => OK", advised(&fleet, "REFILL h")));
+        refill(&mut both)
+    });
+    for (one, other) in at_g.iter().zip(&at_h) {
+        assert_eq!([one.min(other), one.max(other)], ["NOPERM", "OK"]);
+    }
     operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
 
     let due = resell(&fleet, 3);
@@ -614,10 +630,11 @@ fn a_file_goes_only_into_the_halted_groups_that_it_names() {
         let mut client = operator(&fleet, server);
         assert_eq!(refill(&mut client), ["ERR"; 40]);
         client.transcript(&format!("RESUME g => {UNNAMED} \n {head} => OK"));
-        assert_eq!(refill(&mut client), due);
+        assert_eq!(refill(&mut client), through(server, &due));
         client.transcript("RESUME h => ERR group h was not named...");
     }
-    ["g", "h"].iter().for_each(|group| resume(&fleet, 0, group));
+    resume(&fleet, 0, "g");
+    resume(&fleet, 3, "h");
     assert_every_sale_is_kept(&fleet, &due);
 }
 

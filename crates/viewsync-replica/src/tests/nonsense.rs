@@ -119,7 +119,9 @@ fn an_order_needs_the_word_of_a_server_on_the_roster() {
     assert_eq!(group.ask(resume.clone()), refused);
     for request in [resume, run("SET seat eve"), run("GET seat")] {
         let mut request = group.as_operator(request);
-        request.caller.operator.iter_mut().for_each(crate::Operator::note_outsider);
+        let operator = request.caller.operator.as_mut().unwrap();
+        operator.refill = Some(epoch);
+        operator.note_outsider();
         assert_eq!(group.ask(request), refused);
     }
     assert_eq!(group.halts(), [true; 3]);
