@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # go vet, for every Go module.
 # needs: git python3-venv
-# cores: 1
 set -euo pipefail
 
 . tests/lib/go.sh target/lint-go

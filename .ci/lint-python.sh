@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # ruff for every Python file, and mypy for every one that is not a test, but for those in python-exempt.txt.
 # needs: git python3-venv
-# cores: 1
 set -euo pipefail
 
 tools=target/lint-python

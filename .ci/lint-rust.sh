@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # rustfmt, clippy and rustdoc, with warnings as errors.
-# cores: 4
-# minutes: 2
 set -euo pipefail
 
 # Cargo locks its directory, and other lanes build in the usual one.

@@ -1,6 +1,6 @@
 """What the scripts in tests/bugs share. README.md there says how to write one."""
 
-from .builds import DEPS, build_go, main_with_apps, npm, released
+from .builds import DEPS, copy_jars, main_with_apps, npm, released
 from .cache import Buyer, Cache
 from .disks import EAGER_EXT4, allocate_all_room, fillable, mount_image, mount_memory, slow_disk
 from .fuse import Disk
@@ -15,7 +15,7 @@ from .waits import CannotRun, need, now, sleep, spawn, timed, until, wait_for
 __all__ = [
     "App", "BIN", "Buyer", "CASE", "CONTROL", "Cache", "CannotRun", "Client", "DEPS", "Disk", "EAGER_EXT4", "Err",
     "GO_PANICKY_SHOP", "GO_SHOP", "Member", "PYTHON_COUNTER", "PYTHON_SHOP", "Pods", "ROOT", "Recorder", "Refused", "Replicas",
-    "Sender", "Sidecars", "WORK", "add_one_and_lose_the_answer", "allocate_all_room", "build_go", "clean_up", "encode",
+    "Sender", "Sidecars", "WORK", "add_one_and_lose_the_answer", "allocate_all_room", "clean_up", "copy_jars", "encode",
     "fillable", "main", "main_with_apps", "mount_image", "mount_memory", "need", "need_device", "now", "npm", "private_file", "released",
     "released_programs", "sh", "show", "sleep", "slow_disk", "spawn", "timed", "undo", "until", "wait_for",
 ]  # fmt: skip

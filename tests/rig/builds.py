@@ -1,11 +1,12 @@
 """Fetches and builds what a script's applications need, before it loses its network."""
 
+import contextlib
 import fcntl
 import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NoReturn
 
@@ -37,20 +38,35 @@ def main_with_apps(test: Test, seconds: int = 115, *, go: Mapping[str, str] | No
 
 
 def warm_up() -> None:
-    """Installs Python's packages, and leaves the Go client in the compiler's cache."""
+    """Fetches Python's and Java's packages, and leaves the Go client in the compiler's cache."""
     _install_python()
     with tempfile.TemporaryDirectory() as work:
         build_go(Path(work), {"app": GO_SHOP}, ROOT / "clients/go")
+        for project in "examples/java", "tests/cache-libraries/java":
+            copy_jars(project, Path(work))
+
+
+@contextlib.contextmanager
+def _alone(job: str) -> Iterator[None]:
+    DEPS.mkdir(parents=True, exist_ok=True)
+    with open(DEPS / f"{job}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 def _install_python() -> None:
-    DEPS.mkdir(parents=True, exist_ok=True)
-    with open(DEPS / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    with _alone("python"):
         if not (DEPS / "ready").exists():
             subprocess.check_call([sys.executable, "-m", "venv", DEPS / "venv"])
             subprocess.check_call([_PYTHON, "-m", "pip", "install", "-q", "--disable-pip-version-check", "redis", "msgspec"])
             (DEPS / "ready").touch()
+
+
+def copy_jars(project: str, work: Path) -> None:
+    """Puts a Maven project's dependencies in `jars`."""
+    copy = ["mvn", "-q", "-B", "-f", str(ROOT / project), "dependency:copy-dependencies"]
+    with _alone("maven"):
+        subprocess.check_call([*copy, f"-Dmaven.repo.local={DEPS}/maven", f"-DoutputDirectory={work}/jars"])
 
 
 def build_go(work: Path, sources: Mapping[str, str], client: Path) -> None:

@@ -56,17 +56,21 @@ def main() -> int:
         packages.install(sorted({package for lane in scripts for package in lane.needs}))
 
     builds = [Lane("build/release", lanes.BUILD_RELEASE), Lane("build/tests", lanes.BUILD_TESTS)]
-    steps = {lane.build for lane in scripts if lane.build and not packages.missing(lane.needs)}
-    builds += [Lane(f"build/{step}", [step]) for step in sorted(steps)]
+    steps = {lane.command[0]: lane.build for lane in scripts if lane.build and not packages.missing(lane.needs)}
+    builds += [Lane(f"build/{script}", step.split()) for script, step in steps.items()]
+    # A build ends on a few cores, and a lint does not mind a crowd.
+    lints = [lane for lane in scripts if lane.name.startswith(".ci/") and not packages.missing(lane.needs)]
     print(f"Building, which takes a few minutes the first time. All output goes to {LOGS}.")
-    if list_failures(run_all(builds, report, share_cores=True)):
+    early = run_all([*builds, *lints], report, share_cores=True)
+    if list_failures([run for run in early if run.lane in builds]):
         return 1
 
     chosen = [lane for lane in [*scripts, *lanes.test_binaries(), lanes.DOC_TESTS] if lane.name.startswith(words)]
     if unknown := [word for word in words if not any(lane.name.startswith(word) for lane in chosen)]:
         sys.exit(f"no lane's name begins with {' or '.join(unknown)}")
     skipped = {lane.name: lacking for lane in chosen if (lacking := packages.missing(lane.needs))}
-    runs = run_all([lane for lane in chosen if lane.name not in skipped], report)
+    runs = [run for run in early if run.lane in lints]
+    runs += run_all([lane for lane in chosen if lane.name not in skipped and lane not in lints], report)
 
     print()
     for name, lacking in skipped.items():
