@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NoReturn
 
-from .play import ROOT, Test, main
+from .play import ROOT, Test, main, sh
 from .replicas import APPS, Refused
 from .shops import GO_SHOP
 
@@ -64,9 +64,8 @@ def _install_python() -> None:
 
 def copy_jars(project: str, work: Path) -> None:
     """Puts a Maven project's dependencies in `jars`."""
-    copy = ["mvn", "-q", "-B", "-f", str(ROOT / project), "dependency:copy-dependencies"]
     with _alone("maven"):
-        subprocess.check_call([*copy, f"-Dmaven.repo.local={DEPS}/maven", f"-DoutputDirectory={work}/jars"])
+        sh(f"mvn -q -B -f {ROOT / project} dependency:copy-dependencies -Dmaven.repo.local={DEPS}/maven -DoutputDirectory={work}/jars >&2")
 
 
 def build_go(work: Path, sources: Mapping[str, str], client: Path) -> None:

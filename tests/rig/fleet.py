@@ -80,6 +80,10 @@ class Fleet(Servers):
         """Waits until `status` finds no fault."""
         wait_for(lambda: self._run("viewsync", "status").code == 0, seconds, "`status` keeps finding a fault")
 
+    def needs_force(self, group: str) -> None:
+        """Waits until `status` has a `force` to offer."""
+        wait_for(lambda: "force" in ((self.status(group).get("remedy") or {}).get("command") or ""), 20, "status offers no force")
+
     def ready(self, names: Names, seconds: float = 30) -> None:
         wait_for(lambda: all(self.get(it, "/readyz") == 200 for it in each(names)), seconds, "a server is not ready")
 
