@@ -34,11 +34,6 @@ impl Pipeline {
 /// Fails with the first of these that is an error.
 pub fn check_replies(lines: &[String]) -> anyhow::Result<()> {
     match lines.iter().find_map(|it| it.strip_prefix('-')) {
-        Some(error) if error.starts_with("OOM in format 6") => {
-            bail!(
-                "first put `format = 7` in the fleet file, which ends any way back to 0.2.0, and reload: {error}"
-            )
-        }
         Some(error) if error.starts_with("OOM ") => {
             bail!("first raise the group's app.max_memory_mib, and reload: {error}")
         }

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use viewsync::{Cause, Format, Name, Order, Plan, app_table};
+use viewsync::{Cause, Name, Order, Plan, app_table};
 use viewsync_engine::Loader;
 use viewsync_ops::{
-    Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, few, print_error,
-    start_vetoes,
+    Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, print_error, start_vetoes,
 };
 use viewsync_replica::{GroupSettings, OnLoss, Share};
 
@@ -98,10 +97,7 @@ fn check_groups(
     for (name, Held { app, format, .. }) in held {
         ensure!(fleet.group(name).is_some(), "the fleet file has no group {name}");
         let configuration = match survey.primaries(name)[..] {
-            [view] => {
-                check_builds(survey, name, &view.configuration.roster)?;
-                view.configuration.clone()
-            }
+            [view] => view.configuration.clone(),
             _ => {
                 let is_new =
                     survey.judge(name, fleet, None).is_err_and(|it| it.cause == Cause::NotStarted);
@@ -126,21 +122,6 @@ fn check_groups(
     Ok(new)
 }
 
-/// Any member may become the owner, and one of 0.2.0 goes on taking the epoch from before a `HALT`.
-fn check_builds(survey: &Survey, group: &Name, roster: &[Name]) -> anyhow::Result<()> {
-    let old = Vec::from_iter(roster.iter().filter(|it| has_old_build(survey, it)));
-    ensure!(
-        old.is_empty(),
-        "first restart {} on this release: 0.2.0 would let a late refill or RESUME into {group}",
-        few(old, 8)
-    );
-    Ok(())
-}
-
-fn has_old_build(survey: &Survey, server: &Name) -> bool {
-    survey.answers.get(server).is_some_and(|it| it.newest_format < Format::V7)
-}
-
 /// Unlike `init`, it claims nothing of a group's past, and so the group begins halted.
 fn force() -> Order {
     Order::Force { gone: [].into() }
@@ -154,7 +135,7 @@ async fn reach(client: &Client, names: &[Name]) -> anyhow::Result<Destinations> 
         let survey = client.survey().await;
         for group in Overview::of_groups(client.fleet(), &survey, rest).groups {
             let name = group.group.clone();
-            match Destination::connect(client, &survey, group).await? {
+            match Destination::connect(client, group).await? {
                 Some(it) => drop(reached.insert(name, it)),
                 None if began.elapsed() < FORM_WITHIN => {
                     tokio::time::sleep(LOOK_EVERY).await;
@@ -169,16 +150,9 @@ async fn reach(client: &Client, names: &[Name]) -> anyhow::Result<Destinations> 
 
 impl Destination {
     /// Gives `None` if the group has no primary, and fails if it could not be halted.
-    async fn connect(
-        client: &Client,
-        survey: &Survey,
-        group: GroupOverview,
-    ) -> anyhow::Result<Option<Destination>> {
+    async fn connect(client: &Client, group: GroupOverview) -> anyhow::Result<Option<Destination>> {
         let (name, serves) = (&group.group, Role::Joined(viewsync::Phase::Primary));
-        // A server of 0.2.0 does not tell a newer owner that the `HALT` was this connection's own.
-        let members = group.servers.iter().filter(|it| it.in_view && it.role != Role::Unreachable);
-        let best = members.min_by_key(|it| (has_old_build(survey, &it.server), it.role != serves));
-        let member = best.filter(|it| it.role == serves);
+        let member = group.servers.iter().find(|it| it.in_view && it.role == serves);
         let Some((view, member)) = group.view.as_ref().zip(member) else { return Ok(None) };
         let (mut connection, epoch) =
             (Connection::open(client, &member.server).await?, view.epoch.clone());

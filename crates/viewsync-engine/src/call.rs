@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::commands::{Command, Words};
 use crate::data::{Keyspace, Kind, UndoLog};
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::format::{self, FormatError, edit::Edit, effects::Cause};
 use crate::limits::{
     BYTES_PER_STEP, Budget, MAX_WRITE_BYTES, OUT_OF_MEMORY, REPLY_TOO_LARGE, STEPS_PER_EDIT,
@@ -14,11 +14,6 @@ use crate::limits::{
 use crate::reply::Reply;
 use crate::script::Scripting;
 use crate::{Context, Host};
-
-/// Only an owner checks this limit, so members of 0.2.0 need not know of it.
-const KEYS_REPEATED_TOO_OFTEN: Error = Error::new(
-    "OOM in format 6 a snapshot repeats a key for each member: use keys of up to 64 bytes, or finish the upgrade",
-);
 
 /// A buffer that one large request has grown is cut back to this.
 pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
@@ -89,12 +84,9 @@ impl Call {
         let next = version - self.sealed_version;
         self.cause = Cause { edits: next..next, event: "", author: context.author };
 
-        let repeated_bytes = self.keys.repeated_bytes();
         let mut outcome = work(self);
         if self.keys.bytes() > bytes.max(context.max_memory_bytes) {
             outcome = outcome.and(Err(OUT_OF_MEMORY));
-        } else if self.keys.repeated_bytes() > repeated_bytes.max(context.max_memory_bytes) {
-            outcome = outcome.and(Err(KEYS_REPEATED_TOO_OFTEN));
         }
         outcome.inspect_err(|error| {
             self.keys.undo(self.undo.drain(undo..), version);

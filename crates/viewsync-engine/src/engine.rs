@@ -263,17 +263,6 @@ impl Engine {
         Snapshot::of(keys)
     }
 
-    /// What a snapshot's repeats of long keys would take. That has the same limit as the data.
-    pub fn repeated_bytes(&self) -> usize {
-        self.call.keys.repeated_bytes()
-    }
-
-    /// From now on, a snapshot does not repeat a long key for each member, and so is never larger than the data.
-    /// Call it once no reader can be of release 0.2.0. Installing such a snapshot has the same effect.
-    pub fn allow_compact_snapshots(&mut self) {
-        self.call.keys.omits_keys = true;
-    }
-
     /// Replaces all that is held, settled or not, with a snapshot.
     ///
     /// # Errors

@@ -23,7 +23,7 @@ use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, explain_handshake, met_plaintext};
-use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
+use viewsync::{Fleet, Format, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
 use self::start_vetoes::foreseen_vetoes;
 use crate::census::Census;
@@ -290,6 +290,11 @@ impl Client {
             match reply.and_then(|it| {
                 self.check_sender(&server, &it.status.server, &it.status.cluster).and(Ok(it))
             }) {
+                Ok(it) if it.status.newest_format < Format::OLDEST => {
+                    let why =
+                        "it runs 0.2.0, which this release cannot work with: see docs/upgrades.md";
+                    survey.unreachable.insert(server, why.into());
+                }
                 Ok(Report { status, vitals }) => {
                     survey.vitals.insert(server.clone(), vitals);
                     survey.answers.insert(server, status);

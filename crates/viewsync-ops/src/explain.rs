@@ -145,8 +145,7 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
         );
     }
     // A group that is not durable asks the whole fleet, so one record is enough.
-    let keepers = survey.answers.keys().filter(|it| survey.keeps_fences(it)).count();
-    if !survey.is_fenced(group, plan, |_| false) && (plan.configuration.durable || keepers == 0) {
+    if !survey.is_fenced(group, plan, |_| false) && plan.configuration.durable {
         sentences.push(format!(
             "Too few servers can record this order, so it CANNOT BE FENCED: if {} are switched on \
              out of reach of the others, they may go on as a second primary. Delete their files \
@@ -164,12 +163,6 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
             "Only servers in their own fleet file can keep {} from resuming. If it may lack many of \
              those that answer now, delete their files of {group} before they next start.",
             few(survey.passed_over(group, plan), 8)
-        ));
-    }
-    if plan.saved_at_ms.is_some() && !survey.keeps_fences(&plan.founder) {
-        sentences.push(format!(
-            "{} has an older build, which judges files differently. If it refuses this plan, upgrade it first.",
-            plan.founder
         ));
     }
     sentences.join(" ")

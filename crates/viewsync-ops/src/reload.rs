@@ -25,7 +25,7 @@ pub struct Reloaded {
     pub(crate) server: Name,
     /// Of the servers, groups and settings in the file that was read, before the application prepared it.
     fingerprint: u32,
-    /// The same, of the servers' `client` addresses. Release 0.2.0 gives none.
+    /// The same, of the servers' `client` addresses.
     client_fingerprint: Option<u32>,
     /// The [checksums](Token::checksum) of the tokens that it now demands of clients and of operators.
     #[serde(default)]

@@ -38,8 +38,7 @@ pub struct Vitals {
     pub reload_refused: bool,
     /// The groups for which it remembers an earlier file's roster.
     pub unsettled: Vec<Name>,
-    /// Whether its build records orders.
-    #[serde(default)]
+    /// Always set. The commands of 0.3.0 have a server record their orders only then.
     pub keeps_fences: bool,
     /// Whether a build with an older format has used its data directory.
     pub is_upgraded: bool,

@@ -23,7 +23,6 @@ use serde::{Deserialize, Serialize};
 pub use self::quorum::Quorum;
 pub(crate) use self::quorum::shuffled_rank;
 use crate::configuration::Configuration;
-use crate::format::Format;
 use crate::name::Name;
 use crate::rivals::AreRivals;
 use crate::view::{Epoch, ViewId};
@@ -45,7 +44,7 @@ pub struct Fence {
     /// The servers that had no say in it.
     #[n(3)]
     pub silent: BTreeSet<Name>,
-    /// The plan's founder, unless it runs 0.2.0, which puts no mark in its epoch.
+    /// The plan's founder. Only 0.3.0 reads it.
     #[n(4)]
     #[serde(default)]
     pub founder: Option<Name>,
@@ -205,10 +204,6 @@ impl Fences {
             return;
         }
         self.give_pass(&fence.group, &fence.configuration, fence.mark, are_rivals);
-        if let Some(passes) = self.since_gap.as_mut().filter(|_| fence.founder.is_none()) {
-            // So that its keeper looks for the epoch.
-            passes.remove(&fence.group);
-        }
         let chosen = fence.configuration.roster.iter().filter(|it| !fence.silent.contains(*it));
         let chosen = chosen.cloned().collect();
         // A server that has been deleted from the fleet is named by no later order.
@@ -298,12 +293,6 @@ impl Fences {
         servers
     }
 
-    /// The name of this group, if one of its orders awaits that server.
-    pub(crate) fn awaiting(&self, group: GroupKey, server: &Name) -> Option<&Name> {
-        let awaiting = self.entries.iter().filter(|it| it.awaits(group, server));
-        awaiting.map(|it| &it.fence.group).find(|it| wire::digest([&***it]) == group)
-    }
-
     /// The latest fences, each with only those of its silent servers that have not been seen back in its group.
     pub fn outstanding(&self) -> Vec<Fence> {
         let is_followed = |entry: &Entry| {
@@ -321,18 +310,15 @@ impl Fences {
         narrowed.filter(|it| !it.silent.is_empty()).collect()
     }
 
-    /// Adds to the answer for a server that would resume this group, and speaks this format.
+    /// Adds to the answer for a server that would resume this group.
     pub(crate) fn complete(
         &self,
-        mut answer: Rivals,
-        (server, format): (&Name, Format),
+        answer: Rivals,
+        server: &Name,
         (group, its): (GroupKey, &Configuration),
         are_rivals: &AreRivals,
     ) -> Rivals {
-        // Release 0.2.0 knows of no fences, but does stop for a rival.
-        answer.is_noted |= format < Format::V7
-            && self.against(server, (group, its), are_rivals).any(|it| it.awaits(group, server));
-        let orders = Some(self.orders_against(server, (group, its), are_rivals));
+        let orders = self.orders_against(server, (group, its), are_rivals);
         let since_gap = self.since_gap.as_ref().map(|since| {
             let own = since.iter().find(|(name, _)| wire::digest([&***name]) == group);
             own.map_or(Vec::new(), |(_, passes)| passes.clone())

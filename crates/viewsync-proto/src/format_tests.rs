@@ -1,4 +1,4 @@
-//! A server whose build is older than its group's format.
+//! A server whose build is older than its group's format, or too new for it.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -25,7 +25,7 @@ pub struct Note {
     /// That view's configuration.
     #[cbor(n(2), with = "crate::tagged::arc")]
     pub configuration: Arc<Configuration>,
-    /// Set if its file is a copy, or is of 0.2.0 and so may be one, until its server has seen the group running.
+    /// Set if its file is a copy, until its server has seen the group running.
     /// The server may have forgotten a move.
     #[n(3)]
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -118,7 +118,7 @@ pub struct Caller {
     /// Marks its changes, if it is not to be told of them.
     #[n(2)]
     pub author: Option<u64>,
-    /// Whether its replies should begin with [`Touched`](crate::Touched). An owner that runs 0.2.0 ignores this.
+    /// Whether its replies should begin with [`Touched`](crate::Touched).
     #[n(3)]
     pub wants_touched_keys: Option<bool>,
 }

@@ -59,7 +59,7 @@ pub fn halt_number(reply: &[u8]) -> Option<u64> {
     str::from_utf8(reply.strip_prefix(b"+OK ")?).ok()?.trim_end().parse().ok()
 }
 
-/// What a `HALT` adds to [`EraId::orders`]. A member that runs 0.2.0 adds nothing, and must not reach the same
+/// What a `HALT` adds to [`EraId::orders`]. A state of 0.2.0 has not counted them, and must not reach the same
 /// number by counting a `RESUME`.
 const HALT_STEP: u64 = 1 << 32;
 

@@ -112,12 +112,10 @@ pub enum Trouble {
     Skipped,
     /// The group is halted, and waits for a refill that names this epoch.
     Halted(Epoch),
-    /// A `HALT` has changed the epoch to name. Only the owner gives it, since one that runs 0.2.0 wants the view's.
+    /// A `HALT` has changed the epoch to name. Only the owner gives it.
     HaltedByOrder,
     /// Writes get `OOM`.
     Full,
-    /// Those that add to a collection with a long key do, since the group is in format 6.
-    FullOfLongKeys,
     /// Its settings give it other keys than those that it holds and serves.
     OtherShare,
 }

@@ -247,9 +247,6 @@ impl Replica {
             }
             _ if state.is_halted => Trouble::Halted(state.epoch_of_halt()?),
             _ if state.engine.memory_bytes() + LEAST_ROOM_BYTES > limit => Trouble::Full,
-            _ if state.engine.repeated_bytes() + LEAST_ROOM_BYTES > limit => {
-                Trouble::FullOfLongKeys
-            }
             _ if *state.host.share.get()? != self.settings.share => Trouble::OtherShare,
             _ => return None,
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use viewsync_engine::{Engine, Loader, Version};
-use viewsync_proto::{Epoch, Format, Origin, Time, View, ViewId};
+use viewsync_proto::{Epoch, Origin, Time, View, ViewId};
 
 use crate::era::Era;
 use crate::format::{self, Decision, Order, Part, Stamp};
@@ -95,9 +95,6 @@ impl State {
             self.host.share.get_or_init(|| settings.share.clone());
         }
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
-        if view.configuration.format >= Format::V7 {
-            self.engine.allow_compact_snapshots();
-        }
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);
         // An old note may say to carry on although every file has since been changed to halt.

@@ -107,9 +107,9 @@ pub struct Lead {
     /// Those that it would ask itself, with their addresses.
     #[n(2)]
     pub servers: Vec<(Name, String)>,
-    /// It has joined the group, or its file has it. Release 0.2.0 does not say.
+    /// It has joined the group, or its file has it.
     #[n(3)]
-    pub is_vouched_for: Option<bool>,
+    pub is_vouched_for: bool,
 }
 
 /// Asks an owner for the next changes that are of interest. It is held until there are some.

@@ -71,7 +71,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     // It takes nothing from the dice, so the other seeds play as they would without it.
     if seed % 7 < 2 {
-        layout.format = viewsync_proto::Format::V6;
+        layout.format = viewsync_proto::Format::OLDEST;
     }
     layout.quick_return = seed % 3 == 1 || options.cache;
     layout.total_order = seed % 2 == 1 && !options.without_stops || options.total_order;

@@ -23,11 +23,6 @@ pub fn of(group: &Name, replica: &Replica, now: Moment) -> AppState {
             "it is full, so writes get OOM. Delete keys, or raise max_memory_mib from {} and reload",
             replica.summary().max_memory_bytes >> 20
         )),
-        Some(Trouble::FullOfLongKeys) => AppState::Failing(
-            "writes to collections with keys of over 64 bytes get OOM. Finish the upgrade with \
-             `format = 7`, or raise max_memory_mib"
-                .into(),
-        ),
         Some(Trouble::OtherShare) => AppState::Degraded(
             "its settings give it other keys than those that it holds and serves".into(),
         ),

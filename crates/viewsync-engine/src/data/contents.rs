@@ -16,7 +16,6 @@ pub struct Contents {
     deadlines: Tree<u64>,
     bytes: usize,
     stored_bytes: usize,
-    omitted_bytes: usize,
 }
 
 /// Where a key is, or would be, until another is added or removed. Undoing those brings the place back.
@@ -35,8 +34,8 @@ impl Contents {
         self.bytes
     }
 
-    pub fn stored_bytes(&self, omits_keys: bool) -> usize {
-        self.stored_bytes - if omits_keys { self.omitted_bytes } else { 0 }
+    pub fn stored_bytes(&self) -> usize {
+        self.stored_bytes
     }
 
     pub fn find(&self, key: &[u8]) -> (Place, Option<&Entry>) {
@@ -102,7 +101,6 @@ impl Contents {
     fn account(&mut self, place: Place, old: Footprint, new: Footprint) {
         self.bytes = self.bytes + new.cost - old.cost;
         self.stored_bytes = self.stored_bytes + new.stored_bytes - old.stored_bytes;
-        self.omitted_bytes = self.omitted_bytes + new.omitted_bytes - old.omitted_bytes;
         let (from, to) = (old.deadline_ms, new.deadline_ms);
         let before = |order: &u64| *order < place.order;
         if let Some(at) = from.filter(|_| from != to) {
@@ -119,15 +117,9 @@ impl Contents {
 struct Footprint {
     cost: usize,
     stored_bytes: usize,
-    omitted_bytes: usize,
     deadline_ms: Option<u64>,
 }
 
 fn footprint(it: &Entry) -> Footprint {
-    Footprint {
-        cost: it.cost(),
-        stored_bytes: it.stored_bytes(),
-        omitted_bytes: it.omitted_bytes(),
-        deadline_ms: it.deadline_ms(),
-    }
+    Footprint { cost: it.cost(), stored_bytes: it.stored_bytes(), deadline_ms: it.deadline_ms() }
 }

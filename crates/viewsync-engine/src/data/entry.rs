@@ -145,22 +145,19 @@ impl Entry {
         self.key().len() + value + ENTRY_OVERHEAD_BYTES
     }
 
-    /// Whether a snapshot that may do so names it only once. A shorter key takes less than a member is counted for.
+    /// Whether a snapshot names it only once. A shorter key takes less than a member is counted for.
     pub fn has_long_key(&self) -> bool {
         self.key().len() > MAX_REPEATED_KEY_BYTES
     }
 
-    /// What that takes off [`Entry::stored_bytes`].
-    pub fn omitted_bytes(&self) -> usize {
-        let collection = self.has_long_key().then(|| self.collection()).flatten();
-        collection.map_or(0, |it| it.len().saturating_sub(1) * self.key().len())
-    }
-
-    /// About what it takes in a snapshot where each member of a collection repeats the key.
+    /// About what it takes in a snapshot.
     pub fn stored_bytes(&self) -> usize {
         let edit_bytes = self.key().len() + EDIT_OVERHEAD_BYTES;
         match self.value() {
             Value::String(bytes) => edit_bytes + bytes.len(),
+            Value::Collection(it) if self.has_long_key() => {
+                self.key().len() + it.len() * EDIT_OVERHEAD_BYTES + it.member_bytes()
+            }
             Value::Collection(it) => it.len() * edit_bytes + it.member_bytes(),
         }
     }

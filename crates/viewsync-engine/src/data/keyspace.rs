@@ -35,8 +35,6 @@ pub struct Keyspace {
     pub(super) arrivals: u64,
     /// Any key may have changed in an edit up to this one, which was a flush or ended a snapshot.
     pub(super) horizon: u64,
-    /// Its snapshots name a long key only once. Release 0.2.0 cannot read those.
-    pub omits_keys: bool,
     /// For each bucket, the last edit that removed one of its keys. Empty until there is one.
     removals: Vec<u64>,
 }
@@ -51,12 +49,7 @@ impl Keyspace {
     }
 
     pub fn stored_bytes(&self) -> usize {
-        self.contents.stored_bytes(self.omits_keys) + self.script_bytes
-    }
-
-    /// How much of a snapshot is long keys that are repeated.
-    pub fn repeated_bytes(&self) -> usize {
-        self.contents.stored_bytes(self.omits_keys) - self.contents.stored_bytes(true)
+        self.contents.stored_bytes() + self.script_bytes
     }
 
     pub fn version(&self) -> u64 {

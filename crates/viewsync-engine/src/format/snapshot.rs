@@ -42,7 +42,6 @@ type Items<T> = Box<dyn Iterator<Item = T> + Send>;
 /// memory with the engine, and keeps alive only what has since changed and has yet to be given out.
 pub struct Snapshot {
     after: u64,
-    omits_keys: bool,
     /// `None` once the last part is out.
     next_index: Option<u64>,
     scripts: Items<std::sync::Arc<[u8]>>,
@@ -57,11 +56,10 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub(crate) fn of(keyspace: Keyspace) -> Snapshot {
-        let (after, omits_keys) = (keyspace.version(), keyspace.omits_keys);
+        let after = keyspace.version();
         let (entries, scripts) = keyspace.into_parts();
         Snapshot {
             after,
-            omits_keys,
             next_index: Some(0),
             scripts: Box::new(scripts.into_items().map(|(_, source)| source)),
             leaves: entries.into_leaves(),
@@ -77,7 +75,7 @@ impl Snapshot {
         if let Some((entry, kind, members)) = &mut self.unfinished {
             let (key, deadline_ms) = (entry.key(), entry.deadline_ms());
             if let Some((rank, it)) = members.next() {
-                let is_omitted = self.omits_keys && rank > 0 && entry.has_long_key();
+                let is_omitted = rank > 0 && entry.has_long_key();
                 self.stream.extend(is_omitted.then_some(SAME_KEY));
                 let key = if is_omitted { b"" } else { key };
                 let edit = match kind {
@@ -220,7 +218,6 @@ impl Loader {
                 Some(key) => (*key).clone_into(&mut self.key),
                 None => self.key.clear(),
             }
-            self.keyspace.omits_keys |= is_omitted;
             take(&mut self.keyspace, edit)?;
             used = decoder.position();
         }

@@ -129,7 +129,7 @@ fn damage_never_causes_a_panic_and_a_refused_decision_changes_nothing() {
 }
 
 #[test]
-fn a_long_key_is_written_once_but_only_when_that_is_allowed() {
+fn a_long_key_is_written_once() {
     let (mut owner, long) = (Member::new(), "k".repeat(8000));
     for (kind, add) in [("s", "n"), ("h", "n, n"), ("z", "n, n"), ("l", "n")] {
         let command = "({s = 'sadd', h = 'hset', z = 'zadd', l = 'rpush'})";
@@ -144,9 +144,6 @@ fn a_long_key_is_written_once_but_only_when_that_is_allowed() {
         assert!(bytes.abs_diff(it.engine.snapshot_bytes()) < bytes / 4);
         bytes
     };
-    assert!(size(&owner) > 4000 * long.len());
-    assert_eq!(size(&Member::loaded(owner.engine.snapshot())), size(&owner));
-    owner.engine.allow_compact_snapshots();
     let mut joiner = Member::loaded(owner.engine.snapshot());
     assert!(joiner.contents() == owner.contents());
     assert!(size(&owner).max(size(&joiner)) < owner.engine.memory_bytes());
@@ -157,7 +154,6 @@ fn this_build_writes_and_reads_an_omitted_key_so() {
     let (mut owner, key) = (Member::new(), "k".repeat(65));
     let head = b"\xa5\0\x01\x01\x02\x02\0\x03\xf5\x04\x58\x53\x82\x08\xa2\0\x58\x41";
     let part = [head, key.as_bytes(), b"\x01\x41a\xf6\x82\x08\xa2\0\x40\x01\x41b"].concat();
-    owner.engine.allow_compact_snapshots();
     owner.say(&format!("SADD {key} a b"));
     owner.decide();
     assert_eq!(Vec::from_iter(owner.engine.snapshot()).concat(), part);

@@ -114,11 +114,9 @@ fn large_values_are_left_for_the_caller_to_free() {
 }
 
 #[test]
-fn the_keys_that_a_snapshot_must_repeat_are_limited_too() {
+fn a_long_key_counts_once_however_many_members_it_has() {
     let (mut owner, rename) = (Member::new(), format!("RENAME s {}", "k".repeat(8000)));
     owner.context.max_memory_bytes = 1 << 20;
     owner.eval("for n = 1, 1000 do redis.call('sadd', 's', n) end");
-    assert_refused(&mut owner, &[&rename], "OOM in format 6");
-    owner.engine.allow_compact_snapshots();
     assert_eq!(owner.transact(&[], &[&rename]), "[OK]");
 }

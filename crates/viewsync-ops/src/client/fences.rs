@@ -19,7 +19,7 @@ impl Client {
         let mut plans = BTreeMap::from_iter(plans);
         let format_limit = survey.format_limit();
         // A group that is forced, or a fleet that was upgraded, may have run before in any format that the file allows.
-        let oldest = self.fleet.named_format().unwrap_or(Format::V6);
+        let oldest = self.fleet.named_format().unwrap_or(Format::OLDEST);
         let is_upgraded = survey.vitals.values().any(|it| it.is_upgraded);
         for plan in plans.values_mut() {
             let has_a_past = is_upgraded || matches!(plan.order, Some(Order::Force { .. }));
@@ -27,14 +27,9 @@ impl Client {
         }
         let fences = Vec::from_iter(plans.iter_mut().map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
-            let mut fence = plan.fence(group, fastrand::u64(..), silent);
-            // Release 0.2.0 puts no mark in its views, so such a fence holds until its servers have rejoined.
-            plan.mark.take_if(|_| !survey.keeps_fences(&plan.founder));
-            fence.founder.take_if(|_| plan.mark.is_none());
-            fence
+            plan.fence(group, fastrand::u64(..), silent)
         }));
-        let keepers = survey.answers.keys().filter(|it| survey.keeps_fences(it));
-        let keepers = keepers.filter(|_| !fences.is_empty());
+        let keepers = survey.answers.keys().filter(|_| !fences.is_empty());
         let patient = Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() };
         let replies = patient.ask_each::<()>(keepers, Method::POST, "/fences", to_body(&fences));
         let failed = replies.await.into_iter().filter_map(|(at, it)| Some((at, it.err()?)));
@@ -70,11 +65,7 @@ impl Survey {
         let in_use =
             groups.filter_map(|it| Some(it.configuration.as_ref()?.format)).chain(noted).max();
         let is_any_silent = !self.unreachable.is_empty() || !self.unlisted.is_empty();
-        in_use.or(is_any_silent.then_some(Format::V6))
-    }
-
-    pub(crate) fn keeps_fences(&self, server: &Name) -> bool {
-        self.vitals.get(server).is_some_and(|it| it.keeps_fences)
+        in_use.or(is_any_silent.then_some(Format::OLDEST))
     }
 
     /// Whether those servers could find no quorum without one that has the record of the order.
@@ -86,20 +77,19 @@ impl Survey {
     ) -> bool {
         let silent = self.passed_over(group, plan);
         let fleet = BTreeSet::from_iter(self.answers.keys().chain(silent.iter().copied()));
-        let is_unaware = |it: &Name| !self.keeps_fences(it) || has_failed(it);
         // One that remembers no group may have been added since, and so not be in their file.
         let is_new = |it: &Name| {
             self.answers.get(it).is_some_and(|it| it.groups.iter().all(|it| it.identity.is_none()))
         };
         let older = fleet.iter().copied().filter(|it| !is_new(it));
         let quorums = [Quorum::new(group, older), Quorum::new(group, fleet.iter().copied())];
-        silent.is_empty() || !quorums.iter().any(|it| it.is_met_by(is_unaware))
+        silent.is_empty() || !quorums.iter().any(|it| it.is_met_by(&has_failed))
     }
 
     /// Whether that would still be so if any one server's disk were rolled back.
     pub(crate) fn has_a_record_to_spare(&self, group: &Name, plan: &Plan) -> bool {
         // No record counts towards more prefixes than the first.
-        let keepers = Quorum::new(group, self.answers.keys().filter(|it| self.keeps_fences(it)));
+        let keepers = Quorum::new(group, self.answers.keys());
         self.is_fenced(group, plan, |it| keepers.prefix(1).any(|first| first == it))
     }
 }

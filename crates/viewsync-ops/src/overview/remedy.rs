@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Cause, Fleet, Name, Need, Obstacle, View, Wait, Why};
+use viewsync::{Cause, Fleet, Format, Name, Need, Obstacle, View, Wait, Why};
 
 use super::sides::Side;
 use crate::explain::{explain_disks, explain_loss, explain_obstacle};
@@ -207,9 +207,20 @@ impl Remedy {
     pub(super) fn upgrade(group: &Name, survey: &Survey) -> Option<Remedy> {
         let old = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::Upgrade));
         let old = Some(few(old.map(|(server, _)| server), 8)).filter(|it| !it.is_empty())?;
-        let advice = format!(
-            "It has a newer format than the build at {old}, so they stay out. Upgrade them."
-        );
+        let advice = if survey
+            .primaries(group)
+            .iter()
+            .any(|it| it.configuration.format < Format::OLDEST)
+        {
+            format!(
+                "It runs on 0.3.0 in format 6, so the newer build at {old} stays out. Start 0.3.0 there, \
+                 put `format = 7` at the top of the fleet file, reload, and then upgrade."
+            )
+        } else {
+            format!(
+                "It has a newer format than the build at {old}, so they stay out. Upgrade them."
+            )
+        };
         Some(Remedy { advice, command: None, risk: None })
     }
 

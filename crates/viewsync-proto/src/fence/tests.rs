@@ -36,11 +36,8 @@ fn told(
     (group, its): (&str, &Configuration),
     are_rivals: &AreRivals,
 ) -> Vec<RecordedOrder> {
-    let asker = (&its.roster[0], Format::NEWEST);
-    fences
-        .complete(Rivals::default(), asker, (wire::digest([group]), its), are_rivals)
-        .orders
-        .unwrap()
+    let asker = &its.roster[0];
+    fences.complete(Rivals::default(), asker, (wire::digest([group]), its), are_rivals).orders
 }
 
 fn all_are_rivals() -> AreRivals {

@@ -74,7 +74,7 @@ impl Rig {
         let host = Host {
             are_rivals: std::sync::Arc::new(|_, _| false),
             fences: Some(Default::default()),
-            format_of_new_groups: crate::Format::V6,
+            format_of_new_groups: crate::Format::OLDEST,
             warrants: None,
             server: name(me),
             process: 1,

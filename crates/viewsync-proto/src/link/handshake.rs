@@ -12,7 +12,6 @@ use super::connection::{Connection, Stage};
 use super::peer::Peer;
 use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId, Relay};
-use crate::format::Format;
 use crate::name::Name;
 use crate::time::Uptime;
 use crate::timing::{
@@ -216,11 +215,9 @@ impl Links {
     }
 
     /// The open connection has answered after all, and to replace it would lose its requests and replies.
-    /// But a server with only the first format lets go of it as soon as it is called, and so does any whose
-    /// own dial has crossed this one.
+    /// But a server whose own dial has crossed this one lets go of it.
     pub(super) fn withdraw_dials(&mut self, now: Uptime, server: &Name) {
-        if self.format_with(server) >= Some(Format::V7)
-            && let Some(peer) = self.peers.get_mut(server).filter(|it| it.is_direct())
+        if let Some(peer) = self.peers.get_mut(server).filter(|it| it.is_direct())
             && peer.dialled_at > peer.opened_at
         {
             let dials = [peer.dial.take(), peer.side_dial.take()];

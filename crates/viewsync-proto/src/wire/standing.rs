@@ -79,7 +79,6 @@ pub struct Standing {
     #[n(15)]
     pub(crate) missed_order: Option<u64>,
     /// Whether its application has yet to acknowledge that there is no primary, or something before that.
-    /// Only release 0.2.0 does not say.
     #[serde(default)]
     #[n(16)]
     pub(crate) is_behind: Option<bool>,

@@ -62,7 +62,6 @@ struct Round {
     unasked: Vec<Name>,
     awaited: BTreeSet<Name>,
     missing_answers: usize,
-    declined: usize,
     inquiries: BTreeSet<GroupId>,
 }
 
@@ -204,7 +203,7 @@ impl Net {
             let rounds = &mut self.census.by_extent[extent as usize];
             if is_over {
                 (rounds.as_of, rounds.ended) = (Some(round.began), Some(self.clock.running));
-                (rounds.has_failed, self.has_news) = (round.missing_answers > round.declined, true);
+                (rounds.has_failed, self.has_news) = (round.missing_answers > 0, true);
             } else {
                 rounds.under_way = Some(round);
             }
@@ -213,9 +212,8 @@ impl Net {
 
     /// Returns whether it is over.
     fn poll_round(&mut self, extent: Extent, round: &mut Round) -> bool {
-        let would_fail = extent != Extent::Unheard
-            && self.has_keys_left
-            && round.missing_answers > round.declined;
+        let would_fail =
+            extent != Extent::Unheard && self.has_keys_left && round.missing_answers > 0;
         let wait = if would_fail { BELIEVE_CUT_OFF } else { LOOKUP_WAIT };
         if extent == Extent::Unheard && self.census.has_heard_enough {
             return !self.is_uninformed();
@@ -247,9 +245,7 @@ impl Net {
     }
 
     pub(super) fn handle_census_reply(&mut self, extent: Extent, asked: &Asked, reply: Reply) {
-        // Release 0.2.0 declines, and is not held against the round, but nor does it end it early.
-        let (is_answer, is_declined) =
-            (matches!(reply, Reply::Groups(..)), matches!(reply, Reply::Declined));
+        let is_answer = matches!(reply, Reply::Groups(..));
         self.census.has_heard_enough |= matches!(reply, Reply::Groups(_, Some(true)));
         let names = if let Reply::Groups(Some(names), _) = reply { names } else { Vec::new() };
         let mut new =
@@ -265,7 +261,6 @@ impl Net {
         // An answer to an earlier round may be older than the group.
         if round.awaited.remove(&asked.to) {
             round.missing_answers = round.missing_answers.saturating_sub(usize::from(is_answer));
-            round.declined += usize::from(is_declined);
         }
     }
 

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use viewsync_proto::{Name, Time, ViewId};
-use viewsync_replica::{Batch, Route, Term};
+use viewsync_proto::{Name, Time};
+use viewsync_replica::Route;
 
 use super::search::MOST_CANDIDATES;
 use super::{Asked, GroupId, Net, Purpose, Reach, Way};
@@ -131,18 +131,16 @@ impl Net {
         asked: Asked,
         reply: Reply,
     ) {
-        let (mut referrals, mut is_running, mut is_unclear) = (Vec::new(), false, false);
+        let (mut referrals, mut is_running) = (Vec::new(), false);
         let vouches = match reply {
             Reply::Lead(lead) => {
                 let vouches = lead.is_vouched_for;
-                (is_running, is_unclear) =
-                    (matches!(lead.route, Route::Primary(_)), vouches.is_none());
+                is_running = matches!(lead.route, Route::Primary(_));
                 let me = &self.config.server;
                 referrals.extend(lead.servers.iter().any(|it| it.0 == *me).then(|| me.clone()));
                 referrals.append(&mut self.follow_lead(lead, asked.at));
-                vouches
+                Some(vouches)
             }
-            Reply::Answer(_) | Reply::AnswerAfter(..) => Some(true),
             Reply::Declined => Some(false),
             _ => None,
         };
@@ -151,19 +149,8 @@ impl Net {
         };
         if inquiry.tickets.remove(&ticket) {
             self.add_to_roster(&mut inquiry, referrals);
-            inquiry.answers.insert(asked.to.clone(), vouches);
-            if is_unclear {
-                inquiry.tickets.insert(self.ask_whether_joined(id, asked.to));
-            }
+            inquiry.answers.insert(asked.to, vouches);
         }
         self.inquiries.under_way.insert(id, inquiry);
-    }
-
-    /// Release 0.2.0 shows that only by declining a batch. This one is empty, and for no owner's term.
-    fn ask_whether_joined(&mut self, id: GroupId, server: Name) -> u64 {
-        let term = Term { view: ViewId::default(), partition: u8::MAX, number: 0 };
-        let batch = Batch::new(0, 0, term, Vec::new());
-        let question = Question::Execute(self.groups[id].name.clone(), batch, None);
-        self.ask(server, Way::Usual, question, Purpose::Inquiry(id))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use viewsync::{Fleet, Format, Name, Phase};
+use viewsync::{Fleet, Name, Phase};
 use viewsync_ops::{Client, GroupOverview, Health, Reloaded, RequestError, Survey};
 
 use super::plan::{Plan, Target};
@@ -138,21 +138,13 @@ enum Progress {
 async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Duration) -> bool {
     let (began, mut done) = (Instant::now(), Vec::new());
     let (mut last_moved, mut unfinished) = (began, BTreeMap::new());
-    let mut first_done = BTreeMap::new();
     while !targets.is_empty() {
-        let asked_at = Instant::now();
         let survey = client.survey().await;
         unfinished.clear();
         let mut settled = Vec::new();
         targets.retain(|name, target| {
             target.note_keepers.extend(survey.remembering(name).into_iter().cloned());
-            let mut progress = progress(client, &survey, name, target);
-            if matches!(progress, Progress::Done) && target.configuration.durable {
-                let since = *first_done.entry(name.clone()).or_insert_with(Instant::now);
-                progress =
-                    logging_at_old_builds(&survey, name, asked_at.saturating_duration_since(since));
-            }
-            let why = match progress {
+            let why = match progress(client, &survey, name, target) {
                 Progress::Done => {
                     done.extend(target.is_change.then(|| name.clone()));
                     settled.push(name.clone());
@@ -251,18 +243,6 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
             Progress::Blocked(format!("it goes on working, and its move waits for {servers}"))
         }
     }
-}
-
-/// Release 0.2.0 does not say whether a member's log has its view, but counts the wait for that as lag.
-/// So the view is on disk once the lag is less than the time for which the view is known to have stood.
-fn logging_at_old_builds(survey: &Survey, group: &Name, has_stood: Duration) -> Progress {
-    let behind = survey.statuses(group).filter(|(server, it)| {
-        survey.answers.get(*server).is_some_and(|it| it.newest_format < Format::V7)
-            && it.phase == Phase::Primary
-            && u128::from(it.lag_ms) >= has_stood.as_millis()
-    });
-    let behind = Vec::from_iter(behind.map(|(server, _)| server.clone()));
-    if behind.is_empty() { Progress::Done } else { Progress::Moving(behind) }
 }
 
 fn have_saved(keepers: &BTreeSet<Name>, group: &Name, survey: &Survey) -> bool {
@@ -438,18 +418,6 @@ mod tests {
 
         survey.answers.get_mut("a").unwrap().unwritten_notes = [name("g")].into();
         assert!(!is_done(&survey, "a"));
-    }
-
-    #[test]
-    fn an_old_build_is_awaited_while_it_has_lagged_for_as_long_as_the_view_has_stood() {
-        let mut survey = Survey { answers: primary(1, "abc").collect(), ..Survey::default() };
-        for (server, lag_ms) in [("a", 5), ("b", 300), ("c", 300)] {
-            survey.answers.get_mut(server).unwrap().groups[0].lag_ms = lag_ms;
-        }
-        survey.answers.get_mut("c").unwrap().newest_format = Format::V7;
-        let after = |ms| logging_at_old_builds(&survey, &name("g"), Duration::from_millis(ms));
-        assert!(matches!(after(200), Progress::Moving(it) if it == [name("b")]));
-        assert!(matches!(after(400), Progress::Done));
     }
 
     #[test]

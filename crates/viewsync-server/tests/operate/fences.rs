@@ -16,7 +16,7 @@ fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming
     cluster.run("reload --no-wait");
     cluster.run_typing(cluster.advised("g", "force g --absent a,b"), "g\n").expect(0, &[]);
     let forced = cluster.wait_for("g", |g| members(g) == "cd");
-    assert_eq!(forced.agreed.unwrap().format, Format::V6, "the gone may have an older build");
+    assert_eq!(forced.agreed.unwrap().format, Format::V7, "the gone may have an older build");
 
     cluster.kill_together("cdefghij");
     cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE]);
@@ -30,17 +30,19 @@ fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming
 #[test]
 fn no_order_starts_a_group_in_a_newer_format_than_the_fleet_uses() {
     let (g, h) = (channel("g", "ab"), channel("h", "ab"));
-    let cluster = Cluster::formed("ab", &["format = 6\n", TOLD_TO_START, &g]);
+    let cluster = Cluster::formed("ab", &["format = 7\n", TOLD_TO_START, &g]);
     cluster.write_fleet("ab", &[TOLD_TO_START, &g, &h]);
     cluster.run("reload --no-wait");
     cluster.run("init h").expect(0, &[]);
     let h = cluster.wait_for("h", |h| members(h) == "ab");
-    assert_eq!(h.agreed.unwrap().format, Format::V6);
+    assert_eq!(h.agreed.unwrap().format, Format::V7);
 }
 
 #[test]
 fn a_force_in_a_fleet_that_remembers_no_group_takes_the_oldest_format_unless_the_file_names_one() {
-    for (named, format) in [("", Format::V6), ("format = 7\n", Format::V7)] {
+    for (named, format) in
+        [("", Format::V7), ("format = 6\n", Format::V7), ("format = 8\n", Format::V8)]
+    {
         let mut cluster = Cluster::new("ab", &[named, TOLD_TO_START, &channel("g", "ab")]);
         cluster.start_all("ab");
         cluster.run_typing(cluster.advised("g", "force g"), "g\n").expect(0, &[]);

@@ -173,10 +173,9 @@ fn sends_become_stable_beside_busy_applications_while_others_come_and_go() {
     }
 }
 
+/// A migrated group is still in that format.
 #[test]
-#[should_panic(expected = "no send is stable in time")]
-// known issue: A joiner cannot send while views are quick
-fn known_issue_sends_become_stable_under_quick_views_in_the_first_format() {
+fn sends_become_stable_under_quick_views_in_format_6_too() {
     let (stage, _) =
         Stage::from::<9>(Layout { format: Format::V6, ..Layout::plain(9, Delivery::OnReceipt) });
     let waited = longest_wait_for_stable(stage, 100 * MS, 200 * MS, 100 * MS);

@@ -32,7 +32,7 @@ pub(super) fn replace_stamped(
     })
 }
 
-/// A file's contents, and the birth of the file that they were written to. Release 0.2.0 recorded none.
+/// A file's contents, and the birth of the file that they were written to. Releases before 0.3.0 recorded none.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Stamped<T> {
     #[serde(flatten)]

@@ -47,8 +47,6 @@ pub(super) struct FenceFile {
     are_rivals: AreRivals,
     /// An order has been recorded, or an epoch may be about to begin without one.
     news: Arc<Notify>,
-    /// An order has been recorded whose epoch will not bear its mark.
-    unmarked: Arc<Notify>,
 }
 
 impl FenceFile {
@@ -66,7 +64,7 @@ impl FenceFile {
             kept.list().orders.open_gap();
             kept.save_soon();
         }
-        Ok(FenceFile { kept, are_rivals, news: Arc::default(), unmarked: Arc::default() })
+        Ok(FenceFile { kept, are_rivals, news: Arc::default() })
     }
 
     /// `None` while the file is unreadable.
@@ -94,9 +92,6 @@ impl FenceFile {
             self.kept.list().orders.add(fence.clone(), &self.are_rivals);
             // Each is compared with all before it, and there may be hundreds.
             tokio::task::yield_now().await;
-        }
-        if fences.iter().any(|it| it.founder.is_none()) {
-            self.unmarked.notify_one();
         }
         if self.kept.list().orders == before && fences.iter().all(|it| it.silent.is_empty()) {
             return Ok(());

@@ -166,13 +166,7 @@ impl RollCall {
             if !ready.is_empty() {
                 let kept = latest.borrow_and_update().clone();
                 let roll = match kept.filter(|(at, _)| at.elapsed() < ROLL_LASTS) {
-                    Some((_, mut roll)) => {
-                        let starts = |it: &&Candidate| matches!(it.question, Question::Start(..));
-                        let groups =
-                            Vec::from_iter(ready.iter().filter(starts).map(|it| &it.group));
-                        roll.fill_in(channel, &fleet, &groups).await;
-                        roll.call(channel, &fleet).await
-                    }
+                    Some((_, roll)) => roll.call(channel, &fleet).await,
                     None => Roll::default(),
                 };
                 let stamp = self.stamp.of(&fleet, &ready, &roll.processes);

@@ -185,12 +185,12 @@ async fn a_new_group_starts_in_the_newest_format_unless_its_file_names_one() {
     let status = cluster.status("a");
     assert_eq!(status.wanted, status.configuration);
     cluster.reload("a").unwrap();
-    cluster.change(|fleet| fleet.format(Format::V6));
+    cluster.change(|fleet| fleet.format(Format::V7));
     assert!(matches!(cluster.reload("a"), Err(viewsync::Error::FormatCannotFall(..))));
 
-    let mut pinned = Cluster::of(&ALL).with(|fleet| fleet.format(Format::V6));
+    let mut pinned = Cluster::of(&ALL).with(|fleet| fleet.format(Format::V7));
     let [a, _b, _c] = pinned.form().await;
-    assert_eq!(a.view_of(&ALL).await.configuration.format, Format::V6);
+    assert_eq!(a.view_of(&ALL).await.configuration.format, Format::V7);
 }
 
 #[tokio::test]

@@ -25,9 +25,6 @@ pub struct Search {
     /// How many disks are rolled back block for block.
     #[arg(long, default_value_t = 0)]
     rollbacks: u8,
-    /// How often a server goes to 0.2.0, or back.
-    #[arg(long, default_value_t = 0)]
-    builds: u8,
     /// How often a server sees the group running, or pools the others' records.
     #[arg(long, default_value_t = 0)]
     looks: u8,
@@ -48,8 +45,6 @@ pub enum Flaw {
 pub enum Mistake {
     /// A record that is missing has forgotten nothing (W104).
     MissingIsWhole,
-    /// A server of 0.2.0 counts towards a quorum (W100).
-    OldBuildCounts,
     /// Any four records close a gap.
     GapsCloseGaps,
     /// A gap is closed for every epoch once one has been seen running.

@@ -52,7 +52,6 @@ struct Order {
 pub struct Fleet {
     places: [Option<Epoch>; MAX_SERVERS],
     records: [Record; MAX_SERVERS],
-    old_builds: Set,
     orders: ArrayVec<Order, MOST_ORDERS>,
     is_ordering: bool,
     latest: Epoch,
@@ -61,7 +60,6 @@ pub struct Fleet {
     onlookers: Set,
     losses: u8,
     rollbacks: u8,
-    builds: u8,
     looks: u8,
 }
 
@@ -77,7 +75,6 @@ pub enum Step {
     Lose(ServerId),
     RollBack(ServerId),
     RollBackLog(ServerId),
-    ChangeBuild(ServerId),
 }
 
 impl fmt::Display for Step {
@@ -96,7 +93,6 @@ impl fmt::Display for Step {
             Step::Lose(it) => write!(f, "{} loses its record", name(it)),
             Step::RollBack(it) => write!(f, "{} is rolled back to the start", name(it)),
             Step::RollBackLog(it) => write!(f, "only the log of {} is rolled back", name(it)),
-            Step::ChangeBuild(it) => write!(f, "{} changes its build", name(it)),
         }
     }
 }
@@ -114,7 +110,6 @@ impl Fleet {
         Fleet {
             places: std::array::from_fn(first_place),
             records: Default::default(),
-            old_builds: Set::NONE,
             orders: ArrayVec::new(),
             is_ordering: false,
             latest: FIRST,
@@ -122,7 +117,6 @@ impl Fleet {
             onlookers: Set::NONE,
             losses: 0,
             rollbacks: 0,
-            builds: 0,
             looks: 0,
         }
     }
@@ -142,11 +136,11 @@ impl Fleet {
                     steps.extend(silent.map(|it| Step::Order(server, it)));
                 }
             }
-            if self.looks < search.looks && !self.old_builds.has(server) {
+            if self.looks < search.looks {
                 let files = self.places.iter().filter(|_| search.makes(Mistake::FileIsRunning));
                 let seen = files.flatten().chain(&self.running);
                 steps.extend(seen.map(|it| Step::See(server, it.mark)));
-                let heard = (all() - self.old_builds).subsets();
+                let heard = all().subsets();
                 let heard = heard.filter(|it| it.has(server) && self.records[server].gap.is_some());
                 steps.extend(heard.map(|it| Step::Pool(server, it)));
             }
@@ -154,7 +148,6 @@ impl Fleet {
             if self.rollbacks < search.rollbacks {
                 steps.extend([Step::RollBack(server), Step::RollBackLog(server)]);
             }
-            steps.extend((self.builds < search.builds).then_some(Step::ChangeBuild(server)));
         }
     }
 
@@ -191,19 +184,11 @@ impl Fleet {
                 self.rollbacks += 1;
                 self.places[server] = first_place(server);
             }
-            Step::ChangeBuild(server) => {
-                self.builds += 1;
-                self.onlookers.remove(server);
-                match self.old_builds.has(server) {
-                    true => self.old_builds.remove(server),
-                    false => self.old_builds.insert(server),
-                }
-            }
         }
     }
 
     fn record_order(&mut self, founder: ServerId, silent: Set) {
-        let (index, unaware) = (self.orders.len(), silent | self.old_builds);
+        let (index, unaware) = (self.orders.len(), silent);
         for server in (all() - unaware).iter() {
             let record = &mut self.records[server];
             record.learn_of_later(1 << index);
@@ -217,7 +202,7 @@ impl Fleet {
     fn found(&mut self) {
         let index = self.orders.len() - 1;
         let Order { founder, silent, .. } = self.orders[index];
-        let mark = 1 << (index + MOST_ORDERS * usize::from(self.old_builds.has(founder)));
+        let mark = 1 << index;
         let given_up = (all() - silent).iter().filter_map(|it| self.places[it].take());
         self.latest = Epoch { mark, lineage: given_up.fold(mark, |all, it| all | it.lineage) };
         self.records[founder].unfounded &= !mark;
@@ -241,35 +226,31 @@ impl Fleet {
     /// No note is counted on to object, since any may have been deleted.
     fn has_consent(&self, search: &Search, asker: ServerId, heard: Set) -> bool {
         let Some(Epoch { lineage, .. }) = self.places[asker] else { return false };
-        let keepers = heard - self.old_builds;
-        let unfounded = keepers.iter().fold(0, |all, it| all | self.records[it].unfounded);
+        let unfounded = heard.iter().fold(0, |all, it| all | self.records[it].unfounded);
         let holds = |keeper: ServerId, index: usize| {
             let sources =
-                if search.makes(Mistake::NothingIsShared) { Set::only(keeper) } else { keepers };
+                if search.makes(Mistake::NothingIsShared) { Set::only(keeper) } else { heard };
             let is_earlier = sources.iter().any(|it| self.records[it].passes[index] & lineage != 0);
             let has_failed = search.makes(Mistake::FailureRevokes) && unfounded & 1 << index != 0;
             let is_exempt =
                 search.makes(Mistake::OnlySilentAreFenced) && !self.orders[index].silent.has(asker);
             self.records[keeper].passes[index] != 0 && !is_earlier && !has_failed && !is_exempt
         };
-        let refusing = keepers.filter(|it| (0..self.orders.len()).any(|index| holds(it, index)));
-        let remembers = |it: ServerId| match self.old_builds.has(it) {
-            true => search.makes(Mistake::OldBuildCounts),
-            false => {
-                it == asker && search.makes(Mistake::OwnGapIsIgnored)
-                    || self.records[it].gap.is_none_or(|it| it & lineage != 0)
-            }
+        let refusing = heard.filter(|it| (0..self.orders.len()).any(|index| holds(it, index)));
+        let remembers = |it: ServerId| {
+            it == asker && search.makes(Mistake::OwnGapIsIgnored)
+                || self.records[it].gap.is_none_or(|it| it & lineage != 0)
         };
         let unasked = Set::only(asker).filter(|_| search.makes(Mistake::OwnRecordIsIgnored));
         let consenting = heard - (refusing - unasked);
-        keepers.has(asker) && (consenting == all() || consenting.filter(remembers).len() >= QUORUM)
+        heard.has(asker) && (consenting == all() || consenting.filter(remembers).len() >= QUORUM)
     }
 
-    /// Some server of this release has a record of each order, or of a later one against the same servers,
+    /// Some server has a record of each order, or of a later one against the same servers,
     /// and those who lack that unawares are no quorum.
     pub fn is_within_the_promises(&self) -> bool {
         let is_remembered = |index: usize| {
-            let mut keepers = (all() - self.old_builds).iter();
+            let mut keepers = all().iter();
             self.orders[index].unaware.len() < QUORUM
                 && keepers.any(|it| self.records[it].passes[index] != 0)
         };
@@ -287,15 +268,14 @@ impl Fleet {
         // An order that was cut short must be repeated.
         let is_finished =
             self.orders.is_empty() || self.latest.mark == 1 << (self.orders.len() - 1);
-        let is_plain = is_finished
-            && self.losses + self.rollbacks + self.builds == 0
-            && all().iter().any(has_answered_all);
+        let is_plain =
+            is_finished && self.losses + self.rollbacks == 0 && all().iter().any(has_answered_all);
         let waits = |asker| {
             let is_seen = self.onlookers.has(asker) && self.onlookers.len() >= QUORUM;
             is_plain && !self.has_consent(search, asker, all())
                 || is_seen && !self.has_consent(search, asker, self.onlookers)
         };
-        let holders = (all() - self.old_builds).filter(|it| self.places[it] == Some(self.latest));
+        let holders = all().filter(|it| self.places[it] == Some(self.latest));
         (!self.is_ordering && holders.iter().any(waits)).then_some(Flaw::NeedlessWait)
     }
 }

@@ -43,7 +43,7 @@ pub(crate) struct Clearance {
     orders: BTreeMap<Name, Vec<RecordedOrder>>,
     /// The marks of those that some answer shows to be earlier than the view.
     harmless: BTreeSet<u64>,
-    /// Those that may have forgotten an order, with their passes. Any server of 0.2.0 may have.
+    /// Those that may have forgotten an order, with their passes.
     gaps: BTreeMap<Name, Vec<u64>>,
     has_met_a_gap: bool,
     /// Those whose files put most of the group on servers that this one cannot ask.
@@ -129,11 +129,10 @@ impl Clearance {
     }
 
     fn keep_record(&mut self, from: &Name, rivals: &Rivals) {
-        let orders = rivals.orders.clone().filter(|it| !it.is_empty());
+        let orders = Some(rivals.orders.clone()).filter(|it| !it.is_empty());
         self.orders.extend(orders.map(|it| (from.clone(), it)));
-        let gap = rivals.since_gap.clone().or(rivals.orders.is_none().then(Vec::new));
         self.gaps.remove(from);
-        self.gaps.extend(gap.map(|passes| (from.clone(), passes)));
+        self.gaps.extend(rivals.since_gap.clone().map(|passes| (from.clone(), passes)));
     }
 
     fn has_pass<'a>(&self, mut passes: impl Iterator<Item = &'a u64>) -> bool {

@@ -120,7 +120,6 @@ impl CatchUp<'_> {
                     continue;
                 }
                 news = fleet.changed() => if news.is_err() { return },
-                () = self.file.unmarked.notified() => {}
             }
             self.is_served.fetch_and(!self.lacks_a_pass(), Ordering::Relaxed);
             rest = SHORTEST_REST;

@@ -53,11 +53,9 @@ pub(super) async fn watch(
         let pause = rest + REST_PER_SERVER * present.servers().len() as u32;
         // News must not put off a look, since it can come at every roll call.
         let due = look_at.unwrap_or(Instant::now() + pause);
-        let may_refuse = !file.record()?.outstanding().is_empty();
-        look_at = (!subjects.is_empty() || may_refuse).then_some(due);
+        look_at = (!subjects.is_empty()).then_some(due);
         tokio::select! {
             () = sleep_until(due), if look_at.is_some() => {
-                watch.look_at_refused().await?;
                 for subject in subjects {
                     watch.look_at(subject).await?;
                 }
@@ -91,19 +89,6 @@ impl Watch<'_> {
             })
         };
         Some(fleet.groups().iter().filter_map(|it| subject(&it.name)).collect())
-    }
-
-    async fn look_at_refused(&self) -> Option<()> {
-        let refused = self.hold.lock()?.node.take_refused();
-        for (group, server) in refused {
-            let Some(its) = self.standings.ask(&server, &group).await else { continue };
-            let before = self.file.record()?;
-            self.file.kept.list().orders.welcome(&group, &its);
-            if self.file.record()? != before {
-                self.file.publish(self.hold)?;
-            }
-        }
-        Some(())
     }
 
     async fn look_at(&mut self, Subject { group, its, awaited, rivals }: Subject) -> Option<()> {

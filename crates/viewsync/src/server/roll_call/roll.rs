@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use viewsync_proto::{
-    AreRivals, Configuration, Fence, MAX_MESSAGE_BYTES, Name, Note, Quorum, StartQuestion,
+    AreRivals, Configuration, Fence, MAX_MESSAGE_BYTES, Name, Note, StartQuestion,
 };
 
 use crate::channel::Channel;
@@ -22,8 +22,6 @@ pub(super) const MOST_AT_ONCE: usize = 16;
 pub(super) const ROLL_LASTS: Duration = Duration::from_secs(15);
 /// How long one call waits for the last of its answers.
 const ANSWER_WITHIN: Duration = Duration::from_secs(30);
-/// The same, for the few whose fences a roll lacks. The roll ages meanwhile.
-const KEEPERS_ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// How long a server that gives no answer is left before it is asked again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -86,9 +84,8 @@ pub(super) struct Roll {
     /// With the servers that have each.
     #[n(3)]
     pub traces: Vec<(Trace, Vec<Name>)>,
-    /// `None` if its caller runs 0.2.0, which leaves them out.
     #[n(4)]
-    pub fences: Option<Vec<Fence>>,
+    pub fences: Vec<Fence>,
     /// Of those who have answered this server itself.
     #[cbor(skip)]
     pub processes: BTreeMap<Name, u64>,
@@ -96,25 +93,7 @@ pub(super) struct Roll {
 
 impl Roll {
     pub async fn of(channel: &Channel, fleet: &Fleet) -> Roll {
-        Roll { fences: Some(Vec::new()), ..Roll::default() }.call(channel, fleet).await
-    }
-
-    /// Gets the fences that its caller has left out, from enough servers for each of these groups.
-    pub async fn fill_in(&mut self, channel: &Channel, fleet: &Fleet, groups: &[&Name]) {
-        if self.fences.is_some() {
-            return;
-        }
-        let mut keepers = BTreeSet::new();
-        for group in groups {
-            let quorum = Quorum::new(group, fleet.servers().iter().map(|it| &it.name));
-            keepers.extend(quorum.prefix(Quorum::SHORTEST_PREFIX).cloned());
-        }
-        let (count, keepers) = (keepers.len(), keepers.into_iter().collect());
-        let replies = ask_each(channel, keepers, &Message::YourGroups, KEEPERS_ANSWER_WITHIN).await;
-        let answers: Vec<Answer> = replies.iter().flat_map(|it| minicbor::decode(&it.1)).collect();
-        if answers.len() == count && answers.iter().all(|it| it.file.auto_init) {
-            self.fences = Some(answers.into_iter().flat_map(|it| it.fences).flatten().collect());
-        }
+        Roll::default().call(channel, fleet).await
     }
 
     /// Adds the answers of those among this fleet that have not been asked.
@@ -136,12 +115,10 @@ impl Roll {
                 None => self.traces.push((trace, vec![server.clone()])),
             }
         }
-        if let Some((known, fences)) = self.fences.as_mut().zip(answer.fences) {
-            for fence in fences {
-                match known.iter_mut().find(|it| it.mark == fence.mark) {
-                    Some(known) => known.silent.extend(fence.silent),
-                    None => known.push(fence),
-                }
+        for fence in answer.fences.into_iter().flatten() {
+            match self.fences.iter_mut().find(|it| it.mark == fence.mark) {
+                Some(known) => known.silent.extend(fence.silent),
+                None => self.fences.push(fence),
             }
         }
         self.waiting.extend(answer.wants_the_roll.then(|| server.clone()));
@@ -212,14 +189,8 @@ impl Roll {
                 "the last roll is older than this server's file, or than the group's stop".into(),
             );
         }
-        let Some(fences) = &self.fences else {
-            return Some(
-                "the file's first server runs 0.2.0, and too few others have told of their orders"
-                    .into(),
-            );
-        };
         // The servers that an order chose would tell of the group themselves, but only if they are asked.
-        let missed = fences.iter().filter(|it| {
+        let missed = self.fences.iter().filter(|it| {
             it.silent.contains(me.0)
                 && (it.group == *group || are_rivals(wanted, &it.configuration))
         });
