@@ -7,7 +7,7 @@
 # parts: 12
 set -euo pipefail
 . tests/lib/go.sh target/rig/go
-if git cat-file -e 106a1f9c; then
+if git cat-file -e acb43d2d; then
   OLD_BIN=$(tests/upgrade/build-released)
   export OLD_BIN
 fi
