@@ -318,7 +318,7 @@ impl Fences {
         (group, its): (GroupKey, &Configuration),
         are_rivals: &AreRivals,
     ) -> Rivals {
-        let orders = self.orders_against(server, (group, its), are_rivals);
+        let orders = Some(self.orders_against(server, (group, its), are_rivals));
         let since_gap = self.since_gap.as_ref().map(|since| {
             let own = since.iter().find(|(name, _)| wire::digest([&***name]) == group);
             own.map_or(Vec::new(), |(_, passes)| passes.clone())

@@ -109,7 +109,7 @@ pub struct Lead {
     pub servers: Vec<(Name, String)>,
     /// It has joined the group, or its file has it.
     #[n(3)]
-    pub is_vouched_for: bool,
+    pub is_vouched_for: Option<bool>,
 }
 
 /// Asks an owner for the next changes that are of interest. It is held until there are some.

@@ -34,7 +34,7 @@ fn lead(route: Route) -> Reply {
         group: "g".parse().unwrap(),
         route,
         servers: Vec::new(),
-        is_vouched_for: true,
+        is_vouched_for: Some(true),
     })
 }
 

@@ -139,7 +139,7 @@ impl Net {
                 let me = &self.config.server;
                 referrals.extend(lead.servers.iter().any(|it| it.0 == *me).then(|| me.clone()));
                 referrals.append(&mut self.follow_lead(lead, asked.at));
-                Some(vouches)
+                vouches
             }
             Reply::Declined => Some(false),
             _ => None,

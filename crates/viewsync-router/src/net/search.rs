@@ -391,7 +391,7 @@ impl Net {
             group: group.name.clone(),
             route: group.membership.as_ref().map(|it| it.route.clone()).unwrap_or_default(),
             servers: group.likely_members().into_iter().filter_map(with_address).collect(),
-            is_vouched_for: group.is_vouched_for(),
+            is_vouched_for: Some(group.is_vouched_for()),
         })
     }
 }

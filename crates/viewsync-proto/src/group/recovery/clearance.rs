@@ -129,10 +129,11 @@ impl Clearance {
     }
 
     fn keep_record(&mut self, from: &Name, rivals: &Rivals) {
-        let orders = Some(rivals.orders.clone()).filter(|it| !it.is_empty());
+        let orders = rivals.orders.clone().filter(|it| !it.is_empty());
         self.orders.extend(orders.map(|it| (from.clone(), it)));
+        let gap = rivals.since_gap.clone().or(rivals.orders.is_none().then(Vec::new));
         self.gaps.remove(from);
-        self.gaps.extend(rivals.since_gap.clone().map(|passes| (from.clone(), passes)));
+        self.gaps.extend(gap.map(|passes| (from.clone(), passes)));
     }
 
     fn has_pass<'a>(&self, mut passes: impl Iterator<Item = &'a u64>) -> bool {
