@@ -96,8 +96,8 @@ pub enum Error {
     #[error(
         "group {group} in {dir} is in format 6, and nothing has been changed. If the fleet runs 0.3.0, start \
          that build here again, put `format = 7` at the top of the fleet file, run `viewsync reload`, and then \
-         upgrade. If it runs 0.2.0, or is stopped, or has moved on without this server, run `viewsync migrate` \
-         on this directory. See docs/upgrades.md"
+         upgrade. If it runs 0.2.0, stop every server and run `viewsync migrate` at each. If it has moved on \
+         without this server, migrate only this one. See docs/upgrades.md"
     )]
     NeedsMigration {
         /// One such group.

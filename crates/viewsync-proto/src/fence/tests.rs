@@ -37,7 +37,10 @@ fn told(
     are_rivals: &AreRivals,
 ) -> Vec<RecordedOrder> {
     let asker = &its.roster[0];
-    fences.complete(Rivals::default(), asker, (wire::digest([group]), its), are_rivals).orders
+    fences
+        .complete(Rivals::default(), asker, (wire::digest([group]), its), are_rivals)
+        .orders
+        .unwrap()
 }
 
 fn all_are_rivals() -> AreRivals {
