@@ -507,7 +507,7 @@ class Bouts:
     def force(self) -> None:
         fault = self._kill_majority()
         time.sleep(0.7)
-        done = self.fleet.command("force", self.group.name, "--yes", "--gone", *fault.servers)
+        done = self.fleet.command("force", self.group.name, "--yes", "--erased", "--gone", *fault.servers)
         self.record.write("force", group=self.group.name, status=done.returncode, said=done.stderr)
         time.sleep(0.5)
 

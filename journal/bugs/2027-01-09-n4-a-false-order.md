@@ -23,3 +23,7 @@ A keeper that is on the roster, and still has its note, does stop the group. Wha
 **Cost.** One member of each forced group dials each gone server until it is deleted from `[servers]`. A peer that is sent a warrant can try guesses at a weak token.
 
 **Not built.** Nobody calls the `--absent`. An `init` of 150 groups may name dozens of servers that have nothing to do with any, and each group would call them all for good. A side that runs 0.2.0, or has another token, or TLS and no token, still goes on when a stranger tells it of a split.
+
+## A record of the order is now enough
+
+See [irrevocable orders](../2027-01-09-irrevocable-orders.md).

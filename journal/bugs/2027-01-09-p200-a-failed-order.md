@@ -11,3 +11,5 @@
 **Cost.** Two more syncs at the founder, if any server is silent. An order whose founder stays dead, or loses its disk, may have run, and holds until the next `force`.
 
 **A regression.** A model tester found that an order for 60 groups with one founder ran out of time on a slow disk, since each group synced the record in turn. Those that wait now share one write. The test is `an-order-for-many-groups-fails-on-a-slow-disk`.
+
+**Taken back,** since it could lose stable sends: see [irrevocable orders](../2027-01-09-irrevocable-orders.md).

@@ -1,4 +1,4 @@
-# W502. A member's old disk outranks a joiner's later state (open)
+# W502. A member's old disk outranks a joiner's later state
 
 **Found by** `--durable --cache` 160083073, which fails `epoch-keeps-applied` at 7148a7b3 and at fd0a3a4f.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. Within one view, a member's state ranks above a learner's. `has_old_disk` exposes an old member only by another log's reach, and is weighed only after that rank.
 
-**Fix.** None was tried. A learner that has let go of chunks which a member lacks could outrank that member, but it changes who founds, also beside 0.2.0.
+**Fix.** [One ordering of founders](../2027-01-09-one-ordering-of-founders.md).
 
-**Test.** `known_issue_a_joiners_later_state_outranks_a_members_old_disk`, which is only that seed.
+**Test.** `a_joiners_later_state_outranks_a_members_old_disk`.

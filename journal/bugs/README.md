@@ -500,5 +500,5 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../docs/known
 - [W335. Replicas began from different initial states](2027-01-09-w335-unlike-initial-states.md)
 - [W336. A snapshot parted equal Go times whose offset is no whole hour](2027-01-09-w336-half-hour-offsets.md)
 - [W337. The only right replica leaves with a confirmed command](2027-01-09-w337-the-only-right-replica-leaves.md)
-- [W502. A member's old disk outranks a joiner's later state (open)](2027-01-09-w502-an-old-disk-outranks-a-joiner.md)
+- [W502. A member's old disk outranks a joiner's later state](2027-01-09-w502-an-old-disk-outranks-a-joiner.md)
 - [P503. Files once stayed large after the state had shrunk (open)](2027-01-09-p503-files-once-stayed-large.md)

@@ -144,13 +144,12 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
                 .to_owned(),
         );
     }
-    // A group that is not durable asks the whole fleet, so one record is enough.
-    if !survey.is_fenced(group, plan, |_| false) && plan.configuration.durable {
+    let unfenced = few(survey.unfenced(group, plan), usize::MAX);
+    if !unfenced.is_empty() {
         sentences.push(format!(
-            "Too few servers can record this order, so it CANNOT BE FENCED: if {} are switched on \
-             out of reach of the others, they may go on as a second primary. Delete their files \
-             of {group} before they next start, and keep those of other groups.",
-            few(survey.passed_over(group, plan), usize::MAX)
+            "Too few servers can record this order, so it CANNOT BE FENCED: if {unfenced} are switched \
+             on out of reach of the others, they may go on as a second primary. Delete their files of \
+             {group}, or see that they never start with those disks, and then add --erased."
         ));
     } else if !survey.has_a_record_to_spare(group, plan) {
         sentences.push(format!(

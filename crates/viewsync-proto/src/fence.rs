@@ -8,8 +8,9 @@
 //! any fence, and its note of a rival. One rule ends each doubt: **it holds against every epoch but those that are
 //! known to be later.** Those are its *passes*: the epochs of the orders that were recorded since, and those that were
 //! [seen running](Sighting) since. An epoch is named by its nonce, and inherits the passes of those that it follows.
-//! No clock is compared.
+//! No clock is compared for that.
 
+mod false_order;
 mod quorum;
 #[cfg(test)]
 mod tests;
@@ -20,12 +21,13 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::false_order::FalseOrder;
 pub use self::quorum::Quorum;
 pub(crate) use self::quorum::shuffled_rank;
 use crate::configuration::Configuration;
 use crate::name::Name;
 use crate::rivals::AreRivals;
-use crate::view::{Epoch, ViewId};
+use crate::view::{Epoch, View, ViewId};
 use crate::wire::{self, GroupKey, RecordedOrder, Rivals, Stage, Standing};
 
 /// The record of an order.
@@ -67,12 +69,18 @@ pub struct Sighting {
 impl Sighting {
     /// What these standings show, of which each server has given one. One member may only think that it has a primary.
     pub fn of(group: &Name, standings: &[Standing]) -> Option<Sighting> {
-        let views = standings.iter().filter(|it| it.is_running()).flat_map(|it| &it.place.view);
-        let members_in = |id| views.clone().filter(|it| it.id == id).count();
-        let view = views.clone().find(|it| members_in(it.id) >= it.majority())?;
+        let view = running_views(standings).next()?;
         let (group, configuration) = (group.clone(), view.configuration.clone());
         Some(Sighting { group, configuration, epoch: view.id.epoch.nonce })
     }
+}
+
+/// The views that a majority of their members are running in.
+fn running_views(standings: &[Standing]) -> impl Iterator<Item = &Arc<View>> {
+    let views = standings.iter().filter(|it| it.is_running()).flat_map(|it| &it.place.view);
+    views
+        .clone()
+        .filter(move |view| views.clone().filter(|it| it.id == view.id).count() >= view.majority())
 }
 
 /// How many orders for one group a record tells apart.
@@ -92,11 +100,18 @@ struct Entry {
     /// The silent servers whose files of a group have been seen to be later than the order.
     #[serde(default)]
     returned: BTreeSet<(GroupKey, Name)>,
+    /// When the operator gave it to this very server, in milliseconds since the Unix epoch.
+    #[serde(default)]
+    given_at_ms: Option<u64>,
 }
 
 impl Entry {
     fn awaits(&self, group: GroupKey, server: &Name) -> bool {
         self.fence.silent.contains(server) && !self.returned.contains(&(group, server.clone()))
+    }
+
+    fn is_passed_by(&self, its: &Standing) -> bool {
+        its.lineage().any(|it| it == self.fence.mark || self.passes.contains(&it))
     }
 
     /// Under other settings, the group may have had other rivals.
@@ -186,7 +201,7 @@ impl Fences {
                     own.returned.extend(new.returned.iter().cloned());
                     new.passes.iter().for_each(|it| keep_pass(&mut own.passes, *it));
                 }
-                None => self.entries.push(new.clone()),
+                None => self.entries.push(Entry { given_at_ms: None, ..new.clone() }),
             }
         }
     }
@@ -194,8 +209,8 @@ impl Fences {
 
 /// What it learns.
 impl Fences {
-    /// Records an order that this server has answered.
-    pub fn add(&mut self, mut fence: Fence, are_rivals: &AreRivals) {
+    /// Records an order that this server has answered. `given_at_ms` is its wall clock, unless a peer passed the order on.
+    pub fn add(&mut self, mut fence: Fence, given_at_ms: Option<u64>, are_rivals: &AreRivals) {
         if self
             .entries
             .iter()
@@ -215,7 +230,7 @@ impl Fences {
         if !fence.silent.is_empty() {
             self.make_room_for(&fence);
             let (passes, returned) = Default::default();
-            self.entries.push(Entry { fence, chosen, passes, returned });
+            self.entries.push(Entry { fence, chosen, passes, returned, given_at_ms });
         }
     }
 
@@ -261,11 +276,9 @@ impl Fences {
         if its.state_as_of().map(|it| it.epoch) != its.place.view.as_ref().map(|it| it.id.epoch) {
             return;
         }
-        for Entry { fence, passes, returned, .. } in &mut self.entries {
-            if fence.silent.contains(&its.server)
-                && its.lineage().any(|it| it == fence.mark || passes.contains(&it))
-            {
-                returned.insert((wire::digest([&**group]), its.server.clone()));
+        for entry in &mut self.entries {
+            if entry.fence.silent.contains(&its.server) && entry.is_passed_by(its) {
+                entry.returned.insert((wire::digest([&**group]), its.server.clone()));
             }
         }
     }

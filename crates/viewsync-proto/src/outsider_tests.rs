@@ -296,8 +296,8 @@ fn callers_do_not_crowd_out_the_roster_with_made_up_names() {
 /// This is just what a newcomer sees when one edit replaces every server of a group.
 #[test]
 #[should_panic(expected = "a server on no roster disturbed the group")]
-// known issue: A lying server poses as a primary
-fn known_issue_a_server_with_no_note_follows_an_outsider_that_poses_as_a_primary() {
+// stated limit: docs/security.md
+fn a_server_with_no_note_follows_an_outsider_that_poses_as_a_primary() {
     let (mut a, (_, view)) = (restarted(SavedNote::Blank), running());
     a.wait(Duration::from_secs(2));
     pose_as_primary(&mut a, &view);

@@ -163,6 +163,7 @@ struct Process {
     pub sockets: BTreeMap<ConnectionId, Socket>,
     /// For each group in which it holds an order, the servers that the order names as gone.
     pub orders: BTreeMap<usize, BTreeSet<Name>>,
+    pub started_at: Micros,
     /// Actions that were taken from the node between two turns.
     pub put_off: VecDeque<Action>,
     pub turn_due: bool,

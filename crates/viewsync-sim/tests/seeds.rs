@@ -116,18 +116,16 @@ fn a_founder_stays_connected_to_a_retired_server_until_that_has_confirmed() {
 #[should_panic(expected = "the group has not restarted")]
 // known issue: A forgotten order stops a restart
 fn known_issue_a_restart_needs_no_force_after_an_order_that_its_founder_has_forgotten() {
-    for (seed, cache) in [(150_036_964, false), (150_039_320, true)] {
-        let options = Options { cache, durable: cache, ..Options::default() };
-        let campaign = Campaign::run(seed..seed + 1, 1, 3, options);
-        assert!(campaign.failures.is_empty(), "the group has not restarted:\n{campaign}");
-    }
+    let campaign = Campaign::run(150_036_964..150_036_965, 1, 3, Options::default());
+    assert!(campaign.failures.is_empty(), "the group has not restarted:\n{campaign}");
 }
 
+/// A server that a `force` called absent is started while that runs, and loads a state that the order has given up.
 #[test]
-#[should_panic(expected = "epoch-keeps-applied")]
-// known issue: `force` prefers an old disk to a joiner's state
-fn known_issue_a_joiners_later_state_outranks_a_members_old_disk() {
-    let options = Options { cache: true, durable: true, ..Options::default() };
-    let campaign = Campaign::run(160_083_073..160_083_074, 1, 3, options);
-    assert!(campaign.failures.is_empty(), "{campaign}");
+fn a_file_that_is_loaded_during_an_order_is_not_owed_to_its_epoch() {
+    for (seed, cache) in [(160_192_344, false), (16_912_049_558, true)] {
+        let options = Options { cache, durable: true, ..Options::default() };
+        let campaign = Campaign::run(seed..seed + 1, 1, 3, options);
+        assert!(campaign.failures.is_empty(), "{campaign}");
+    }
 }

@@ -13,7 +13,7 @@ ALL = "abcdefghij"
 def force(f: Cache, onto: str, gone: str) -> None:
     f.write(ALL, {"seats": (onto, "")}, to=onto)
     f.tell(onto, signal.SIGHUP)
-    f.insist("force", "seats", "--gone", ",".join(gone), "--yes", step=2)
+    f.insist("force", "seats", "--gone", ",".join(gone), "--yes", "--erased", step=2)
     f.refill_and_resume(onto[0], "seats")
 
 

@@ -18,7 +18,7 @@ def restart_beside_the_gone(is_durable: bool) -> tuple[bool, str]:
     end("abc")
     f.write(ALL, {"seats": ("def", more)}, to="def")
     f.tell("def", signal.SIGHUP)
-    f.insist("force", "seats", "--gone", "a,b,c", "--yes", step=1)
+    f.insist("force", "seats", "--gone", "a,b,c", "--yes", "--erased", step=1)
     f.refill_and_resume("d", "seats")
     need(f.sell("d", "ann") == 100, "the new servers do not sell")
     if CONTROL:

@@ -294,13 +294,29 @@ impl Fleet {
 
     /// Does what `viewsync force` would.
     pub fn force(&self, group: &str, gone: &[&str]) {
+        self.give_force(group, gone, false);
+    }
+
+    /// The same, but the servers that answer first record the order.
+    pub fn force_and_record(&self, group: &str, gone: &[&str]) {
+        self.give_force(group, gone, true);
+    }
+
+    fn give_force(&self, group: &str, gone: &[&str], is_recorded: bool) {
         let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
         let client = viewsync_ops::Client::new(fleet, Duration::from_secs(1)).unwrap();
         let gone = gone.iter().map(|server| server.parse().unwrap()).collect();
-        let (group, order) = (group.parse().unwrap(), viewsync::Order::Force { gone });
+        let (group, order) =
+            (group.parse::<viewsync::Name>().unwrap(), viewsync::Order::Force { gone });
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let plan = client.survey().await.judge(&group, client.fleet(), Some(&order)).unwrap();
-            assert_eq!(client.found([(group.clone(), plan)]).await[&group], Ok(()));
+            let survey = client.survey().await;
+            let plans =
+                [(group.clone(), survey.judge(&group, client.fleet(), Some(&order)).unwrap())];
+            let replies = match is_recorded {
+                true => client.order(&survey, plans).await,
+                false => client.found(plans).await,
+            };
+            assert_eq!(replies[&group], Ok(()));
         });
     }
 

@@ -18,6 +18,12 @@ fn advice(fleet: &Fleet) -> Option<String> {
 
 /// Two sides with no server in common. The second has sold to ann, after an order that called these gone.
 fn force_beside_the_first_side(gone: &[&str]) -> Fleet {
+    let fleet = with_the_first_side_paused(Fleet::force, gone);
+    (0..3).for_each(|server| fleet.signal(server, "CONT"));
+    fleet
+}
+
+fn with_the_first_side_paused(force: fn(&Fleet, &str, &[&str]), gone: &[&str]) -> Fleet {
     let mut fleet = Fleet::stopped(6, 0, &on(KEPT));
     (0..3).for_each(|server| fleet.restart(server));
     fleet.init();
@@ -26,15 +32,14 @@ fn force_beside_the_first_side(gone: &[&str]) -> Fleet {
     fleet.configure(&on("['s3', 's4', 's5']"));
     (3..6).for_each(|server| fleet.restart(server));
     fleet.until(3..6, "group_g:state=loading");
-    fleet.force("g", gone);
+    force(&fleet, "g", gone);
     fleet.until(3..6, "members=3");
     eventually("the group to resume", || fleet.client(3).say(&fleet.resume(3, "g")) == "OK");
     assert_eq!(fleet.sell(3, "ann"), ["nil"]);
-    (0..3).for_each(|server| fleet.signal(server, "CONT"));
     fleet
 }
 
-/// The first side was only called absent, so the two never meet by themselves.
+/// The first side was only called absent, and nobody recorded that, so the two never meet by themselves.
 fn split() -> Fleet {
     let fleet = force_beside_the_first_side(&[]);
     eventually("status to warn", || advice(&fleet).is_some_and(|it| it.contains(STILL_SERVING)));
@@ -73,6 +78,10 @@ fn assert_both_stop_and_the_first_halts(mut fleet: Fleet) {
     eventually("both to stop", || advice(&fleet).is_some_and(|it| !it.contains(STILL_SERVING)));
     fleet.reload(0..6, &on(KEPT));
     discard_the_second_side(&mut fleet);
+    assert_the_first_side_halts(&fleet);
+}
+
+fn assert_the_first_side_halts(fleet: &Fleet) {
     eventually("the kept side to halt", || {
         let group = fleet.status().groups.remove(0);
         if group.remedy.is_some_and(|it| it.command.as_deref() == Some("viewsync force g")) {
@@ -81,7 +90,7 @@ fn assert_both_stop_and_the_first_halts(mut fleet: Fleet) {
         group.health == Health::Halted
     });
     fleet.until(0..3, "members=3");
-    assert_halted(&fleet);
+    assert_halted(fleet);
 }
 
 /// The operator cannot tell servers that are down from servers that are selling out of reach.
@@ -161,10 +170,28 @@ fn a_directory_from_another_cluster_halts_nothing() {
     assert_eq!(fleet.sell(0, "bob"), ["ann"], "a healthy group has halted");
 }
 
+/// The order is recorded, as the command does it. The forced side is erased before the first wakes.
+#[test]
+fn a_side_halts_if_a_record_of_the_order_outlasts_the_other_side() {
+    let mut fleet = with_the_first_side_paused(Fleet::force_and_record, &[]);
+    fleet.configure(&on(KEPT));
+    discard_the_second_side(&mut fleet);
+    (0..3).for_each(|server| fleet.signal(server, "CONT"));
+    assert_the_first_side_halts(&fleet);
+}
+
+#[test]
+fn a_side_that_was_called_absent_is_met_with_no_operator_and_ends_in_a_halt() {
+    let fleet = with_the_first_side_paused(Fleet::force_and_record, &[]);
+    (0..3).for_each(|server| fleet.signal(server, "CONT"));
+    assert_both_stop_and_the_first_halts(fleet);
+}
+
+/// No server has a record of the order, so nothing is left that differs from a pause.
 #[test]
 #[should_panic(expected = "a seat was sold twice")]
-// known issue: A false order can go unnoticed
-fn known_issue_a_side_halts_although_the_other_ended_before_they_met() {
+// stated limit: docs/promises.md
+fn a_side_halts_although_the_other_ended_before_they_met() {
     let mut fleet = split();
     fleet.configure(&on(KEPT));
     discard_the_second_side(&mut fleet);

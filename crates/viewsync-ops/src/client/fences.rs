@@ -86,7 +86,21 @@ impl Survey {
         silent.is_empty() || !quorums.iter().any(|it| it.is_met_by(&has_failed))
     }
 
-    /// Whether that would still be so if any one server's disk were rolled back.
+    /// The servers whose files of the group must be erased before this `force`, since no record could keep them out.
+    ///
+    /// A group that is not durable asks the whole fleet, so one record is enough. The absent of an `init` have no files.
+    pub fn unfenced<'a>(&'a self, group: &Name, plan: &'a Plan) -> BTreeSet<&'a Name> {
+        let noted = self.participants(group).newest_note();
+        let is_durable =
+            plan.configuration.durable || noted.is_some_and(|it| it.configuration.durable);
+        let is_force = matches!(plan.order, Some(Order::Force { .. }));
+        match is_force && is_durable && !self.is_fenced(group, plan, |_| false) {
+            true => self.passed_over(group, plan),
+            false => BTreeSet::new(),
+        }
+    }
+
+    /// Whether it would still be fenced if any one server's disk were rolled back.
     pub(crate) fn has_a_record_to_spare(&self, group: &Name, plan: &Plan) -> bool {
         // No record counts towards more prefixes than the first.
         let keepers = Quorum::new(group, self.answers.keys());

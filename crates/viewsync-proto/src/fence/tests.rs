@@ -50,10 +50,10 @@ fn all_are_rivals() -> AreRivals {
 #[test]
 fn a_later_order_keeps_out_those_that_an_earlier_one_for_a_rival_did() {
     let (mut fences, are_rivals) = (Fences::default(), all_are_rivals());
-    fences.add(fence("g", 1, ""), &are_rivals);
+    fences.add(fence("g", 1, ""), None, &are_rivals);
     assert_eq!(fences, Fences::default());
-    fences.add(fence("g", 2, "a"), &are_rivals);
-    fences.add(fence("h", 3, ""), &are_rivals);
+    fences.add(fence("g", 2, "a"), None, &are_rivals);
+    fences.add(fence("h", 3, ""), None, &are_rivals);
     let marks = |roster| {
         let orders = told(&fences, ("g", &configuration(roster)), &are_rivals);
         Vec::from_iter(orders.into_iter().map(|it| (it.mark, it.passes)))
@@ -64,8 +64,8 @@ fn a_later_order_keeps_out_those_that_an_earlier_one_for_a_rival_did() {
 #[test]
 fn an_order_chooses_servers_that_an_earlier_one_passed_over() {
     let (mut fences, are_rivals) = (Fences::default(), all_are_rivals());
-    fences.add(fence("g", 1, "de"), &are_rivals);
-    fences.add(fence("g", 2, "a"), &are_rivals);
+    fences.add(fence("g", 1, "de"), None, &are_rivals);
+    fences.add(fence("g", 2, "a"), None, &are_rivals);
     let orders = told(&fences, ("g", &configuration("a")), &are_rivals);
     assert_eq!(orders[0].chosen, [name("d"), name("e")]);
 }
@@ -79,8 +79,11 @@ fn a_fence_still_guards_its_keys_once_the_groups_name_has_gone_to_others() {
     };
     let mut fences = Fences::default();
     for (mark, keys) in [(1, "seat"), (2, "hold")] {
-        fences
-            .add(Fence { configuration: with(keys).into(), ..fence("g", mark, "a") }, &are_rivals);
+        fences.add(
+            Fence { configuration: with(keys).into(), ..fence("g", mark, "a") },
+            None,
+            &are_rivals,
+        );
     }
     assert_eq!(told(&fences, ("h", &with("seat")), &are_rivals).len(), 1);
 }
@@ -100,7 +103,7 @@ fn a_gap_is_closed_only_by_four_fifths_that_have_none_or_by_the_whole_fleet() {
 fn no_number_of_later_orders_lets_back_a_server_that_one_passed_over() {
     let (mut fences, are_rivals) = (Fences::default(), all_are_rivals());
     for mark in 1..100 {
-        fences.add(fence("g", mark, if mark == 1 { "a" } else { "b" }), &are_rivals);
+        fences.add(fence("g", mark, if mark == 1 { "a" } else { "b" }), None, &are_rivals);
         let orders = told(&fences, ("g", &configuration("a")), &are_rivals);
         assert!((1..=MOST_ORDERS).contains(&orders.len()));
     }
@@ -109,7 +112,18 @@ fn no_number_of_later_orders_lets_back_a_server_that_one_passed_over() {
 #[test]
 fn the_application_is_not_asked_about_orders_that_name_nobody_on_a_roster() {
     let mut fences = Fences::default();
-    fences.add(fence("g", 1, "z"), &all_are_rivals());
+    fences.add(fence("g", 1, "z"), None, &all_are_rivals());
     let is_slow: AreRivals = Arc::new(|_, _| panic!("it was asked"));
     assert!(fences.passed_over_on(&name("h"), &configuration("ab"), &is_slow).is_empty());
+}
+
+/// Or a stolen key could plant an order, and have its keeper stop the group.
+#[test]
+fn a_keeper_acts_only_on_an_order_that_the_operator_gave_it() {
+    let [mut first_hand, mut passed_on, mut pooled] = <[Fences; 3]>::default();
+    first_hand.add(fence("g", 1, "a"), Some(1), &all_are_rivals());
+    passed_on.add(fence("g", 1, "a"), None, &all_are_rivals());
+    pooled.catch_up(&first_hand);
+    let suspects = |it: Fences| it.suspects(&name("g"), &name("d")).count();
+    assert_eq!([first_hand, passed_on, pooled].map(suspects), [1, 0, 0]);
 }

@@ -48,9 +48,9 @@ impl Reach {
         self.view.is_well_formed() && self.spans.len() == self.view.members.len()
     }
 
-    /// Whether `other` has let go of a chunk that this one lacks.
-    pub fn falls_short_of(&self, other: &Reach) -> bool {
-        self.spans.iter().zip(&other.spans).any(|(own, its)| own.held < its.discarded)
+    /// Whether the holder of these spans has let go of a chunk that this one lacks.
+    pub fn falls_short_of(&self, spans: &[Span]) -> bool {
+        self.spans.iter().zip(spans).any(|(own, its)| own.held < its.discarded)
     }
 }
 

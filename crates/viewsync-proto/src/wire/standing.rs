@@ -145,7 +145,7 @@ impl Standing {
     }
 
     /// Whether it has a state, and has been running ever since that was current.
-    pub(crate) fn has_state_in_memory(&self) -> bool {
+    pub fn has_state_in_memory(&self) -> bool {
         self.held.as_ref().is_some_and(|held| held.saved.is_none())
     }
 

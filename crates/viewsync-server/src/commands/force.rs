@@ -31,6 +31,10 @@ pub struct Args {
     /// neither this group nor another with the same data. If one was forced onto them, use --gone
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
+    /// Your word that no server named above will ever start with its files of the group. Needed only
+    /// if the plan says CANNOT BE FENCED
+    #[arg(long)]
+    erased: bool,
     // Gains: runs with no terminal. Off because a false order starts a second primary. Turn it on
     // only in a script that has made sure that the named servers are gone. Nothing was measured.
     // See journal/bugs/2027-01-05-w10-false-orders.md.
@@ -54,6 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     check_names(&order, &names, fleet, &survey)?;
     let plans = args.plans(&groups, fleet, &survey)?;
     plans.iter().for_each(|(name, plan)| say_risks(name, plan, &survey));
+    args.check_fences(&plans, &survey)?;
     match &args.group {
         _ if args.yes => {}
         Some(name) => confirm(name)?,
@@ -66,6 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         args.plans(&groups, fleet, &survey)? == plans,
         "a server has changed since the plan was made, so nothing was done: run this again"
     );
+    args.check_fences(&plans, &survey)?;
     let plan_of = |group: &Name| plans.get(group).cloned();
     let vetoes = vetoes_of_plans(&client, &survey, &order, &args.silent(), &names, plan_of).await;
     if let Some((name, why)) = vetoes.first_key_value() {
@@ -117,6 +123,18 @@ impl Args {
 
     fn silent(&self) -> Vec<Name> {
         [&self.gone[..], &self.absent].concat()
+    }
+
+    fn check_fences(&self, plans: &BTreeMap<Name, Plan>, survey: &Survey) -> anyhow::Result<()> {
+        for (name, plan) in plans.iter().filter(|_| !self.erased) {
+            let unfenced = few(survey.unfenced(name, plan), 8);
+            ensure!(
+                unfenced.is_empty(),
+                "nothing was done, since no record could keep {unfenced} from resuming {name}: \
+                 erase their files of it, and run this again with --erased"
+            );
+        }
+        Ok(())
     }
 
     /// An error for any one group stops them all.

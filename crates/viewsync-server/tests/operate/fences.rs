@@ -6,6 +6,18 @@ use crate::cluster::{Cluster, TOLD_TO_START, channel, eventually, members};
 
 const DURABLE: &str = "groups.g.durable = true\n";
 
+/// To the gone it would be a power cut that one outsider has not come back from.
+#[test]
+fn force_refuses_to_pass_over_four_fifths_of_a_fleet_until_they_are_erased() {
+    let mut cluster = Cluster::formed("abcde", &[TOLD_TO_START, &channel("g", "abcde"), DURABLE]);
+    cluster.kill_together("bcde");
+    let command = cluster.advised("g", "force g --gone b,c,d,e").to_owned();
+    let refusal = ["CANNOT BE FENCED", "nothing was done", "--erased"];
+    cluster.run(&format!("{command} --yes")).expect(1, &refusal);
+    assert!(!cluster.overview().groups[0].has_primary);
+    cluster.run(&format!("{command} --yes --erased")).expect(0, &["has a primary"]);
+}
+
 #[test]
 fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming() {
     let (fleet, outsiders) = ("abcdefghij", "efghij");
@@ -14,7 +26,9 @@ fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming
     cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "cd"), DURABLE]);
     cluster.start_all("cd");
     cluster.run("reload --no-wait");
-    cluster.run_typing(cluster.advised("g", "force g --absent a,b"), "g\n").expect(0, &[]);
+    // The command cannot tell that the file of the gone lists the outsiders. They are not erased after all.
+    let command = format!("{} --erased", cluster.advised("g", "force g --absent a,b"));
+    cluster.run_typing(&command, "g\n").expect(0, &[]);
     let forced = cluster.wait_for("g", |g| members(g) == "cd");
     assert_eq!(forced.agreed.unwrap().format, Format::V7, "the gone may have an older build");
 

@@ -21,6 +21,7 @@ pub(crate) struct Oracle {
     pub ordered: BTreeMap<Epoch, Vec<Name>>,
     /// Those of the last order that each server was given.
     pub passed_over: BTreeMap<usize, Vec<Name>>,
+    pub last_order_at: crate::agenda::Micros,
     /// For each epoch, the newest roster from before it.
     pub agreed_before: BTreeMap<Epoch, Vec<Name>>,
     /// The members whose places have been resumed from a file.
@@ -101,6 +102,7 @@ impl Oracle {
             founded: Vec::new(),
             ordered: BTreeMap::new(),
             passed_over: BTreeMap::new(),
+            last_order_at: 0,
             agreed_before: BTreeMap::new(),
             resumed: BTreeSet::new(),
             is_harmed: false,

@@ -88,8 +88,10 @@ impl World {
             self.copy_note(server, group);
         }
         self.oracles[group].is_harmed = true;
+        // A gap may stand for a record that it was not allowed to lose unawares.
         if is_replaced
             && matches!(disk, Disk::Old | Disk::OldSave(_))
+            && !self.servers[server].fences.has_gap()
             && self.may_roll_back_orders_of(server)
         {
             self.roll_back_orders(server);

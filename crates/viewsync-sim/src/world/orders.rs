@@ -1,6 +1,7 @@
 //! What the operator's commands do: survey the running servers, judge their answers, and give the plan
 //! to its founder.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use viewsync_proto::{
@@ -8,6 +9,7 @@ use viewsync_proto::{
     Sighting, Standing,
 };
 
+use super::controls::DAWN;
 use super::{Process, World, group_name};
 use crate::disk::Disk;
 
@@ -57,6 +59,7 @@ impl World {
             let silent = Vec::from_iter(self.servers().filter(|it| !self.is_running(*it)));
             let silent = self.names(&silent);
             self.oracles[group].passed_over.insert(founder, silent);
+            self.oracles[group].last_order_at = self.now();
             let is_given_up = |it| {
                 !self.is_running(it)
                     && (self.has_saved_file(it, group) || self.app(it, group).is_some())
@@ -118,18 +121,28 @@ impl World {
         let answers = |server| self.is_running(self.server_named(server));
         !order.excused().iter().any(answers)
             && self.judge(group, Some(order)).is_ok_and(|plan| {
-                self.all_are_accounted_for(&plan, absent) && self.fence_and_give(group, plan)
+                self.all_are_accounted_for(&plan, absent) && {
+                    let plan = self.fence(group, plan);
+                    self.give(group, &plan)
+                }
             })
     }
 
-    fn fence_and_give(&mut self, group: usize, mut plan: Plan) -> bool {
+    /// A `force` that is cut short once its order has been recorded.
+    pub fn record_force_only(&mut self, group: usize, gone: &[usize]) -> bool {
+        let order = Order::Force { gone: self.names(gone).into_iter().collect() };
+        self.judge(group, Some(&order)).map(|plan| self.fence(group, plan)).is_ok()
+    }
+
+    fn fence(&mut self, group: usize, mut plan: Plan) -> Plan {
         let (running, silent): (Vec<_>, Vec<_>) =
             self.servers().partition(|it| self.is_running(*it));
         let fence =
             plan.fence(&group_name(group), self.now(), self.names(&silent).into_iter().collect());
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
-            self.servers[server].fences.add(fence.clone(), &are_rivals);
+            let clock = (DAWN + self.now()).saturating_add_signed(self.servers[server].clock_error);
+            self.servers[server].fences.add(fence.clone(), Some(clock / 1000), &are_rivals);
             let passed_over = &mut self.servers[server].passed_over;
             let earlier =
                 Vec::from_iter(passed_over.iter().filter(|it| it.0 == group).map(|it| it.2));
@@ -137,7 +150,7 @@ impl World {
             passed_over.extend(earlier.iter().chain(&silent).map(|it| (group, fence.mark, *it)));
             self.tell_of_fences(server);
         }
-        self.give(group, &plan)
+        plan
     }
 
     /// Takes a server out of `[servers]` wherever the first group is running.
@@ -203,13 +216,26 @@ impl World {
             let Some(file) = self.file(server, group).cloned() else { continue };
             let mut record = self.servers[server].fences.clone();
             let catches_up = record.has_gap() && file.durable;
-            let watches = !record.passed_over_on(&name, &file, &are_rivals).is_empty();
+            let me = self.servers[server].name.clone();
+            let suspects = BTreeSet::from_iter(record.suspects(&name, &me).cloned());
+            let watches = !suspects.is_empty()
+                || !record.passed_over_on(&name, &file, &are_rivals).is_empty();
             if !catches_up && !watches {
                 continue;
             }
-            let asked = Vec::from_iter(file.roster.iter().map(|it| self.server_named(it)));
+            let asked = BTreeSet::from_iter(
+                file.roster.iter().chain(&suspects).map(|it| self.server_named(it)),
+            );
             let asked = asked.into_iter().filter(|it| heard.contains(it));
             let answers = Vec::from_iter(asked.map(|it| self.standing(it, group)));
+            if let Some(it) = record.false_order(&name, &me, &answers) {
+                heard.iter().filter(|it| **it != server).for_each(|it| self.call(server, *it));
+                let now = self.now();
+                let process = self.process(server);
+                process.node.tell_of_split(process.clock(now), it);
+                self.touched(server);
+                continue;
+            }
             let sighting = Sighting::of(&name, &answers);
             if catches_up {
                 let records = heard.iter().map(|it| &self.servers[*it].fences);
@@ -232,9 +258,15 @@ impl World {
         let founder = self.server_named(&plan.founder);
         let noted = |it| self.note(it, group).legible().map(|note| note.as_of);
         let is_missed = |mark| noted(founder).is_none_or(|it| it.epoch.nonce != mark);
+        // An order that began no epoch holds against the whole roster, until it is repeated.
+        let is_unfinished = |mark| self.history(group).all(|it| it.id.epoch.nonce != mark);
+        let is_against = |mark, server: usize| {
+            server == founder && is_missed(mark)
+                || plan.configuration.lists(&self.servers[server].name) && is_unfinished(mark)
+        };
         let has_a_fence = |it: usize| {
             let mut fences = self.servers[it].passed_over.iter();
-            fences.any(|&(of, mark, server)| (of, server) == (group, founder) && is_missed(mark))
+            fences.any(|&(of, mark, server)| of == group && is_against(mark, server))
         };
         let consents = |it| it == founder || self.is_running(it) && !has_a_fence(it);
         let counts = |it| it == founder || consents(it) && !self.servers[it].fences.has_gap();
@@ -266,7 +298,7 @@ impl World {
         self.process(server).node.set_fences(Some(fences));
     }
 
-    /// Whether the plan of an order that is given now says that it cannot be fenced.
+    /// Whether the plan of an order that is given now cannot be fenced, and so needs `--erased`.
     pub(crate) fn silent_are_a_quorum(&self, group: usize) -> bool {
         self.is_quorum(group, |it| !self.is_running(it))
     }

@@ -418,6 +418,28 @@ fn an_old_disk_never_founds_as_a_witness() {
     }
 }
 
+/// The member's log is from the start of the view, and only the joiner has the sale.
+#[test]
+fn a_joiners_later_state_outranks_a_members_old_disk() {
+    let (mut stage, [old, gone], _) = after_a_sale_in_a_fleet_of(3);
+    let (joiner, image) = (2, stage.copy_disk(old, 0));
+    let sale = stage.send_until_stable(old);
+    stage.wait(SECOND);
+    stage.edit(&[old, gone, joiner]);
+    stage.until_anyone("began to feed a learner");
+    stage.mute(joiner, &[old, gone]);
+    stage.until(|stage| stage.has(joiner, sale));
+    assert_eq!(stage.status(joiner, 0).unwrap().phase, Phase::Learning);
+    cut_power(&mut stage, &[old, gone]);
+    stage.heal();
+    stage.start(old, image);
+    stage.wait(2 * SECOND);
+    stage.force_as_printed(&[gone]);
+    stage.until_view_of(&[old, joiner]);
+    assert!(stage.has(old, sale) && stage.has(joiner, sale));
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
 #[test]
 fn an_old_disk_of_an_earlier_identity_proves_nothing() {
     let (mut stage, both @ [a, b], _) = after_a_sale_in_a_fleet_of(5);

@@ -368,10 +368,8 @@ fn part(stage: &mut Stage, one: &[usize], other: &[usize]) {
     one.iter().for_each(|one| other.iter().for_each(|other| stage.sever(*one, *other)));
 }
 
-/// To the side that was called gone, it is an outsider until a file names it.
-/// That side also recovers meanwhile, so its epoch is the later of the two.
-#[test]
-fn a_replaced_survivor_of_the_forced_side_stops_the_other_once_a_file_names_it() {
+/// To the side that was called gone, it is an outsider. That side also recovers meanwhile, so its epoch is the later of the two.
+fn beside_a_replaced_survivor_of_the_forced_side() -> (Stage, [usize; 4]) {
     let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
     part(&mut stage, &[a, b, c], &[d, e]);
     force_without(&mut stage, &[a, b, c], &[d, e]);
@@ -380,6 +378,21 @@ fn a_replaced_survivor_of_the_forced_side_stops_the_other_once_a_file_names_it()
     stage.wait_despite_the_operator(10 * SECOND);
     assert_eq!(stage.status(a, 0).unwrap().view.unwrap().configuration.roster.len(), 3);
     assert_eq!(stage.epochs(), 3);
+    (stage, [a, b, c, d])
+}
+
+#[test]
+fn a_replaced_survivor_of_the_forced_side_stops_the_other_by_its_record_of_the_order() {
+    let (mut stage, everyone) = beside_a_replaced_survivor_of_the_forced_side();
+    stage.heal();
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert!(everyone.iter().all(|it| stage.status(*it, 0).unwrap().needs == Some(Need::Choice)));
+}
+
+#[test]
+fn a_replaced_survivor_of_the_forced_side_with_no_record_stops_the_other_once_a_file_names_it() {
+    let (mut stage, [a, b, c, d]) = beside_a_replaced_survivor_of_the_forced_side();
+    stage.forget_orders(d);
     stage.heal();
     stage.wait_despite_the_operator(10 * SECOND);
     assert_eq!(stage.status(a, 0).unwrap().needs, None);
@@ -470,10 +483,11 @@ fn replaced_servers_that_were_gone_and_return_stop_nothing() {
     }
 }
 
-/// Its note is all that is left of the forced side, whose sales the other must not make again.
+/// Its note, and perhaps its record of the order, are all that is left of the forced side, whose sales the other must not
+/// make again. A record holds against an earlier group of that name until the next order.
 #[test]
 fn a_forced_side_that_crashed_before_they_met_has_the_other_say_that_data_may_be_lost() {
-    for is_rebuilt in [false, true] {
+    for (is_rebuilt, has_record) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
         part(&mut stage, &[a, b], &[c]);
         if is_rebuilt {
@@ -481,9 +495,16 @@ fn a_forced_side_that_crashed_before_they_met_has_the_other_say_that_data_may_be
         }
         let sale = force_without(&mut stage, &[a, b], &[c]);
         stage.restart(c, Disk::Kept);
+        if !has_record {
+            stage.forget_orders(c);
+        }
         stage.wait_despite_the_operator(SECOND);
         stage.heal();
         stage.wait_despite_the_operator(10 * SECOND);
+        if is_rebuilt && has_record {
+            assert!(stage.force(0, &[]));
+            stage.wait_despite_the_operator(5 * SECOND);
+        }
 
         for server in everyone {
             let view = stage.status(server, 0).unwrap().view.unwrap();

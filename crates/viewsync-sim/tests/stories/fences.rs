@@ -1,6 +1,6 @@
 //! Servers that an order passed over come back with their disks, and orders are given beside old disks.
 
-use viewsync_proto::{Origin, Why};
+use viewsync_proto::{Origin, Phase, Why};
 use viewsync_sim::{Disk, Health, Path, SECOND};
 
 use crate::durable::{after_a_sale_in_a_fleet_of, cut_power};
@@ -193,23 +193,9 @@ fn the_gone_stay_out_beside_a_survivor_that_is_rolled_back_block_for_block() {
 /// Every disk is then as it would be if there had been no order.
 #[test]
 #[should_panic(expected = "claims no loss")]
-// known issue: The gone resume once every record is lost
-fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
+// stated limit: docs/promises.md
+fn the_gone_stay_out_although_every_record_of_the_order_is_lost() {
     return_beside_a_forgetful_survivor(false);
-}
-
-/// To them it is a power cut that two outsiders have not come back from.
-#[test]
-#[should_panic(expected = "one-epoch")]
-// known issue: The gone resume if they are most of their fleet
-fn known_issue_the_gone_stay_out_although_they_are_four_fifths_of_their_fleet() {
-    let ((mut stage, old, _), new) = (after_a_sale_in_a_fleet_of::<2>(10), [8, 9]);
-    let gone = Vec::from_iter(0..8);
-    cut_power(&mut stage, &gone);
-    force_onto(&mut stage, new, &old);
-    stage.set_paths(&gone, &new, Path::Cut);
-    stage.start_all(&gone);
-    stage.wait(10 * SECOND);
 }
 
 fn force_onto(stage: &mut Stage, new: [usize; 2], gone: &[usize]) {
@@ -397,4 +383,75 @@ fn the_gone_stay_out_beside_new_disks_that_have_seen_the_forced_epoch() {
     stage.start_all(&[0, 1, 2, 3]);
     stage.wait(10 * SECOND);
     assert_eq!(["loaded its saved state", "resumed its place"].map(|it| stage.count(it)), [2, 0]);
+}
+
+/// The forced side ends before the two meet. Only outsiders' records are left of it.
+#[test]
+fn a_side_that_was_only_paused_stops_for_the_record_of_an_order_and_reports_a_loss() {
+    let ((mut stage, old, sale), new) = (after_a_sale_in_a_fleet_of::<2>(5), [2, 3]);
+    old.into_iter().for_each(|server| stage.pause(server, true));
+    new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &old));
+    stage.wait_despite_the_operator(SECOND);
+    assert_eq!(stage.epochs(), 2);
+    cut_power(&mut stage, &new);
+    old.into_iter().for_each(|server| stage.resume(server));
+    stage.wait_despite_the_operator(5 * SECOND);
+    assert!(old.iter().all(|it| stage.status(*it, 0).unwrap().phase != Phase::Primary));
+
+    assert!(stage.force(0, &[]));
+    stage.wait_despite_the_operator(5 * SECOND);
+    assert_eq!((stage.epochs(), stage.view().origin), (3, Origin::MayHaveLost));
+    assert!(old.iter().all(|it| stage.has(*it, sale)));
+}
+
+#[test]
+fn a_keeper_that_missed_the_order_which_brought_the_gone_back_stops_nothing() {
+    for (calls_them_gone, keepers_clock) in [(true, 600 * SECOND as i64), (false, 0)] {
+        let ((mut stage, old, _), new, keeper) = (after_a_sale_in_a_fleet_of::<2>(5), [2, 3], 4);
+        cut_power(&mut stage, &old);
+        stage.set_clock_error(keeper, keepers_clock);
+        force_onto(&mut stage, new, &old);
+        cut_power(&mut stage, &[2, 3, keeper]);
+        stage.start_all(&old);
+        stage.wait(5 * SECOND);
+        assert!(stage.force(0, if calls_them_gone { &new } else { &[] }));
+        stage.until(|stage| stage.epochs() == 3);
+        stage.until_view_of(&old);
+        stage.start(keeper, Disk::Kept);
+        stage.wait(5 * SECOND);
+        stage.send_until_stable(old[0]);
+        assert_eq!(stage.epochs(), 3);
+    }
+}
+
+/// It answered the order and never left its place, which shows that the order was not carried out.
+#[test]
+fn a_view_with_a_member_that_answered_an_unfinished_order_goes_on() {
+    let ((mut stage, ..), everyone @ [a, b, c]) = (after_a_sale_in_a_fleet_of::<3>(5), [0, 1, 2]);
+    cut_power(&mut stage, &[b, c]);
+    stage.wait(SECOND);
+    assert!(stage.record_force_only(0, &[b, c]));
+    stage.start_all(&[b, c]);
+    stage.until_view_of(&everyone);
+    stage.wait(5 * SECOND);
+    stage.send_until_stable(a);
+    assert_eq!(stage.epochs(), 1);
+}
+
+/// The first restore leaves a gap, since all but one would otherwise lack the record unawares. The second must keep that.
+#[test]
+fn the_simulator_lets_no_second_restore_hide_that_a_record_was_lost() {
+    let ((mut stage, ..), [a, b, c]) = (after_a_sale_in_a_fleet_of::<3>(6), [0, 1, 2]);
+    cut_power(&mut stage, &[a, c, 3]);
+    stage.force_as_printed(&[a, c]);
+    stage.until_view_of(&[b]);
+    stage.send_until_stable(b);
+    stage.crash(5);
+    stage.restart(4, Disk::Old);
+    (0..2).for_each(|_| stage.restart(b, Disk::Old));
+    stage.start_all(&[a, c, 3]);
+    stage.wait(10 * SECOND);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
 }

@@ -394,8 +394,8 @@ fn a_member_that_resumes_keeps_the_promise_that_it_made_before_its_stop() {
 /// The known issue of this name in `fences.rs`, in a group that is not durable.
 #[test]
 #[should_panic(expected = "one-epoch")]
-// known issue: The gone resume once every record is lost
-fn known_issue_the_gone_stay_out_although_every_record_of_the_order_is_lost() {
+// stated limit: docs/promises.md
+fn the_gone_stay_out_although_every_record_of_the_order_is_lost() {
     let (mut stage, both @ [a, b]) = Stage::of();
     stage.shut_down_in_place(&both);
     let copy = stage.copy_disk(a, 0);

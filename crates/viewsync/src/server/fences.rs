@@ -85,11 +85,16 @@ impl FenceFile {
         kept.len() + unchecked.len() <= MOST_UNCHECKED_BYTES
     }
 
-    /// Returns once they are on disk, if this server has one.
-    pub async fn add(&self, hold: &Hold, fences: Vec<Fence>) -> Result<(), Error> {
+    /// Returns once they are on disk, if this server has one. `given_at_ms` is for those that come from the operator.
+    pub async fn add(
+        &self,
+        hold: &Hold,
+        fences: Vec<Fence>,
+        given_at_ms: Option<u64>,
+    ) -> Result<(), Error> {
         let before = self.kept.list().orders.clone();
         for fence in &fences {
-            self.kept.list().orders.add(fence.clone(), &self.are_rivals);
+            self.kept.list().orders.add(fence.clone(), given_at_ms, &self.are_rivals);
             // Each is compared with all before it, and there may be hundreds.
             tokio::task::yield_now().await;
         }

@@ -169,7 +169,7 @@ pub(super) fn record_fences(hold: Hold, me: Name, file: FenceFile) -> impl Futur
             let own = hold.lock().map(|mut it| it.node.standing(hold.now(), &fence.group));
             let is_recorded = own.is_some_and(|it| {
                 it.names(&request.from) || it.names_nobody() && file.has_room_for(&request.payload)
-            }) && file.add(&hold, vec![fence]).await.is_ok();
+            }) && file.add(&hold, vec![fence], None).await.is_ok();
             request.reply(if is_recorded { "" } else { "not recorded" });
         }
     }

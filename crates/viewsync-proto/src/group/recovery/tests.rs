@@ -609,15 +609,11 @@ fn a_move_that_no_note_has_is_still_waited_for_and_its_servers_must_have_their_n
 }
 
 #[test]
-fn beside_the_released_build_equals_found_by_name_unless_an_order_names_a_newer_one() {
+fn of_two_with_equal_states_the_one_whose_application_keeps_up_founds() {
     let behind = witness("a", "abcd", "abcd").with(|it| it.is_behind = Some(true));
-    let released = |server| witness(server, "abcd", "abcd").with(|it| it.is_behind = None);
-    let founder = |one, other, order| {
-        plan(&[one, other, rebooted("c", "abcd"), rebooted("d", "abcd")], order).founder
-    };
-    assert_eq!(founder(behind.clone(), witness("b", "abcd", "abcd"), None), name("b"));
-    assert_eq!(founder(behind, released("b"), None), name("a"));
-    assert_eq!(founder(released("a"), witness("b", "abcd", "abcd"), force("")), name("b"));
+    let answers =
+        [behind, witness("b", "abcd", "abcd"), rebooted("c", "abcd"), rebooted("d", "abcd")];
+    assert_eq!(plan(&answers, None).founder, name("b"));
 }
 
 /// b has a file from a view of a, b and c. The other has a state of another identity, with a higher number.

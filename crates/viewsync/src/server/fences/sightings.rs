@@ -1,6 +1,6 @@
 //! Looking at the groups whose restart this server would hold up, by a fence or by its note of a rival.
 //!
-//! An epoch that it sees running is later than either, and gets a pass.
+//! An epoch that it sees running is later than either, and gets a pass, unless an order said that its servers were stopped.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,16 +23,19 @@ const REST_PER_SERVER: Duration = Duration::from_millis(50);
 struct Watch<'a> {
     file: &'a FenceFile,
     hold: &'a Hold,
+    me: &'a Name,
     standings: Standings,
     /// The groups that it has seen running since the last news.
     seen: BTreeSet<Name>,
+    /// For each group, the servers that have since said that they have no state of it in memory.
+    idle: BTreeSet<(Name, Name)>,
 }
 
 /// A group that is worth a look.
 struct Subject {
     group: Name,
     its: Configuration,
-    /// The servers of its roster that were passed over, and have yet to be seen back.
+    /// The servers that were passed over, and have yet to be seen back on its roster, or idle off it.
     awaited: Vec<Name>,
     /// The rivals that this server has a note of.
     rivals: Vec<Name>,
@@ -45,7 +48,8 @@ pub(super) async fn watch(
     mut fleet: watch::Receiver<Arc<Fleet>>,
 ) -> Option<()> {
     let standings = Standings::new(hold.clone(), me.clone());
-    let mut watch = Watch { file, hold, standings, seen: BTreeSet::new() };
+    let mut watch =
+        Watch { file, hold, me, standings, seen: BTreeSet::new(), idle: BTreeSet::new() };
     let (mut rest, mut look_at) = (SHORTEST_REST, None);
     loop {
         let present = fleet.borrow_and_update().clone();
@@ -61,7 +65,7 @@ pub(super) async fn watch(
                 }
                 (rest, look_at) = (LONGEST_REST.min(2 * rest), None);
             }
-            () = file.news.notified() => (watch.seen, rest) = (BTreeSet::new(), SHORTEST_REST),
+            () = file.news.notified() => (watch.seen, watch.idle, rest) = (BTreeSet::new(), BTreeSet::new(), SHORTEST_REST),
             news = fleet.changed() => news.ok()?,
         }
     }
@@ -80,7 +84,11 @@ impl Watch<'_> {
             });
             let rivals = Vec::from_iter(rivals.map(|it| it.0.clone()));
             let is_doubted = !passed_over.is_empty() || !rivals.is_empty();
-            let awaited = Vec::from_iter(passed_over.into_iter().filter(|it| it.1).map(|it| it.0));
+            let suspects = record.suspects(group, self.me).filter(|&it| {
+                fleet.server(it).is_some() && !self.idle.contains(&(group.clone(), it.clone()))
+            });
+            let awaited = passed_over.into_iter().filter(|it| it.1).map(|it| it.0);
+            let awaited = Vec::from_iter(BTreeSet::from_iter(awaited.chain(suspects.cloned())));
             (is_doubted && !self.seen.contains(group) || !awaited.is_empty()).then(|| Subject {
                 group: group.clone(),
                 its,
@@ -99,7 +107,15 @@ impl Watch<'_> {
         let before = self.file.record()?;
         let own = |it: &Name| Some(self.hold.lock()?.node.standing(self.hold.now(), it));
         let in_rivals: Vec<Standing> = rivals.iter().map(own).collect::<Option<_>>()?;
-        let answers = self.standings.of_group(&its.roster, &group).await;
+        let asked = Vec::from_iter(BTreeSet::from_iter(its.roster.iter().cloned().chain(awaited)));
+        let answers = self.standings.of_group(&asked, &group).await;
+        let is_current = self.file.record()? == before;
+        if let Some(it) = before.false_order(&group, self.me, &answers).filter(|_| is_current) {
+            self.hold.lock()?.node.tell_of_split(self.hold.now(), it);
+            return Some(());
+        }
+        let idle = answers.iter().filter(|it| !it.has_state_in_memory());
+        self.idle.extend(idle.map(|it| (group.clone(), it.server().clone())));
         let mut contents = self.file.kept.list();
         let record = &mut contents.orders;
         if let Some(it) = Sighting::of(&group, &answers).filter(|_| *record == before) {
