@@ -53,6 +53,7 @@ fn after_a_restart_of_all_but_one_server_no_command_goes_to_every_group_until_it
     let mut fleet = Fleet::start(5, SEATS);
     fleet.until([0], "state=serving");
     fleet.client(0).transcript("SET seat:A1 ann => OK");
+    fleet.until_orders_are_known(0..5);
     (0..5).for_each(|server| fleet.kill(server));
     [0, 1, 3, 4].into_iter().for_each(|server| fleet.restart(server));
     fleet.until([0], "state=serving");

@@ -399,6 +399,16 @@ impl Fleet {
         replies
     }
 
+    /// Until then a new server's consent to a restart does not count.
+    pub fn until_orders_are_known(&self, servers: std::ops::Range<usize>) {
+        for server in servers {
+            let file = self.dir.path().join(format!("data/s{server}/known-orders.json"));
+            eventually("it to catch up", || {
+                std::fs::read_to_string(&file).is_ok_and(|it| it.contains(r#""since_gap":null"#))
+            });
+        }
+    }
+
     /// Which of these servers owns the group.
     pub fn owner(&self, servers: std::ops::Range<usize>, group: &str) -> usize {
         let mut owner = None;

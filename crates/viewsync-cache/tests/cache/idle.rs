@@ -14,12 +14,7 @@ fn serving(groups: usize) -> Fleet {
     let fleet = Fleet::start(3 * groups as u16, &format!("auto_init = true\n{tables}"));
     fleet.until(0..3 * groups, "members=3");
     // A new server is not idle until it has the fleet's record of orders.
-    for server in 0..3 * groups {
-        let file = fleet.dir.path().join(format!("data/s{server}/known-orders.json"));
-        eventually("it to catch up", || {
-            std::fs::read_to_string(&file).is_ok_and(|it| it.contains(r#""since_gap":null"#))
-        });
-    }
+    fleet.until_orders_are_known(0..3 * groups);
     fleet
 }
 
