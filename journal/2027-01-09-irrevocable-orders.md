@@ -41,3 +41,13 @@ A stopped side gets no pass, so it usually needs `force`. To give one would be s
 ## A roster of one is not refused
 
 The design proposed to refuse a durable cache roster of one unless the file accepts that a rolled-back disk loses sales. That would stop every lone server at its upgrade, and the cure would be a line in the file, after which the same disk loses the same sales. A witness would have to see every write, and is then a second member. So it stays an assumption.
+
+## A `force` that the outside check called needless
+
+`check/run` seed 179439970 at acb43d2d saw a group ask for `force` although its whole roster was up with its notes. A move was adding s12, which was cut off. Two members crashed with that name on their disks, the move was abandoned, and they restarted under a file without s12. A server that an unfinished move may have added must have a note too, and s12 had none, which is also how it would look had it been admitted and lost its disk.
+
+I repeated that on four real servers, and got the same advice. Without the abandoned move the group recovered by itself, and so it did if the members heard of the second edit before they crashed. The first run's files are gone, so the match rests on its list of faults. The wait is right, and the manual now says so. The check knows only a bout's first and last rosters, so it can raise this alarm again.
+
+## Two restores hid a lost record
+
+A reshuffled `--durable --cache` seed claimed no loss after a `force`. The simulator spoils a disk once for each group. The first time it left a gap, as the assumptions demand, and the second wiped that gap, so five of six servers lacked the record unawares. [An earlier seed](2027-01-09-one-rule-for-consent.md) had shown the same. A rollback now keeps a gap.
