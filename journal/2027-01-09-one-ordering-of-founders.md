@@ -10,7 +10,7 @@
 | Let learners expose an old disk to the test for a live majority too | Not needed for the bug, so left out |
 | Rank the proof of witnesses in a recovery by two disks too | Builds of 0.3.0 and this one could choose differently, and wait for each other |
 
-My first story passed without the cure, since the joiner had been admitted before the power failed. Planted mistake 257 showed that.
+Two drafts of the story passed without the cure, as planted mistake 257 showed. The joiner must still be a learner, and must have the sale only in its snapshot, or the old member can fetch it.
 
 ## The simulator's two wrong alarms
 

@@ -424,7 +424,11 @@ fn a_joiners_later_state_outranks_a_members_old_disk() {
     let (mut stage, [old, gone], _) = after_a_sale_in_a_fleet_of(3);
     let (joiner, image) = (2, stage.copy_disk(old, 0));
     let sale = stage.send_until_stable(old);
-    stage.wait(SECOND);
+    // So that the joiner has the sale only in its snapshot.
+    for _ in 0..40 {
+        let later = stage.send_bytes(old, 200_000, false).unwrap();
+        stage.until(|stage| stage.is_stable(later));
+    }
     stage.edit(&[old, gone, joiner]);
     stage.until_anyone("began to feed a learner");
     stage.mute(joiner, &[old, gone]);
