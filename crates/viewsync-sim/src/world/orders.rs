@@ -174,7 +174,7 @@ impl World {
     }
 
     /// The same, but so that the server cannot tell.
-    pub(super) fn roll_back_orders(&mut self, server: usize) {
+    pub fn roll_back_orders(&mut self, server: usize) {
         self.servers[server].fences = Default::default();
         self.servers[server].passed_over.clear();
         if self.is_alive(server) {

@@ -456,6 +456,8 @@ fn an_old_disk_of_an_earlier_identity_proves_nothing() {
     stage.until_view_of(&both);
     stage.send_until_stable(a);
     cut_power(&mut stage, &both);
+    // The image is from before its record of orders had a gap.
+    stage.roll_back_orders(b);
     stage.start(b, Disk::OldSave(0));
     stage.wait(2 * SECOND);
     stage.start(a, Disk::Kept);
