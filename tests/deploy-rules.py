@@ -39,4 +39,4 @@ for kind, has_application in ("", True), ("-cache", False):
     assert "--data-dir" in service["ExecStart"] and service["StateDirectoryMode"] == "0700"
     assert not any(key in service for key in ("ExecStop", "WatchdogSec", "RuntimeMaxSec", "MemoryMax"))
 
-assert copiers[0] == copiers[1], "tests/bugs/deploy runs only that of the cache"
+assert copiers[0] == copiers[1], "tests/rig/pods.py runs only that of the cache"
