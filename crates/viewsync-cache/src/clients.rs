@@ -61,6 +61,18 @@ impl Conversation for Client {
         self.shared.lock().router.handle_input(clock::now(), self.id, input, is_behind);
     }
 
+    fn read_bytes(&self) -> usize {
+        self.shared.lock().router.read_bytes(self.id)
+    }
+
+    fn note_unread(&mut self, bytes: usize, has_hung_up: bool) {
+        self.shared.lock().router.handle_unread(self.id, bytes, has_hung_up);
+    }
+
+    fn may_be_dropped(&self) -> bool {
+        self.shared.lock().router.may_be_dropped(self.id)
+    }
+
     fn end_input(&mut self) {
         self.shared.lock().router.handle_end_of_input(self.id);
     }

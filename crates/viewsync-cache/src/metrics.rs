@@ -130,6 +130,9 @@ impl Collector for OfClients {
                 .encode_family(&[("code", code)])?
                 .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
         }
+        let help = "Connections closed because they were too far behind";
+        out.encode_descriptor("closed_for_overload", help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&stats.closed_for_overload, None)?;
         let help = "Open connections to the client port";
         out.encode_descriptor("connections", help, None, MetricType::Gauge)?
             .encode_gauge(&connections)

@@ -61,7 +61,7 @@ pub use explain::{explain_disks, explain_loss, explain_obstacle};
 pub use files::Secrets;
 pub use logging::{LogFormat, init_logging};
 pub use migrate::{MigrateArgs, default_data_dir};
-pub use open_files::room_for_clients;
+pub use open_files::{most_clients, room_for_clients};
 pub use operations::{Operations, OperationsBuilder};
 pub use output::{flush_output, print_error, print_line};
 pub use overview::{

@@ -19,14 +19,27 @@ pub(crate) fn raise_limit() {
     }
 }
 
+/// Linux allows no more than a billion.
+fn limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(1 << 30)
+}
+
+fn reserved(server: &Server) -> u64 {
+    FIXED_NEEDS
+        + NEEDS_PER_SERVER * server.fleet().servers().len() as u64
+        + NEEDS_PER_GROUP * server.groups().len() as u64
+}
+
+/// As many clients as the limit has room for, less a sixteenth for the servers and groups that reloads may add.
+pub fn most_clients(server: &Server) -> usize {
+    (limit().saturating_sub(reserved(server)) / 16 * 15) as usize
+}
+
 /// How many of the `wanted` clients can connect without taking descriptors that peers, operators and files
 /// need. Logs a warning if that is not all of them.
 pub fn room_for_clients(server: &Server, wanted: usize) -> usize {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let reserved = FIXED_NEEDS
-        + NEEDS_PER_SERVER * server.fleet().servers().len() as u64
-        + NEEDS_PER_GROUP * server.groups().len() as u64;
-    let needed = reserved + wanted as u64;
+    let (limit, reserved) = (limit(), reserved(server));
+    let needed = reserved.saturating_add(wanted as u64);
     if limit >= needed {
         return wanted;
     }

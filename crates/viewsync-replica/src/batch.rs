@@ -179,6 +179,10 @@ pub struct Replies {
     pub(crate) lengths: Vec<u32>,
     #[cbor(n(2), with = "viewsync_proto::tagged::bytes")]
     pub(crate) bytes: Bytes,
+    /// For each run, how many of its requests made an edit. Those at the end that made none may be left out.
+    /// Only the owner's own answer has it: it is never broadcast or stored.
+    #[n(3)]
+    pub(crate) edits: Option<Vec<u32>>,
 }
 
 /// The replies to one run.
@@ -188,16 +192,19 @@ pub struct RunReplies<'a> {
     pub lengths: &'a [u32],
     /// All of them, as they go to the client.
     pub bytes: &'a [u8],
+    /// How many of its requests made an edit, if that is known.
+    pub edits: Option<usize>,
 }
 
 impl Replies {
     /// For each run in turn. It never ends, so zip it with the runs.
     pub fn runs(&self) -> impl Iterator<Item = RunReplies<'_>> {
         let (mut lengths, mut bytes) = (&self.lengths[..], &self.bytes[..]);
-        let runs = self.counts.iter().map_while(move |&count| {
+        let runs = self.counts.iter().enumerate().map_while(move |(at, &count)| {
             let lengths = lengths.split_off(..count as usize)?;
             let bytes = bytes.split_off(..lengths.iter().map(|&it| it as usize).sum::<usize>())?;
-            Some(RunReplies { lengths, bytes })
+            let edits = self.edits.as_ref().map(|all| all.get(at).map_or(0, |&it| it as usize));
+            Some(RunReplies { lengths, bytes, edits })
         });
         runs.chain(std::iter::repeat(RunReplies::default()))
     }
@@ -225,7 +232,7 @@ impl Replies {
             lengths.extend_from_slice(kept);
             bytes.extend_from_slice(&run.bytes[..kept.iter().sum::<u32>() as usize]);
         }
-        Replies { counts, lengths, bytes: bytes.into() }
+        Replies { counts, lengths, bytes: bytes.into(), edits: None }
     }
 }
 

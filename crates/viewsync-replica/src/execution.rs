@@ -93,7 +93,7 @@ impl<'a> Execution<'a> {
         let numbered = runs.iter().enumerate();
         let mut requests =
             numbered.flat_map(|(at, run)| Request::all(&run.requests).map(move |it| (at, it)));
-        let (mut counts, mut lasting) = (vec![0; runs.len()], Vec::new());
+        let (mut counts, mut lasting, mut edits) = (vec![0; runs.len()], Vec::new(), Vec::new());
         let (mut next, mut put_off) = (Vec::new(), None);
         'batch: loop {
             next.clear();
@@ -116,6 +116,8 @@ impl<'a> Execution<'a> {
                 if self.state.engine.version() != version || self.order.is_some() {
                     lasting.resize(at + 1, 0);
                     lasting[at] = counts[at];
+                    edits.resize(at + 1, 0);
+                    edits[at] += 1;
                 }
                 let may_be_late = !self.state.engine.was_quick()
                     || self.lengths.len().is_multiple_of(QUICK_REQUESTS_UNTIMED);
@@ -131,7 +133,8 @@ impl<'a> Execution<'a> {
                 break;
             }
         }
-        let replies = Replies { counts, lengths: self.lengths, bytes: self.bytes.into() };
+        let (lengths, bytes) = (self.lengths, self.bytes.into());
+        let replies = Replies { counts, lengths, bytes, edits: Some(edits) };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
         let took = self.state.host.stopwatch().saturating_sub(began);
         Executed { replies, lasting, order: self.order, took, has_put_off: put_off.is_some() }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::limits::Limits;
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_WHEN_CROWDED: Duration = Duration::from_millis(100);
 const HANDSHAKES_PER_TURN: usize = 8;
+/// However many places are free, since anybody can be a stranger and each takes memory.
+const MOST_STRANGERS: usize = 8192;
 
 /// How clients are told from strangers.
 #[derive(Clone, Default)]
@@ -150,6 +152,8 @@ pub(crate) struct Admission {
     pub places: Arc<Semaphore>,
     /// How many clients have found no place.
     pub refused: AtomicU64,
+    /// How many have hung up while they waited for an answer.
+    pub given_up: AtomicUsize,
     /// A permit for each byte of [`Limits::shared_bytes`].
     pub client_memory: Arc<Semaphore>,
     /// What small commands may have of that. They can wait long for their answers, and a large one has
@@ -175,6 +179,7 @@ impl Admission {
             writers: Arc::default(),
             places: Arc::new(Semaphore::new(limits.clients)),
             refused: AtomicU64::new(0),
+            given_up: AtomicUsize::new(0),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
             small_commands: Arc::new(Semaphore::new(limits.shared_bytes / 2)),
             handshakes: Semaphore::new(HANDSHAKES_PER_TURN),
@@ -197,12 +202,21 @@ impl Admission {
         tokio::task::yield_now().await;
     }
 
+    /// Few are closed for whom there would be a place.
+    fn most_strangers(&self) -> usize {
+        self.limits.strangers.max(self.places.available_permits().min(MOST_STRANGERS))
+    }
+
+    /// Whether another connection would displace none.
+    pub fn has_room_for_a_stranger(&self) -> bool {
+        lock(&self.strangers).len() < self.most_strangers()
+    }
+
     pub fn start_probation(self: &Arc<Self>, id: u64, source: Source) -> Probation {
         let (keep, displaced) = oneshot::channel();
         let mut strangers = lock(&self.strangers);
         strangers.insert(id, (source.map(host_of), keep));
-        // Nobody is closed for whom there would be a place.
-        if strangers.len() > self.limits.strangers.max(self.places.available_permits()) {
+        if strangers.len() > self.most_strangers() {
             // A storm from one address then displaces itself, and not a caller from another.
             let mut counts = HashMap::<Source, usize>::new();
             strangers.values().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);

@@ -4,15 +4,17 @@ use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncWriteExt, ReadBuf};
-use tokio::task::unconstrained;
 
 use crate::admission::Admission;
 use crate::line::{Line, Socket};
+use crate::scheduler::Task;
 
 /// The most that one connection is read of before every other task has had a turn.
 const READ_BYTES: usize = 64 << 10;
@@ -24,6 +26,8 @@ const CROWDED_WRITE_BYTES: usize = 1 << 10;
 const ROUND_BYTES: usize = 64 << 20;
 /// Only about so many of them have a turn before the runtime's other tasks have another.
 const WRITERS_AT_ONCE: usize = 128;
+/// A client that closes its side sooner than this after a request is only saying that it has no more.
+const LEAST_PATIENCE: Duration = Duration::from_millis(10);
 
 /// The caller's side of one connection. It is dropped when the connection ends.
 ///
@@ -31,6 +35,15 @@ const WRITERS_AT_ONCE: usize = 128;
 pub trait Conversation: Send + 'static {
     /// Takes one read. `is_behind` says that more may be waiting in the socket. If none was, an empty read follows.
     fn receive(&mut self, input: &[u8], is_behind: bool);
+
+    /// The most that the next read may bring, just after [`Flow::Read`]. It is at least 1.
+    fn read_bytes(&self) -> usize;
+
+    /// What follows [`Flow::Measure`]: how much is waiting in the socket, and whether the client has closed its side.
+    fn note_unread(&mut self, bytes: usize, has_hung_up: bool);
+
+    /// Whether to close the connection unread, if its client has hung up while the server was too busy to look.
+    fn may_be_dropped(&self) -> bool;
 
     /// The client has closed its side, and may still want its replies.
     fn end_input(&mut self);
@@ -47,20 +60,26 @@ pub enum Flow {
     Read,
     /// It has none.
     Wait,
+    /// It wants to be [told](Conversation::note_unread) what is in the socket, and then asked again.
+    Measure,
     /// It has handed over all of its output. Close once that is written.
     Finish,
     /// Close at once.
     Abort,
 }
 
-struct Pump<S, C> {
+struct Pump<'a, S, C> {
     socket: S,
+    line: &'a Line,
+    task: &'a Task,
     conversation: C,
     output: Bytes,
     written: usize,
     has_input: bool,
     /// The last read filled the buffer.
     is_behind: bool,
+    /// When it was read, if nothing has been written since.
+    asked_at: Option<Instant>,
     /// Its weak references count the connections whose last turn was too short for their output.
     writers: Arc<()>,
     place_among_writers: Option<Weak<()>>,
@@ -77,10 +96,16 @@ pub(crate) async fn run(
     socket: impl Socket,
     conversation: impl Conversation,
     line: &Line,
+    task: &Task,
     admission: &Admission,
 ) -> io::Result<()> {
-    let mut pump = Pump::new(socket, conversation, admission.writers.clone());
-    let first = poll_fn(|cx| pump.poll(cx)).await?;
+    let mut pump = Pump::new(socket, line, task, conversation, admission.writers.clone());
+    let first = poll_fn(|cx| pump.poll(cx)).await;
+    let has_waited = pump.asked_at.is_some_and(|at| at.elapsed() >= LEAST_PATIENCE);
+    if line.is_admitted() && (has_waited || task.is_late() && first.is_err()) {
+        admission.given_up.fetch_add(1, Relaxed);
+    }
+    let first = first?;
     let rest = async {
         if let Event::InputEnded = first {
             poll_fn(|cx| pump.poll(cx)).await?;
@@ -100,15 +125,18 @@ pub(crate) async fn close(mut socket: impl Socket) -> io::Result<()> {
     tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(drop)
 }
 
-impl<S: Socket, C: Conversation> Pump<S, C> {
-    fn new(socket: S, conversation: C, writers: Arc<()>) -> Self {
+impl<'a, S: Socket, C: Conversation> Pump<'a, S, C> {
+    fn new(socket: S, line: &'a Line, task: &'a Task, conversation: C, writers: Arc<()>) -> Self {
         Pump {
             socket,
+            line,
+            task,
             conversation,
             output: Bytes::new(),
             written: 0,
             has_input: true,
             is_behind: false,
+            asked_at: None,
             writers,
             place_among_writers: None,
             turns_to_skip: 0,
@@ -121,6 +149,14 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
             wake_after_others(cx);
             return Poll::Pending;
         }
+        // A client that has closed only its own side looks the same, so this is done only under overload.
+        if self.has_input
+            && self.task.is_late()
+            && self.line.has_hung_up()
+            && self.conversation.may_be_dropped()
+        {
+            return Poll::Ready(Err(io::Error::other("it hung up while it waited")));
+        }
         let (mut has_read, writers) = (false, Arc::weak_count(&self.writers));
         let mut room = match self.place_among_writers.take() {
             Some(_) => WRITE_BYTES.max(ROUND_BYTES / writers),
@@ -132,6 +168,9 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
             let flow = self.conversation.poll_flow(cx, written, &mut self.output);
             if flow == Flow::Abort {
                 return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+            } else if flow == Flow::Measure {
+                self.conversation.note_unread(self.line.unread_bytes(), self.line.has_hung_up());
+                continue;
             }
             let is_all_out = self.poll_write(cx, room)?.is_ready();
             room -= self.written;
@@ -156,7 +195,7 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
     }
 
     fn poll_write(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
-        let mut socket = Pin::new(&mut self.socket);
+        let socket = Pin::new(&mut self.socket);
         if self.output.is_empty() {
             return socket.poll_flush(cx);
         } else if room == 0 {
@@ -165,10 +204,9 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
             return Poll::Pending;
         }
         let part = &self.output[..self.output.len().min(room)];
-        // The room bounds a turn. Tokio's count of calls would end it sooner.
-        let write = unconstrained(poll_fn(|cx| socket.as_mut().poll_write(cx, part)));
-        self.written = ready!(pin!(write).poll(cx))?;
+        self.written = ready!(socket.poll_write(cx, part))?;
         self.output.advance(self.written);
+        self.asked_at = None;
         if self.output.is_empty() {
             self.output = Bytes::new();
         }
@@ -178,7 +216,8 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
     /// Reads until the socket is empty or the buffer full, and sees that the task is woken for the rest.
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let mut room = [const { MaybeUninit::uninit() }; READ_BYTES];
-        let mut buffer = ReadBuf::uninit(&mut room);
+        let mut buffer =
+            ReadBuf::uninit(&mut room[..self.conversation.read_bytes().clamp(1, READ_BYTES)]);
         while self.has_input && buffer.remaining() > 0 {
             let before = buffer.remaining();
             match Pin::new(&mut self.socket).poll_read(cx, &mut buffer) {
@@ -190,6 +229,9 @@ impl<S: Socket, C: Conversation> Pump<S, C> {
             }
         }
         self.is_behind = buffer.remaining() == 0;
+        if !buffer.filled().is_empty() {
+            self.asked_at.get_or_insert_with(Instant::now);
+        }
         self.conversation.receive(buffer.filled(), self.is_behind);
         if self.is_behind {
             self.give_way(cx);
@@ -216,6 +258,16 @@ mod tests {
             self.0.push((input.len(), is_behind));
         }
 
+        fn read_bytes(&self) -> usize {
+            READ_BYTES
+        }
+
+        fn note_unread(&mut self, _: usize, _: bool) {}
+
+        fn may_be_dropped(&self) -> bool {
+            true
+        }
+
         fn end_input(&mut self) {}
 
         fn poll_flow(&mut self, _: &mut Context<'_>, _: usize, _: &mut Bytes) -> Flow {
@@ -235,9 +287,10 @@ mod tests {
 
     async fn left_after_each_turn(other_writers: usize) -> Vec<usize> {
         let (_client, socket) = tokio::io::duplex(1 << 20);
+        let (line, task) = (Line::new(Box::new(tokio::io::duplex(1).0)), Task::default());
         let mut pump = Pump {
             output: vec![0; 4 * WRITE_BYTES].into(),
-            ..Pump::new(socket, Reads(Vec::new()), Arc::default())
+            ..Pump::new(socket, &line, &task, Reads(Vec::new()), Arc::default())
         };
         let _others = Vec::from_iter((0..other_writers).map(|_| Arc::downgrade(&pump.writers)));
         let mut left = Vec::new();
@@ -254,7 +307,8 @@ mod tests {
     async fn a_conversation_is_told_if_nothing_follows_a_full_read() {
         let (mut client, socket) = tokio::io::duplex(READ_BYTES);
         client.write_all(&[0; READ_BYTES]).await.unwrap();
-        let mut pump = Pump::new(socket, Reads(Vec::new()), Arc::default());
+        let (line, task) = (Line::new(Box::new(tokio::io::duplex(1).0)), Task::default());
+        let mut pump = Pump::new(socket, &line, &task, Reads(Vec::new()), Arc::default());
         let idle = std::time::Duration::from_secs(1);
         assert!(tokio::time::timeout(idle, poll_fn(|cx| pump.poll(cx))).await.is_err());
         assert_eq!(pump.conversation.0, [(READ_BYTES, true), (0, false)]);

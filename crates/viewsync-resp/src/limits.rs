@@ -29,8 +29,8 @@ pub(crate) const STRANGER_BYTES_PER_TURN: usize = 1 << 10;
 pub struct Limits {
     /// Authenticated clients. One more is told so at its first command, and closed.
     pub clients: usize,
-    /// Connections that have yet to be admitted, or as many as there are free places for clients if that is more.
-    /// One more closes the oldest from the address that has most,
+    /// Connections that have yet to be admitted, or as many as there are free places for clients if that is more,
+    /// up to 8,192. One more closes the oldest from the address that has most,
     /// so that holding connections open cannot lock out those who know the token.
     pub strangers: usize,
     /// The time from connecting to having authenticated, TLS included.

@@ -23,6 +23,8 @@ const HANG_UP_CHECK: Duration = Duration::from_millis(250);
 const FAR_END_CHECK: Duration = Duration::from_secs(1);
 /// The kernel counts an age in whole ticks, of at most this length, so a new connection can seem one tick old.
 const KERNEL_TICK: Duration = Duration::from_millis(10);
+/// TLS records with nothing in them, or input that is being thrown away, could otherwise make a turn endless.
+const READS_PER_TURN: usize = 128;
 /// A full socket holds at least this much.
 const FULL_BYTES: usize = 32 << 10;
 
@@ -36,6 +38,11 @@ pub(crate) trait RawSocket: Socket {
 
     /// Whether the end of the input has arrived, however much is unread before it.
     fn has_hung_up(&self) -> bool;
+
+    /// How much input is waiting.
+    fn unread_bytes(&self) -> usize {
+        0
+    }
 
     /// Whether the end of the input is waiting to get in. Only TCP holds it back.
     fn far_end(&self) -> FarEnd {
@@ -60,6 +67,10 @@ impl RawSocket for TcpStream {
 
     fn has_hung_up(&self) -> bool {
         is_read_closed(self.ready(Interest::READABLE))
+    }
+
+    fn unread_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(self).unwrap_or(0) as usize
     }
 
     fn far_end(&self) -> FarEnd {
@@ -105,6 +116,10 @@ impl RawSocket for UnixStream {
     fn has_hung_up(&self) -> bool {
         is_read_closed(self.ready(Interest::READABLE))
     }
+
+    fn unread_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(self).unwrap_or(0) as usize
+    }
 }
 
 fn is_read_closed(readiness: impl Future<Output = io::Result<Ready>>) -> bool {
@@ -119,7 +134,8 @@ struct State {
     socket: Box<dyn RawSocket>,
     /// `None` once the client has been admitted.
     ration: Option<Ration>,
-    has_written: bool,
+    reads_this_turn: Option<usize>,
+    written_bytes: u64,
     /// Whether it has been read or written since [`Line::hung_up`] last looked.
     has_moved: bool,
 }
@@ -134,7 +150,13 @@ struct Ration {
 impl Line {
     pub fn new(socket: Box<dyn RawSocket>) -> Line {
         let ration = Some(Ration { bytes: STRANGER_BYTES, bytes_this_turn: 0 });
-        Line(Mutex::new(State { socket, ration, has_written: false, has_moved: false }))
+        Line(Mutex::new(State {
+            socket,
+            ration,
+            reads_this_turn: None,
+            written_bytes: 0,
+            has_moved: false,
+        }))
     }
 
     /// A stranger is read from only while its task polls this, which it does at the start of each turn.
@@ -146,6 +168,23 @@ impl Line {
             Poll::Pending
         })
         .await
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.state().socket.has_hung_up()
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.state().socket.unread_bytes()
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.state().written_bytes
+    }
+
+    /// For a task that the runtime does not limit. Call it at the start of each of its turns.
+    pub fn limit_reads(&self) {
+        self.state().reads_this_turn = Some(READS_PER_TURN);
     }
 
     pub fn admit(&self) {
@@ -185,8 +224,8 @@ impl Line {
 
     /// Completes once nothing has been written for a whole `timeout`.
     pub async fn fallen_silent(&self, timeout: impl Fn() -> Duration) {
-        self.state().has_written = true;
-        while std::mem::take(&mut self.state().has_written) {
+        let mut before = None;
+        while before.replace(self.written_bytes()) != Some(self.written_bytes()) {
             sleep(timeout()).await;
         }
     }
@@ -228,7 +267,15 @@ impl AsyncRead for &Line {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let State { socket, ration, has_moved, .. } = &mut *self.state();
+        let State { socket, ration, reads_this_turn, has_moved, .. } = &mut *self.state();
+        match reads_this_turn {
+            Some(0) => {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            Some(left) => *left -= 1,
+            None => {}
+        }
         let read = match ration {
             Some(ration) => ration.poll_read(Pin::new(socket), cx, buffer),
             None => Pin::new(socket).poll_read(cx, buffer),
@@ -257,7 +304,9 @@ impl AsyncWrite for &Line {
             [only] => Pin::new(&mut state.socket).poll_write(cx, only),
             _ => Pin::new(&mut state.socket).poll_write_vectored(cx, slices),
         };
-        state.has_written |= written.is_ready();
+        if let Poll::Ready(Ok(bytes)) = written {
+            state.written_bytes += bytes as u64;
+        }
         state.has_moved |= written.is_ready();
         written
     }

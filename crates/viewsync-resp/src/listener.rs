@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
@@ -13,6 +14,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
 use tokio::task::JoinSet;
+use tokio::time::{Sleep, sleep};
 
 use crate::admission::{Admission, Gate, Security, Source, Unprotected};
 use crate::command::CommandSpec;
@@ -21,9 +23,10 @@ use crate::conversation::Conversation;
 use crate::handshake::Handshake;
 use crate::limits::Limits;
 use crate::line::RawSocket;
+use crate::scheduler;
 use crate::session::Session;
+use crate::throttle::{BACKLOG, Throttle};
 
-const BACKLOG: u32 = 4096;
 /// A client whose machine has vanished is noticed after this, and a few unanswered probes.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,6 +48,8 @@ pub enum ListenError {
 pub struct Listener {
     admission: Arc<Admission>,
     doors: Vec<Door>,
+    accepted: u64,
+    backoff: Option<Pin<Box<Sleep>>>,
 }
 
 type Accepted = (Box<dyn RawSocket>, Source);
@@ -63,7 +68,7 @@ impl Listener {
     pub fn new(limits: Limits, security: Security) -> Listener {
         assert!(2 * limits.command_bytes <= limits.pipeline_bytes.min(limits.shared_bytes));
         let admission = Arc::new(Admission::new(limits, Gate::new(security)));
-        Listener { admission, doors: Vec::new() }
+        Listener { admission, doors: Vec::new(), accepted: 0, backoff: None }
     }
 
     /// A handle for changing the token or the certificates later.
@@ -90,7 +95,7 @@ impl Listener {
         let mut last_error = io::ErrorKind::AddrNotAvailable.into();
         for candidate in tokio::net::lookup_host(address).await.map_err(failed)? {
             self.admission.gate.open(candidate)?;
-            match listen_tcp(candidate) {
+            match listen_tcp(candidate, &self.admission.limits) {
                 Ok(listener) => {
                     let bound = listener.local_addr().map_err(failed)?;
                     self.doors.push(Door::Tcp(listener));
@@ -117,38 +122,58 @@ impl Listener {
 
     /// Serves each connection on a task of its own. Never returns: dropping the future closes the
     /// sockets and every connection.
-    pub async fn serve<S: Session>(self, mut new_session: impl FnMut() -> S) {
-        self.accept(|caller| connection::run(caller, new_session())).await;
+    pub async fn serve<S: Session>(mut self, mut new_session: impl FnMut() -> S) {
+        let mut connections = JoinSet::new();
+        loop {
+            let caller = poll_fn(|cx| self.poll_caller(cx)).await;
+            while connections.try_join_next().is_some() {}
+            connections.spawn(connection::run(caller, new_session()));
+            // Let it start, and a displaced one close, before taking another descriptor.
+            tokio::task::yield_now().await;
+        }
     }
 
     /// The same, with a [`Conversation`] for each connection. `commands` are for `COMMAND` to describe.
+    ///
+    /// All the connections share one task, which never keeps the runtime from its others for long.
     pub async fn converse<C: Conversation>(
-        self,
+        mut self,
         commands: &'static [CommandSpec],
         begin: impl Fn(Handshake) -> C + Clone + Send + 'static,
     ) {
-        self.accept(|caller| connection::converse(caller, commands, begin.clone())).await;
+        let (mut alone, mut throttle) = (JoinSet::new(), Throttle::new());
+        alone.spawn(scheduler::run(move |cx, may_displace| {
+            if let Some(backlog) = throttle.update(cx, self.admission.given_up.load(Relaxed)) {
+                self.doors.iter().for_each(|door| door.set_backlog(backlog));
+            }
+            // One that is displaced must close before another descriptor is taken.
+            if !may_displace && !self.admission.has_room_for_a_stranger() {
+                return None;
+            }
+            let Poll::Ready(caller) = throttle.poll_accept(cx, |cx| self.poll_caller(cx)) else {
+                return None;
+            };
+            let begin = begin.clone();
+            Some(move |task| connection::converse(caller, task, commands, begin))
+        }));
+        alone.join_all().await;
     }
 
-    async fn accept<F>(mut self, mut serve: impl FnMut(Caller) -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let mut connections = JoinSet::new();
-        for id in 1.. {
-            let accepted = poll_fn(|cx| self.poll_accept(cx)).await;
-            while connections.try_join_next().is_some() {}
-            match accepted
-                .and_then(|(socket, source)| Caller::new(socket, source, id, &self.admission))
+    fn poll_caller(&mut self, cx: &mut Context<'_>) -> Poll<Caller> {
+        loop {
+            if let Some(backoff) = &mut self.backoff {
+                ready!(backoff.as_mut().poll(cx));
+                self.backoff = None;
+            }
+            let accepted = ready!(self.poll_accept(cx));
+            self.accepted += 1;
+            let id = self.accepted;
+            match accepted.and_then(|(socket, from)| Caller::new(socket, from, id, &self.admission))
             {
-                Ok(caller) => {
-                    connections.spawn(serve(caller));
-                    // Let it start, and a displaced one close, before taking another descriptor.
-                    tokio::task::yield_now().await;
-                }
+                Ok(caller) => return Poll::Ready(caller),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
-                    tokio::time::sleep(ACCEPT_BACKOFF).await;
+                    self.backoff = Some(Box::pin(sleep(ACCEPT_BACKOFF)));
                 }
             }
         }
@@ -156,8 +181,7 @@ impl Listener {
 
     fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
         for index in 0..self.doors.len() {
-            if let Poll::Ready(accepted) = self.doors[index].poll_accept(cx, &self.admission.limits)
-            {
+            if let Poll::Ready(accepted) = self.doors[index].poll_accept(cx) {
                 // A flood at one door must not starve the others.
                 self.doors.rotate_left(index + 1);
                 return Poll::Ready(accepted);
@@ -168,18 +192,19 @@ impl Listener {
 }
 
 impl Door {
-    fn poll_accept(&self, cx: &mut Context<'_>, limits: &Limits) -> Poll<io::Result<Accepted>> {
+    fn set_backlog(&self, backlog: u32) {
+        if let Door::Tcp(listener) = self
+            && let Err(error) = SockRef::from(listener).listen(backlog as i32)
+        {
+            tracing::warn!(%error, "cannot change the length of the client port's queue");
+        }
+    }
+
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
         Poll::Ready(Ok(match self {
             Door::Unix(listener, _) => (Box::new(ready!(listener.poll_accept(cx))?.0), None),
             Door::Tcp(listener) => {
                 let (socket, from) = ready!(listener.poll_accept(cx))?;
-                let probes =
-                    TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
-                // These fail only on a connection that is already dead, which reading will show.
-                let _ = socket.set_nodelay(true);
-                let _ = SockRef::from(&socket).set_tcp_keepalive(&probes);
-                #[cfg(target_os = "linux")]
-                let _ = SockRef::from(&socket).set_tcp_user_timeout(limits.unacknowledged);
                 (Box::new(socket), Some(from.ip().to_canonical()))
             }
         }))
@@ -194,9 +219,15 @@ impl Drop for Door {
     }
 }
 
-fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+/// Connections inherit its options, which saves five calls for each.
+fn listen_tcp(address: SocketAddr, limits: &Limits) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    let probes = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&socket).set_tcp_user_timeout(limits.unacknowledged)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }

@@ -255,6 +255,7 @@ impl Lane {
         let has_fitted =
             if answered_bytes < trip.bytes { answered_bytes } else { self.batch_bytes };
         self.batch_bytes = (2 * has_fitted).clamp(2 * TURN_BYTES, BATCH_BYTES);
+        clients.turns.note_batch_bytes(self.id, self.batch_bytes);
     }
 
     fn take_apart(&mut self, clients: &mut Clients, unserved: Vec<ClientId>) {

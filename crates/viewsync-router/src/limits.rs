@@ -7,10 +7,14 @@ pub(crate) const TRANSACTION_COMMANDS: usize = 150_000;
 /// The largest question or reply between routers: a largest request or reply, behind a batch of small ones.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 24 << 20;
 
-/// A connection with less than this unanswered is always read from, and is never refused with `BUSY`.
+/// The most that is read from a connection at once.
+pub(crate) const READ_BYTES: usize = 64 << 10;
+/// A connection with less than this unanswered never waits for memory, and is never refused for a deadline.
 pub(crate) const MODEST_BYTES: usize = 16 << 10;
 /// A connection with nothing unanswered can send a command of this size, whatever the others hold.
 pub(crate) const SPARE_BYTES: usize = 320 << 10;
+/// Beyond 2,048 connections it is less, so that it comes to this for all of them.
+pub(crate) const ALL_SPARE_BYTES: usize = 2048 * SPARE_BYTES;
 /// A connection with this much unanswered is not read from. It holds a full batch of small commands, and the next.
 pub(crate) const WINDOW_BYTES: usize = 1 << 20;
 /// The unanswered commands of all connections together.
@@ -30,6 +34,14 @@ pub(crate) const TURN_BYTES: usize = 4 << 10;
 /// The batches that one server has under way for one group, and how many of them may be less than half full.
 pub(crate) const SESSIONS: usize = 8;
 pub(crate) const SMALL_BATCHES: usize = 2;
+/// The work for one group that is taken in without turns, in batches: those under way, and some to follow them.
+pub(crate) const BATCHES_ADMITTED: usize = SESSIONS + SESSIONS / 2;
+/// What a connection with nothing unanswered can send without a turn, however many others there are.
+pub(crate) const LEAST_SHARE_BYTES: usize = 512;
+/// So many connections with a backlog are not an overload. They may be exports, which no client would retry.
+pub(crate) const TOLERATED_BACKLOGS: usize = 16;
+/// The same for a group that needs over a second for the work that has been taken in.
+pub(crate) const TOLERATED_WHEN_SLOW: usize = 4;
 /// A batch's writes are in doubt once so many confirmations of them have each waited out a pause of this server.
 pub(crate) const STALE_CONFIRMATIONS: u8 = 4;
 /// Other servers' batches that wait for one replica.

@@ -147,7 +147,22 @@ impl Router {
 
     /// What to do with its socket, besides writing. An [`Action::Wake`] follows when that changes, or there is output.
     pub fn flow(&mut self, client: ClientId) -> Flow {
-        self.clients.flow(client)
+        self.clients.flow(&self.net, client)
+    }
+
+    /// The most that the next read may bring, just after [`Flow::Read`].
+    pub fn read_bytes(&self, client: ClientId) -> usize {
+        self.clients.read_bytes(&self.net, client)
+    }
+
+    /// What follows [`Flow::Measure`]: how much is waiting in its socket, and whether its client has closed its side.
+    pub fn handle_unread(&mut self, client: ClientId, bytes: usize, has_hung_up: bool) {
+        self.clients.handle_unread(self.net.clock.running, client, bytes, has_hung_up);
+    }
+
+    /// Whether to close it unread, if it has hung up while this server was too busy to look.
+    pub fn may_be_dropped(&self, client: ClientId) -> bool {
+        self.clients.may_be_dropped(client)
     }
 
     /// Its connection has ended.

@@ -35,6 +35,8 @@ const ERRORS: [&str; 18] = [
 pub struct Stats {
     commands: Vec<CommandStats>,
     errors: [u64; ERRORS.len()],
+    /// The connections that have been closed because they were too far behind.
+    pub closed_for_overload: u64,
     /// Why the latest `CLUSTERDOWN` was answered.
     pub(crate) last_clusterdown: String,
 }
@@ -54,6 +56,7 @@ impl Default for Stats {
         Stats {
             commands: vec![CommandStats::default(); COMMANDS.len()],
             errors: Default::default(),
+            closed_for_overload: 0,
             last_clusterdown: String::new(),
         }
     }

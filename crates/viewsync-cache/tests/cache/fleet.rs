@@ -43,6 +43,8 @@ pub struct Fleet {
     pub relays: Vec<Relay>,
     /// Arguments for `ulimit`, for the servers that are started from now on.
     pub ulimit: Option<&'static str>,
+    /// For `serve`.
+    pub options: &'static [&'static str],
     preloaded: Option<std::path::PathBuf>,
     /// How many of the servers are in the files that are written from now on.
     pub listed: usize,
@@ -74,8 +76,16 @@ impl Fleet {
         let relays = ports.map(|port| Relay::start(port + 2, port + 1)).collect();
         let processes = (0..servers).map(|_| None).collect();
         let (dir, listed) = (TempDir::new().unwrap(), servers.into());
-        let fleet =
-            Fleet { dir, relays, ulimit: None, preloaded: None, listed, first_port, processes };
+        let fleet = Fleet {
+            dir,
+            relays,
+            ulimit: None,
+            options: &[],
+            preloaded: None,
+            listed,
+            first_port,
+            processes,
+        };
         std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
         std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
         fleet.configure(toml);
@@ -131,6 +141,7 @@ impl Fleet {
         command.args(["-c", &format!("{limit} exec \"$@\""), "sh"]);
         command.arg(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
+        command.args(self.options);
         if let Some(library) = &self.preloaded {
             command.env("LD_PRELOAD", library).env("CLOCK_FILE", format!("s{server}.clock"));
             command.env("DISK_FILE", format!("s{server}.disk"));

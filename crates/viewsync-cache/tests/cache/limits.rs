@@ -75,7 +75,7 @@ fn beside_a_buyer(more_toml: &str, most_mib: u64, test: impl FnOnce(&Fleet)) {
     let toml = "groups.g = { roster = ['s0', 's1', 's2'], app.max_memory_mib = 64 }";
     let mut fleet =
         Fleet::stopped(4, 0, &format!("{toml}\n{more_toml}\nsettings.evict_after_ms = 2000"));
-    fleet.ulimit = Some("-d 1048576");
+    (fleet.ulimit, fleet.options) = (Some("-d 1048576"), &["--max-clients", "2048"]);
     (0..4).for_each(|server| fleet.restart(server));
     fleet.until(0..3, "members=3");
     let view = || {

@@ -43,3 +43,19 @@ fn a_server_raises_its_own_limit_on_open_files() {
     fleet.until([0], "state=serving");
     let _crowd: Vec<_> = (0..100).map(|_| fleet.try_client(0).unwrap()).collect();
 }
+
+#[test]
+fn a_server_takes_as_many_clients_as_its_open_files_allow_unless_it_is_told_fewer() {
+    let mut fleet = Fleet::stopped(1, 0, "groups.g.roster = ['s0']");
+    fleet.ulimit = Some("-n 4000");
+    fleet.restart(0);
+    fleet.until([0], "state=serving");
+    let metrics = fleet.get(0, "/metrics");
+    assert!(metrics.contains("viewsync_clients_limit 2505\n"), "{metrics}");
+
+    fleet.options = &["--max-clients", "20"];
+    fleet.restart(0);
+    fleet.until([0], "state=serving");
+    let crowd: Vec<_> = (0..40).map_while(|_| fleet.try_client(0).ok()).collect();
+    assert!((18..=20).contains(&crowd.len()), "{} clients", crowd.len());
+}

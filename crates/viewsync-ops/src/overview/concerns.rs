@@ -58,7 +58,7 @@ const HURTS: &[(&str, Test, &str)] = &[
     (
         "refusing_clients",
         Test::Server(refusing_clients),
-        "Spread clients over more servers, or shrink their pools. A limit under 2,048 comes from that on open files.",
+        "Spread clients over more servers, or shrink their pools. A cache's limit, and any under 2,048, comes from that on open files unless --max-clients is given.",
     ),
     (
         "failing_requests",

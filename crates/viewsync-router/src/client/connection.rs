@@ -11,6 +11,7 @@ pub mod own;
 mod scatter;
 pub mod sentinel;
 mod transaction;
+pub mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +26,7 @@ use self::orders::Orders;
 use self::outbox::Outbox;
 use self::overload::Lag;
 use self::transaction::Transaction;
+use self::turns::Place;
 use crate::feed::Feeds;
 use crate::limits::{REQUEST_BYTES, SPARE_BYTES};
 use crate::net::{GroupId, Net};
@@ -80,6 +82,7 @@ pub struct Connection {
     pub held: Option<Vec<Bytes>>,
     pub held_since: Option<Time>,
     pub lag: Lag,
+    pub place: Place,
     pub read_at: Time,
     /// When the client last took some output, or had none to take.
     pub written_at: Time,
@@ -124,6 +127,7 @@ impl Connection {
             held,
             held_since,
             lag,
+            place: Place::default(),
             read_at,
             written_at,
             slow_lookup_at,
@@ -254,6 +258,14 @@ impl Connection {
         self.say(cx, error);
     }
 
+    /// Starts nothing more, and ends with this error once all that has started is answered.
+    pub fn dismiss(&mut self, stats: &mut Stats, error: &[u8]) {
+        (self.input, self.parser, self.held, self.transaction) = Default::default();
+        stats.note_reply(error);
+        self.outbox.push(error);
+        self.stage = Stage::Finishing;
+    }
+
     /// Answers the present command.
     pub fn say(&mut self, cx: &mut Context, reply: Value) {
         let mut encoded = BytesMut::new();
@@ -318,6 +330,7 @@ impl Connection {
         self.unanswered_bytes += request.sent_bytes as usize;
         self.unanswered_writes += usize::from(request.writes);
         self.last_group = Some(id);
+        self.place.note_group(id);
         self.written_groups.extend(request.writes.then_some(id));
     }
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use connection::memory::{Memory, Usage};
 pub use connection::own::specs;
 pub use connection::sentinel::switch_master;
+use connection::turns::Turns;
 use connection::{Connection, Context, Stage};
 use viewsync_proto::Time;
 use viewsync_replica::{Run, RunReplies};
@@ -23,6 +24,7 @@ use crate::{Action, ClientId, Stats};
 pub struct Clients {
     connections: BTreeMap<ClientId, Box<Connection>>,
     memory: Memory,
+    pub turns: Turns,
     pub stats: Stats,
     /// Connections that have requests for a group, and that its lane does not know of.
     pub ready: Vec<(GroupId, ClientId)>,
@@ -30,7 +32,7 @@ pub struct Clients {
     parked: Vec<(GroupId, ClientId)>,
     /// Those that have input that could not start.
     blocked: BTreeSet<ClientId>,
-    /// Those that are not being read from.
+    /// Those that are not being read from, for want of memory or behind a command that could not start.
     paused: BTreeSet<ClientId>,
     /// Those that something has happened to since the last poll.
     touched: Vec<ClientId>,
@@ -47,14 +49,17 @@ impl Clients {
     pub fn open(&mut self, handshake: Handshake, now: Time) -> ClientId {
         let id = handshake.id();
         self.connections.insert(id, Box::new(Connection::new(handshake, now)));
+        self.memory.connections = self.connections.len();
         id
     }
 
     pub fn close(&mut self, id: ClientId) {
         if let Some(mut connection) = self.connections.remove(&id) {
             self.memory.recount(&mut connection.counted, Usage::default());
+            self.turns.forget(&mut connection);
         }
         self.memory.forget(id);
+        self.memory.connections = self.connections.len();
         self.blocked.remove(&id);
         self.paused.remove(&id);
         self.needs_poll = true;
@@ -71,8 +76,23 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.receive(input, is_behind, net.clock.running);
         self.advance(net, feeds, id);
+        self.connections.entry(id).and_modify(|it| self.turns.note_read(it));
         self.settle(net, feeds, id);
         self.needs_poll = true;
+    }
+
+    pub fn read_bytes(&self, net: &Net, id: ClientId) -> usize {
+        let allowed =
+            |it: &Connection| self.turns.read_bytes(net, it).min(self.memory.read_bytes());
+        self.connections.get(&id).map_or(0, |it| allowed(it))
+    }
+
+    pub fn handle_unread(&mut self, now: Time, id: ClientId, bytes: usize, has_hung_up: bool) {
+        self.connections.entry(id).and_modify(|it| it.note_unread(now, bytes, has_hung_up));
+    }
+
+    pub fn may_be_dropped(&self, id: ClientId) -> bool {
+        self.connections.get(&id).is_none_or(|it| it.may_be_dropped())
     }
 
     pub fn end_input(&mut self, id: ClientId) {
@@ -101,24 +121,38 @@ impl Clients {
         }
     }
 
-    pub fn flow(&mut self, id: ClientId) -> Flow {
+    pub fn flow(&mut self, net: &Net, id: ClientId) -> Flow {
         let Some(connection) = self.connections.get_mut(&id) else { return Flow::Abort };
         connection.is_woken = false;
-        match connection.stage {
-            Stage::Open if !self.blocked.contains(&id) && self.memory.may_read(connection) => {
+        self.turns.recount(net, connection);
+        let flow = match connection.stage {
+            Stage::Open if connection.place.take_need_of_measure() => Flow::Measure,
+            Stage::Open if self.blocked.contains(&id) || !self.memory.may_read(connection) => {
+                self.turns.leave(connection);
+                self.paused.insert(id);
+                Flow::Wait
+            }
+            Stage::Open if self.turns.read_bytes(net, connection) == 0 => {
+                self.needs_poll |= self.turns.wait(connection);
+                Flow::Wait
+            }
+            Stage::Open => {
                 self.needs_poll |= self.memory.holder_of_pass() == Some(id);
                 Flow::Read
             }
             Stage::Finishing
                 if connection.outbox.is_settled() && !connection.outbox.has_output() =>
             {
+                self.turns.leave(connection);
                 Flow::Finish
             }
-            stage => {
-                self.paused.extend((stage == Stage::Open).then_some(id));
+            _ => {
+                self.turns.leave(connection);
                 Flow::Wait
             }
-        }
+        };
+        self.needs_poll |= self.turns.has_turns_to_give(connection);
+        flow
     }
 }
 
@@ -165,7 +199,13 @@ impl Clients {
         group: GroupId,
         replies: RunReplies,
     ) -> usize {
-        self.change(id, |connection, stats| connection.answer(net, stats, group, replies))
+        let before = self.connections.get(&id).map_or(0, |it| it.unanswered_bytes);
+        let bytes =
+            self.change(id, |connection, stats| connection.answer(net, stats, group, replies));
+        if let Some(connection) = self.connections.get(&id) {
+            self.turns.note_answers(connection, before - connection.unanswered_bytes);
+        }
+        bytes
     }
 
     pub fn unsend(&mut self, id: ClientId, group: GroupId) -> bool {
@@ -248,13 +288,19 @@ impl Clients {
             self.next_tick = net.clock.running + TICK;
             self.close_those_in_the_way(net);
             self.refuse_slow_senders(net, feeds);
+            for id in self.turns.tick(net, &mut self.stats, &mut self.connections) {
+                self.connections.entry(id).and_modify(|it| wake(net, it));
+                self.touched.push(id);
+            }
             for (id, connection) in &mut self.connections {
                 self.touched
                     .extend(connection.warn_of_late_invalidation(net.clock.running).then_some(id));
             }
         }
         self.release(net);
+        self.turns.give(&mut self.connections, is_tick, |it| wake(net, it));
         if !self.blocked.is_empty()
+            || self.turns.is_busy()
             || self.memory.holder_of_pass().is_some()
             || self.memory.timeout_for_readers().is_some()
         {
@@ -290,6 +336,7 @@ impl Clients {
         if connection.outbox.has_output() || connection.stage == Stage::Finishing {
             wake(net, connection);
         }
+        self.turns.recount(net, connection);
         for (to, keys) in std::mem::take(&mut connection.outbox.redirects) {
             match self.connections.get_mut(&to) {
                 Some(target) => target.invalidate(&keys),

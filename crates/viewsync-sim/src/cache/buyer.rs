@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::fmt::Write;
 
-use viewsync_proto::Epoch;
-use viewsync_router::ClientId;
+use viewsync_proto::{Epoch, Time};
+use viewsync_resp::Flow;
+use viewsync_router::{ClientId, Router};
 
 use super::history::{History, Reply, Request, RequestId};
 use crate::dice::Dice;
@@ -22,6 +23,7 @@ const MOST_AWAITED: usize = 30;
 pub struct Buyer {
     pub client: ClientId,
     connection: u64,
+    pub most_awaited: usize,
     pub unsent: String,
     unread: Vec<u8>,
     /// One for each reply to come. Those to `MULTI` and its commands belong to no request.
@@ -29,12 +31,24 @@ pub struct Buyer {
     /// The latest request that got no error.
     pub served: Option<RequestId>,
     pub has_met_a_halt: bool,
+    /// It has been told that its connection is closed for overload.
+    pub is_dismissed: bool,
 }
 
 impl Buyer {
     pub fn new(client: ClientId, connection: u64) -> Buyer {
-        let (unsent, unread, awaited, served, has_met_a_halt) = Default::default();
-        Buyer { client, connection, unsent, unread, awaited, served, has_met_a_halt }
+        let (unsent, unread, awaited, served, has_met_a_halt, is_dismissed) = Default::default();
+        Buyer {
+            client,
+            connection,
+            most_awaited: MOST_AWAITED,
+            unsent,
+            unread,
+            awaited,
+            served,
+            has_met_a_halt,
+            is_dismissed,
+        }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -42,7 +56,7 @@ impl Buyer {
     }
 
     pub fn shop(&mut self, history: &mut History, era: usize, dice: &mut Dice, most_bytes: u64) {
-        if self.awaited.len() >= MOST_AWAITED {
+        if self.awaited.len() >= self.most_awaited {
             return;
         }
         let id = history.next_request();
@@ -68,7 +82,7 @@ impl Buyer {
     }
 
     pub fn read_orders(&mut self, history: &mut History, era: usize) {
-        if self.awaited.len() >= MOST_AWAITED {
+        if self.awaited.len() >= self.most_awaited {
             return;
         }
         self.write(None, &["MULTI"]);
@@ -96,7 +110,39 @@ impl Buyer {
         self.awaited.push_back(id);
     }
 
-    pub fn receive(&mut self, history: &mut History, era: usize, bytes: &[u8]) -> Checked {
+    /// Commands that take room and do nothing.
+    pub fn pad(&mut self, commands: usize, bytes_each: usize) {
+        (0..commands).for_each(|_| self.write(None, &["EXISTS", &"x".repeat(bytes_each)]));
+    }
+
+    /// Gives the router one read, if it will have one.
+    pub fn offer_input(&mut self, router: &mut Router, now: Time) -> Flow {
+        let flow = router.flow(self.client);
+        if flow == Flow::Measure {
+            router.handle_unread(self.client, self.unsent.len(), false);
+            return self.offer_input(router, now);
+        } else if flow == Flow::Read && !self.unsent.is_empty() {
+            let rest = self.unsent.split_off(self.unsent.len().min(router.read_bytes(self.client)));
+            let input = std::mem::replace(&mut self.unsent, rest);
+            router.handle_input(now, self.client, input.as_bytes(), !self.unsent.is_empty());
+        }
+        flow
+    }
+
+    pub fn take_output(
+        &mut self,
+        router: &mut Router,
+        history: &mut History,
+        era: usize,
+    ) -> Checked {
+        while let Some(output) = router.poll_output(self.client) {
+            router.handle_written(self.client, output.len());
+            self.receive(history, era, &output)?;
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, history: &mut History, era: usize, bytes: &[u8]) -> Checked {
         self.unread.extend_from_slice(bytes);
         let mut rest = str::from_utf8(&self.unread).expect("buyers write only text");
         while let Some((reply, after)) = parse(rest) {
@@ -104,6 +150,12 @@ impl Buyer {
             let Some(awaited) = self.awaited.pop_front() else {
                 broken!("cache-errors", "nobody asked for {reply:?}");
             };
+            if matches!(&reply, Reply::Error(error) if error.starts_with("BUSY")) {
+                self.is_dismissed = true;
+                let mut refused = awaited.into_iter().chain(self.awaited.drain(..).flatten());
+                refused.try_for_each(|id| history.dismissed(id))?;
+                continue;
+            }
             let Some(id) = awaited else { continue };
             tell!("buyer {} is told of r{id}: {reply:?}", self.connection);
             match &reply {

@@ -160,6 +160,18 @@ impl History {
         }
     }
 
+    /// Its connection was closed before it started.
+    pub fn dismissed(&mut self, id: RequestId) -> Checked {
+        self.requests[id].had_no_effect = true;
+        self.check_effect(id)
+    }
+
+    /// The places in the list that are known to be filled, although no reply has said by whom.
+    pub fn orders_of_nobody(&self) -> usize {
+        let unknown = |it: &Era| it.length_after.values().max().unwrap_or(&0) - it.order_at.len();
+        self.eras.values().map(unknown).sum()
+    }
+
     fn see_holder(&mut self, id: RequestId, seat: u64, holder: Option<RequestId>) -> Checked {
         let Made { era, after_replies, .. } = self.requests[id];
         let holders = &mut self.eras.entry(era).or_default().holders;

@@ -3,6 +3,7 @@
 
 mod buyer;
 mod direct;
+mod flood;
 mod history;
 mod server;
 

@@ -13,6 +13,7 @@ use viewsync_router::{Action, FiledGroup, Router};
 
 use super::buyer::Buyer;
 use super::direct::{self, Questions};
+use super::flood::Flood;
 use super::history::{History, RequestId};
 use crate::app::{App, Surroundings, Tapped};
 use crate::oracle::Oracle;
@@ -38,6 +39,7 @@ pub struct CacheServer {
     replica: Option<(GroupId, Replica)>,
     questions: Questions,
     buyers: Vec<Buyer>,
+    pub flood: Flood,
 }
 
 struct Timeless;
@@ -96,6 +98,7 @@ impl CacheServer {
             replica,
             questions,
             buyers,
+            flood: Flood::default(),
         }
     }
 
@@ -123,6 +126,11 @@ impl CacheServer {
                 false => buyer.shop(history, era(at.oracle), at.dice, most_bytes),
             }
         }
+    }
+
+    pub fn begin_flood(&mut self, at: &mut Surroundings<'_>, history: &mut History) {
+        let era = era(at.oracle);
+        self.flood = Flood::new(at, &mut self.router, history, era);
     }
 
     /// Whether all is answered, and this request or a later one has been served. Until then it keeps asking.
@@ -197,7 +205,8 @@ impl CacheServer {
                 drop(replica.take_garbage());
             }
             if !self.route(at, history)? {
-                let deadlines = [self.router.deadline(), self.questions.deadline()];
+                let deadlines =
+                    [self.router.deadline(), self.questions.deadline(), self.flood.deadline()];
                 return Ok(deadlines.into_iter().flatten().fold(again_at, Time::min));
             }
         }
@@ -224,20 +233,17 @@ impl CacheServer {
 
     /// Returns whether the router did anything that may have made more work.
     fn route(&mut self, at: &mut Surroundings<'_>, history: &mut History) -> Checked<bool> {
+        let mut has_acted = self.flood.tend(at.clock, &mut self.router, history, era(at.oracle))?;
         for buyer in &mut self.buyers {
-            let flow = self.router.flow(buyer.client);
+            let flow = buyer.offer_input(&mut self.router, at.clock);
             require!(
                 [Flow::Read, Flow::Wait].contains(&flow),
                 "cache-errors",
                 "a buyer is disconnected"
             );
-            if flow == Flow::Read && !buyer.unsent.is_empty() {
-                let input = std::mem::take(&mut buyer.unsent);
-                self.router.handle_input(at.clock, buyer.client, input.as_bytes(), false);
-            }
+            has_acted |= flow == Flow::Read && !buyer.unsent.is_empty();
         }
         self.router.poll(at.clock);
-        let mut has_acted = false;
         while let Some(action) = self.router.poll_action() {
             has_acted = true;
             let replica = self.replica.as_mut().map(|(_, replica)| replica);
@@ -254,10 +260,7 @@ impl CacheServer {
             }
         }
         for buyer in &mut self.buyers {
-            while let Some(output) = self.router.poll_output(buyer.client) {
-                self.router.handle_written(buyer.client, output.len());
-                buyer.receive(history, era(at.oracle), &output)?;
-            }
+            buyer.take_output(&mut self.router, history, era(at.oracle))?;
         }
         Ok(self.questions.poll(at.node, at.clock, &mut self.router) || has_acted)
     }

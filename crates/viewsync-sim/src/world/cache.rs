@@ -39,6 +39,23 @@ impl World {
         shopped.into_iter().for_each(|()| self.touched(server));
     }
 
+    /// Has many more buyers connect to the server, and send more than it can read.
+    pub fn flood(&mut self, server: usize) {
+        self.with_cache(server, |cache, at, _, history| cache.begin_flood(at, history));
+        self.touched(server);
+    }
+
+    /// How many of those are still waiting, and how many the server has closed.
+    pub fn flooders(&self, server: usize) -> (usize, usize) {
+        let cache = self.servers[server].process.as_ref().and_then(|it| it.cache.as_ref());
+        cache.map_or((0, 0), |it| it.flood.counts())
+    }
+
+    /// How many of the cache's orders have happened although no buyer has heard of them.
+    pub fn orders_of_nobody(&self) -> usize {
+        self.cache_history.orders_of_nobody()
+    }
+
     /// Returns when the server's cache next needs a turn.
     pub(super) fn tend_cache(&mut self, server: usize) -> Checked<Time> {
         let is_behind = self.pace(server, GROUP) > 0;
@@ -48,7 +65,7 @@ impl World {
     }
 
     /// In a world that has been healed, every request is answered, and every server serves.
-    pub(crate) fn await_buyers(&mut self) -> Checked {
+    pub fn await_buyers(&mut self) -> Checked {
         let from = self.cache_history.next_request();
         await_that(self, "cache-serves", 15 * SECOND, |world| {
             let servers = world.servers();

@@ -33,6 +33,7 @@ mod needless_halts;
 mod old_files;
 mod orders;
 mod out_of_range;
+mod overload;
 mod paths;
 mod quick_views;
 mod recovery;

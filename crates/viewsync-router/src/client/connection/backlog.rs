@@ -103,10 +103,13 @@ impl Connection {
     ) -> usize {
         let Some(mut backlog) = self.backlogs.remove(&id) else { return 0 };
         let ((given_up, left), before) = (backlog.sent.unwrap_or_default(), backlog.encoded.len());
+        let mut writes = 0;
         for reply in replies.iter().skip(given_up).take(left) {
             let request = backlog.pop().expect("what was sent is still there");
+            writes += usize::from(request.writes);
             self.finish(net, stats, id, request, reply);
         }
+        self.place.note_replies(replies.lengths.len(), replies.edits.unwrap_or(writes));
         let answered = before - backlog.encoded.len();
         self.backlogs.insert(id, backlog);
         answered

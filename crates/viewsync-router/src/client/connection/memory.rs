@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_proto::Time;
 
-use super::{Connection, Stage};
+use super::Connection;
 use crate::limits::*;
 use crate::{ClientId, Stats};
 
@@ -38,6 +38,7 @@ pub struct Usage {
 
 #[derive(Default)]
 pub struct Memory {
+    pub connections: usize,
     total: Usage,
     /// The large messages that some subscriber has yet to read.
     shared_bytes: Arc<AtomicUsize>,
@@ -100,9 +101,9 @@ impl Memory {
 
     pub fn note_progress(&mut self, connection: &Connection, now: Time) {
         let id = connection.id();
-        if connection.counted.requests < SPARE_BYTES {
+        if connection.counted.requests < self.spare_bytes() {
             self.forget(id);
-        } else if connection.unstarted_bytes() < SPARE_BYTES {
+        } else if connection.unstarted_bytes() < self.spare_bytes() {
             self.unfinished.remove(&id);
         } else {
             let new = Unfinished { since: now, bytes: 0, probe: None };
@@ -136,6 +137,15 @@ impl Memory {
         self.total.requests < SHARED_BYTES
     }
 
+    /// What each connection may hold, whatever the others do.
+    fn spare_bytes(&self) -> usize {
+        (ALL_SPARE_BYTES / self.connections.max(1)).clamp(MODEST_BYTES, SPARE_BYTES)
+    }
+
+    pub fn read_bytes(&self) -> usize {
+        if self.has_room() { READ_BYTES } else { READ_BYTES.min(self.spare_bytes() / 4) }
+    }
+
     pub fn recount(&mut self, counted: &mut Usage, now: Usage) {
         let (old, total) = (std::mem::replace(counted, now), &mut self.total);
         total.requests = total.requests + now.requests - old.requests;
@@ -164,7 +174,7 @@ impl Memory {
             && match connection.outbox.is_settled() {
                 false => own < MODEST_BYTES || has_room && own < WINDOW_BYTES,
                 true => {
-                    own < SPARE_BYTES
+                    own < self.spare_bytes()
                         || has_room
                         || self.unfinished.get(&holder).and_then(Unfinished::probed_since).is_some()
                         || self.pass.get_or_insert(Pass { holder, since: None }).holder == holder
@@ -203,9 +213,6 @@ impl Connection {
 
     /// Drops the command or the transaction that it has yet to finish, and ends with an error.
     pub fn refuse_unfinished(&mut self, stats: &mut Stats) {
-        (self.input, self.parser, self.held, self.transaction) = Default::default();
-        stats.note_reply(TOO_SLOW);
-        self.outbox.push(TOO_SLOW);
-        self.stage = Stage::Finishing;
+        self.dismiss(stats, TOO_SLOW);
     }
 }

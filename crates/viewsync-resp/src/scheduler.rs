@@ -1,0 +1,312 @@
+//! Runs all of a listener's connections in one task, a slice of time at once.
+//!
+//! As tasks of the runtime, thousands of busy connections would each have a turn before a group's heartbeat had one.
+//! Here the runtime's other tasks wait for one slice, however many connections there are.
+//!
+//! A connection is a *newcomer* until its costliest step is over. Newcomers get a share of the time, which is small while
+//! the others are late, since to let more in would then only make more of them late. The newest goes first, because it
+//! is the least likely to have been given up on.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use tokio::task::{unconstrained, yield_now};
+
+/// With 1 ms a group's rounds were so small that clients which do not pipeline lost an eighth of their rate.
+const SLICE: Duration = Duration::from_millis(4);
+/// A connection is late if it has waited this long for others. A pause of the server counts as one slice.
+const LATE: Duration = Duration::from_millis(40);
+/// For each second that newcomers take, the others get one or, while they are late, this many.
+const OTHERS_SHARE_WHEN_LATE: u32 = 4;
+/// The oldest newcomer has a turn after so many of the newest, so that a flood locks nobody out.
+const NEWEST_PER_OLDEST: usize = 9;
+
+/// A connection's handle on its scheduler, and its waker.
+#[derive(Default)]
+pub(crate) struct Task {
+    queues: Arc<Mutex<Queues>>,
+    slot: usize,
+    /// In the order of arrival.
+    number: u64,
+    is_queued: AtomicBool,
+    has_settled_in: AtomicBool,
+    is_late: AtomicBool,
+}
+
+/// Those that have been woken, oldest first.
+#[derive(Default)]
+struct Queues {
+    regulars: VecDeque<Woken>,
+    newcomers: BTreeMap<u64, Woken>,
+    /// It runs only while some connection is waiting.
+    clock: Duration,
+    idle_scheduler: Option<Waker>,
+}
+
+struct Woken {
+    task: Arc<Task>,
+    at: Duration,
+}
+
+struct Scheduler<F> {
+    queues: Arc<Mutex<Queues>>,
+    /// By slot.
+    connections: Vec<Option<Connection<F>>>,
+    free_slots: Vec<usize>,
+    accepted: u64,
+    has_just_accepted: bool,
+    /// Since the oldest newcomer last had a turn.
+    newest_served: usize,
+    /// The time that regulars get before newcomers have any more.
+    owed: Duration,
+    are_regulars_late: bool,
+    /// When the last slice ended, if that left work to do.
+    gave_way_at: Option<Instant>,
+}
+
+struct Connection<F> {
+    task: Arc<Task>,
+    waker: Waker,
+    future: Pin<Box<F>>,
+}
+
+impl Task {
+    /// Whether it has had to wait long for its present turn.
+    pub fn is_late(&self) -> bool {
+        self.is_late.load(Relaxed)
+    }
+
+    /// It is no longer a newcomer.
+    pub fn settle_in(&self) {
+        self.has_settled_in.store(true, Relaxed);
+    }
+}
+
+impl Wake for Task {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        let mut queues = lock(&self.queues);
+        if !self.is_queued.swap(true, Relaxed) {
+            let woken = Woken { task: self.clone(), at: queues.clock };
+            match self.has_settled_in.load(Relaxed) {
+                true => queues.regulars.push_back(woken),
+                false => _ = queues.newcomers.insert(self.number, woken),
+            }
+            queues.idle_scheduler.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+/// Never returns. `accept` gives what begins the next connection, and is told whether that may displace another.
+/// If it has none even then, it must see that the task is woken when it has.
+pub(crate) async fn run<F, B>(mut accept: impl FnMut(&mut Context<'_>, bool) -> Option<B>)
+where
+    F: Future<Output = ()>,
+    B: FnOnce(Arc<Task>) -> F,
+{
+    let mut scheduler = Scheduler {
+        queues: Arc::default(),
+        connections: Vec::new(),
+        free_slots: Vec::new(),
+        accepted: 0,
+        has_just_accepted: false,
+        newest_served: 0,
+        owed: Duration::ZERO,
+        are_regulars_late: false,
+        gave_way_at: None,
+    };
+    // Tokio's count of calls would end a slice in the middle of a connection's read.
+    unconstrained(poll_fn(|cx| scheduler.run_slice(cx, &mut accept))).await
+}
+
+impl<F: Future<Output = ()>> Scheduler<F> {
+    fn run_slice<B: FnOnce(Arc<Task>) -> F>(
+        &mut self,
+        cx: &mut Context<'_>,
+        accept: &mut impl FnMut(&mut Context<'_>, bool) -> Option<B>,
+    ) -> Poll<()> {
+        let began = Instant::now();
+        let gap = self.gave_way_at.take().map(|at| (began - at).min(SLICE));
+        lock(&self.queues).clock += gap.unwrap_or_default();
+        let (mut now, mut has_newcomers) = (began, true);
+        while now - began < SLICE {
+            let is_newcomers_turn = has_newcomers && self.owed.is_zero();
+            let regular =
+                if is_newcomers_turn { None } else { lock(&self.queues).regulars.pop_front() };
+            if let Some(woken) = regular {
+                self.are_regulars_late = self.poll(woken);
+                self.owed = self.owed.saturating_sub(lap(&mut now));
+            } else if has_newcomers {
+                has_newcomers = self.serve_a_newcomer(cx, accept);
+                let share = if self.are_regulars_late { OTHERS_SHARE_WHEN_LATE } else { 1 };
+                self.owed = share * lap(&mut now).min(2 * SLICE);
+            } else {
+                let mut queues = lock(&self.queues);
+                if queues.regulars.is_empty() && queues.newcomers.is_empty() {
+                    (self.owed, self.are_regulars_late) = Default::default();
+                    queues.idle_scheduler = Some(cx.waker().clone());
+                    return Poll::Pending;
+                }
+                has_newcomers = true;
+            }
+        }
+        lock(&self.queues).clock += (now - began).min(SLICE);
+        self.gave_way_at = Some(now);
+        // Unlike a plain wake, this lets the runtime look at its sockets and timers first.
+        let _ = pin!(yield_now()).poll(cx);
+        Poll::Pending
+    }
+
+    /// Returns whether there may be more to do. Accepting comes first, since the newest is at the end of the kernel's queue.
+    fn serve_a_newcomer<B: FnOnce(Arc<Task>) -> F>(
+        &mut self,
+        cx: &mut Context<'_>,
+        accept: &mut impl FnMut(&mut Context<'_>, bool) -> Option<B>,
+    ) -> bool {
+        let may_displace = self.newest_served == 0 || lock(&self.queues).newcomers.is_empty();
+        if let Some(begin) = accept(cx, may_displace && !self.has_just_accepted) {
+            self.add(begin);
+            self.has_just_accepted = true;
+            return true;
+        }
+        let (is_oldests_turn, mut queues) =
+            (self.newest_served >= NEWEST_PER_OLDEST, lock(&self.queues));
+        let next = if is_oldests_turn {
+            queues.newcomers.pop_first()
+        } else {
+            queues.newcomers.pop_last()
+        };
+        drop(queues);
+        let Some((_, woken)) = next else { return std::mem::take(&mut self.has_just_accepted) };
+        let free_slots = self.free_slots.len();
+        self.poll(woken);
+        self.has_just_accepted = false;
+        // Those that have gone cost little, so the oldest's turn goes on until it finds one that has not.
+        if self.free_slots.len() == free_slots {
+            self.newest_served = if is_oldests_turn { 0 } else { self.newest_served + 1 };
+        }
+        true
+    }
+
+    fn add(&mut self, begin: impl FnOnce(Arc<Task>) -> F) {
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
+            self.connections.push(None);
+            self.connections.len() - 1
+        });
+        self.accepted += 1;
+        let task = Arc::new(Task {
+            queues: self.queues.clone(),
+            slot,
+            number: self.accepted,
+            ..Task::default()
+        });
+        let (waker, future) = (Waker::from(task.clone()), Box::pin(begin(task.clone())));
+        waker.wake_by_ref();
+        self.connections[slot] = Some(Connection { task, waker, future });
+    }
+
+    /// Returns whether it was late.
+    fn poll(&mut self, Woken { task, at }: Woken) -> bool {
+        let is_late = lock(&self.queues).clock - at >= LATE;
+        let entry = &mut self.connections[task.slot];
+        // A connection can be woken after it has ended.
+        if let Some(connection) = entry.as_mut().filter(|it| Arc::ptr_eq(&it.task, &task)) {
+            task.is_queued.store(false, Relaxed);
+            task.is_late.store(is_late, Relaxed);
+            let cx = &mut Context::from_waker(&connection.waker);
+            if connection.future.as_mut().poll(cx).is_ready() {
+                *entry = None;
+                self.free_slots.push(task.slot);
+            }
+        }
+        is_late
+    }
+}
+
+/// The queues and the tasks in them refer to each other.
+impl<F> Drop for Scheduler<F> {
+    fn drop(&mut self) {
+        self.connections.iter().flatten().for_each(|it| it.task.is_queued.store(true, Relaxed));
+        drop(std::mem::take(&mut *lock(&self.queues)));
+    }
+}
+
+fn lap(since: &mut Instant) -> Duration {
+    let before = std::mem::replace(since, Instant::now());
+    *since - before
+}
+
+fn lock(queues: &Mutex<Queues>) -> MutexGuard<'_, Queues> {
+    queues.lock().expect("nothing panics while holding this lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    /// Runs so many connections, which all arrive at once, until `is_done`. That is asked as often as the runtime can.
+    async fn run_all<F: Future<Output = ()> + Send + 'static>(
+        count: usize,
+        begin: impl Fn(usize, Arc<Task>) -> F + Clone + Send + 'static,
+        mut is_done: impl FnMut() -> bool,
+    ) {
+        let mut arrivals = 0..count;
+        let scheduler = tokio::spawn(run(move |_, _| {
+            let (number, begin) = (arrivals.next()?, begin.clone());
+            Some(move |task| begin(number, task))
+        }));
+        while !is_done() {
+            yield_now().await;
+        }
+        scheduler.abort();
+    }
+
+    #[tokio::test]
+    async fn the_runtimes_other_tasks_wait_for_one_slice_however_many_connections_are_busy() {
+        static TURNS: AtomicUsize = AtomicUsize::new(0);
+        let busy = |_, task: Arc<Task>| {
+            task.settle_in();
+            poll_fn(|cx| {
+                std::thread::sleep(SLICE / 4);
+                TURNS.fetch_add(1, Relaxed);
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            })
+        };
+        let (mut before, mut most) = (0, 0);
+        run_all(200, busy, || {
+            most = most.max(TURNS.load(Relaxed) - before);
+            before = TURNS.load(Relaxed);
+            before >= 400
+        })
+        .await;
+        assert!(most <= 5, "{most} turns in a row");
+    }
+
+    #[tokio::test]
+    async fn the_newest_newcomer_goes_first_and_the_oldest_is_not_forgotten() {
+        static ORDER: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+        let note = |number, _| async move {
+            ORDER.lock().unwrap().push(number);
+            // The three oldest have gone.
+            if number >= 3 {
+                std::future::pending().await
+            }
+        };
+        run_all(100, note, || ORDER.lock().unwrap().len() == 100).await;
+        assert_eq!(
+            ORDER.lock().unwrap()[..14],
+            [99, 98, 97, 96, 95, 94, 93, 92, 91, 0, 1, 2, 3, 90]
+        );
+    }
+}
