@@ -94,6 +94,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## The cache
 
+- [Turns: overload control that is on by default](2027-01-09-turns.md)
 - [The reply cache knows its epochs by descent, and not by rank](2027-01-08-an-epochs-ancestors.md)
 - [Backups of the cache](2027-01-08-backups.md)
 - [An engine whose owner changes its data in place, and can take that back](2027-01-08-engine.md)

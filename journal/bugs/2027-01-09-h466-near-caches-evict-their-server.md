@@ -1,4 +1,6 @@
-# H466, H467: hundreds of near caches get their server evicted (open)
+# H466, H467: hundreds of near caches get their server evicted
+
+**Cured** by [running all connections in slices of time](../2027-01-09-turns.md#2-the-runtime-one-task-for-all-connections). The rest of this page is from before.
 
 **Found by** a model tester, as two regressions from the cure of [W460](2027-01-09-w460-bcast-got-only-a-null-invalidation.md). One member has 900 `BCAST` clients.
 

@@ -334,7 +334,7 @@ A review of 20d61ca reproduced those with an id. [Known issues](../../docs/known
 - [W59: a server that missed a reload left a group out](2027-01-09-w59-missed-reload.md)
 - [W460: Lettuce with `BCAST` kept a sold seat after a null invalidation](2027-01-09-w460-bcast-got-only-a-null-invalidation.md)
 - [W465: a `SCAN` that moved to another server left groups out](2027-01-09-w465-a-scan-that-moved.md)
-- [H466, H467: hundreds of near caches get their server evicted (open)](2027-01-09-h466-near-caches-evict-their-server.md)
+- [H466, H467: hundreds of near caches get their server evicted](2027-01-09-h466-near-caches-evict-their-server.md)
 - [W468: some reads of a `BCAST` client are never named](2027-01-09-w468-bcast-reads-that-are-never-named.md)
 - [W60: `EXEC` ran unguarded after a refused `WATCH`](2027-01-09-w60-refused-watch.md)
 - [W61: `WAIT` counted another group's members](2027-01-09-w61-wait.md)
