@@ -222,6 +222,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 ## The repository
 
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
+- [One rig for the bugs' scripts, and playing them side by side](2027-01-09-one-rig.md)
 - [Zones, lost packets and cloud disks on one machine](2027-01-09-conditions-in-the-lab.md)
 - [One harness, imports that run one way, and the field's words](2027-01-08-structure.md)
 - [Rewriting the documents as a manual](2027-01-08-the-manual.md)
