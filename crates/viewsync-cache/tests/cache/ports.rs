@@ -53,6 +53,7 @@ fn a_server_takes_as_many_clients_as_its_open_files_allow_unless_it_is_told_fewe
     let metrics = fleet.get(0, "/metrics");
     assert!(metrics.contains("viewsync_clients_limit 2505\n"), "{metrics}");
 
+    let mut fleet = Fleet::stopped(1, 0, "groups.g.roster = ['s0']");
     fleet.options = &["--max-clients", "20"];
     fleet.restart(0);
     fleet.until([0], "state=serving");
