@@ -82,6 +82,15 @@ class Machines:
         pairs = ", ".join(f"{one} . {other}, {other} . {one}" for one, other in paths)
         sh(f"nft '{verb} element ip rig cut {{ {pairs} }}'")
 
+    def lose(self, names: Names, percent: int) -> None:
+        """From now on, just these lose so many of the packets between them and other servers."""
+        for name in self.ip:
+            self.sh(name, "ip link set eth0 gso_max_segs 1")  # or a whole burst would be lost at once
+        pairs = {pair for one in each(names) for other in self.ip for pair in ((one, other), (other, one))}
+        drop = f"numgen random mod 100 < {percent} drop"
+        rules = "".join(f"ip saddr {self.ip[one]} ip daddr {self.ip[other]} {drop}; " for one, other in pairs)
+        sh(f"nft 'add table ip loss; flush table ip loss; table ip loss {{ chain c {{ type filter hook forward priority 0; {rules}}}; }}'")
+
     def throttle(self, name: Name, bucket: str) -> None:
         """Limits its link, each way. `bucket` has the parameters of tc-tbf."""
         sh(f"tc qdisc add dev to-{name} root tbf {bucket}; tc -n n{name} qdisc add dev eth0 root tbf {bucket}")

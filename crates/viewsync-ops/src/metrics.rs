@@ -205,6 +205,11 @@ impl Collector for Scrape {
         let rows = peers.map(|it| ([("peer", &*it.server)], it.round_trip_ms as f64 / 1e3));
         family(out, "peer_round_trip_seconds", Gauge, "The quicker of the last two pings", rows)?;
 
+        let peers = self.status.peers.iter().filter(|it| it.connected);
+        let rows = peers.map(|it| ([("peer", &*it.server)], f64::from(it.loss_percent) / 100.0));
+        let help = "The share of packets that the direct path has lately lost";
+        family(out, "peer_loss_ratio", Gauge, help, rows)?;
+
         let build = self.status.build.replace(['"', '\\', '\n'], "_");
         let (cluster, server) = (&*self.status.cluster, &*self.status.server);
         let labels = [("cluster", cluster), ("server", server), ("version", &*build)];

@@ -22,6 +22,9 @@ pub use self::remedy::Remedy;
 pub use self::sides::Side;
 use crate::survey::Survey;
 
+/// A path that loses this much is named.
+const NOTABLE_LOSS_PERCENT: u8 = 4;
+
 /// Every group that was asked about, worst first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Overview {
@@ -125,10 +128,20 @@ impl Overview {
             let problem_of = |peer: &viewsync::PeerStatus| {
                 let relayed =
                     peer.via.as_ref().map(|via| format!("dead or slow, relayed by {via}"));
+                let lossy =
+                    (peer.connected && peer.loss_percent >= NOTABLE_LOSS_PERCENT).then(|| {
+                        match &peer.via {
+                            None => format!("loses {}% of its packets", peer.loss_percent),
+                            Some(via) => format!(
+                                "loses {}% of its packets, relayed by {via}",
+                                peer.loss_percent
+                            ),
+                        }
+                    });
                 let unconnected = peer.problem.clone().filter(|_| !peer.connected);
                 Some((
                     peer.server.clone(),
-                    relayed.or(unconnected).or(peer.slow.map(|it| it.to_string()))?,
+                    lossy.or(relayed).or(unconnected).or(peer.slow.map(|it| it.to_string()))?,
                 ))
             };
             let problems: BTreeMap<_, _> = status.peers.iter().filter_map(problem_of).collect();

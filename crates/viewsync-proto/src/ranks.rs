@@ -49,6 +49,11 @@ impl Ranks {
         self.0 == 0
     }
 
+    /// As [`Ranks::is_empty`], in the form that the codec calls.
+    pub fn is_none(&self) -> bool {
+        self.is_empty()
+    }
+
     pub fn first(self) -> Option<Rank> {
         (self.0 != 0).then(|| self.0.trailing_zeros() as Rank)
     }

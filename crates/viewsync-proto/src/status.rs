@@ -211,6 +211,9 @@ pub enum Change {
     /// It was stopped, and has come back with what it saved.
     #[n(5)]
     Resumed,
+    /// Its paths to a majority lost many packets. Before format 8 this is given as `Silent`.
+    #[n(6)]
+    Lossy,
 }
 
 /// What makes the connection to a peer very slow.
@@ -256,6 +259,9 @@ pub struct PeerStatus {
     /// How long both of its latest two pings took.
     #[serde(default)]
     pub round_trip_ms: u64,
+    /// How many of a hundred packets the direct path has lately lost, in its worse direction.
+    #[serde(default)]
+    pub loss_percent: u8,
     /// What went wrong last, if it is not connected.
     pub problem: Option<String>,
     /// Whether the application has messages for it now, and they have not got through for a second.

@@ -22,6 +22,10 @@ pub(crate) enum Calm {
     BadPath,
     /// One server is deaf, mute or both for a while. Nobody else may pay for it.
     CutOff,
+    /// Every path loses up to 3% of its packets.
+    LightLoss,
+    /// One server loses 15 to 30% of the packets that it sends, receives or both. Nobody else may pay for it.
+    LossyServer,
     /// Every application of one group stops, with its windows full. The others must not notice.
     StuckGroup,
 }
@@ -35,6 +39,7 @@ impl Calm {
         Calm::CutOff,
         Calm::StuckGroup,
     ];
+    pub const OF_LOSS: [Calm; 2] = [Calm::LightLoss, Calm::LossyServer];
 
     pub fn visit(self, world: &mut World, dice: &mut Dice) -> Checked {
         let before: Vec<usize> = world.groups().map(|group| world.history(group).count()).collect();
@@ -73,14 +78,23 @@ impl Calm {
                 world.set_path(other, one, dice.pick(&[bad, Path::Open]));
                 world.run_for(dice.between(2 * SECOND, 8 * SECOND))?;
             }
-            Calm::CutOff => {
+            Calm::LightLoss => {
+                let all = Vec::from_iter(world.servers());
+                world.set_paths(&all, &all, Path::Lossy(dice.between(1, 30)));
+                world.run_for(dice.between(2 * SECOND, 8 * SECOND))?;
+            }
+            Calm::CutOff | Calm::LossyServer => {
+                let (bad, span) = match self {
+                    Calm::CutOff => (Path::Cut, dice.between(200 * MS, SECOND)),
+                    _ => (Path::Lossy(dice.between(150, 300)), dice.between(SECOND, 5 * SECOND)),
+                };
                 let (victim, all) = (dice.below(everyone), world.servers().collect::<Vec<_>>());
                 let (deaf, mute) = dice.pick(&[(true, true), (true, false), (false, true)]);
                 for &other in &all {
-                    world.set_path(other, victim, if deaf { Path::Cut } else { Path::Open });
-                    world.set_path(victim, other, if mute { Path::Cut } else { Path::Open });
+                    world.set_path(other, victim, if deaf { bad } else { Path::Open });
+                    world.set_path(victim, other, if mute { bad } else { Path::Open });
                 }
-                world.run_for(dice.between(200 * MS, SECOND))?;
+                world.run_for(span)?;
                 world.set_paths(&[victim], &all, Path::Open);
                 world.run_for(SECOND + SECOND / 2)?;
                 return world
@@ -109,7 +123,7 @@ fn spares_others(world: &World, group: usize, views_before: usize, victim: usize
     for view in world.history(group).skip(views_before) {
         let (members, roster) = (world.servers_of(view), &world.layout().groups[group].0);
         let spared = roster.iter().all(|server| *server == victim || members.contains(server));
-        require!(spared, "calm", "one server's cut cost {} another member", view.id);
+        require!(spared, "calm", "one server's bad paths cost {} another member", view.id);
     }
     Ok(())
 }

@@ -58,6 +58,8 @@ pub struct Layout {
     pub quick_return: bool,
     /// Whether a file that asks for safe delivery asks for total order too.
     pub total_order: bool,
+    /// Whether the faults include paths that lose packets.
+    pub lossy: bool,
     /// Whether servers have somewhere to save their states.
     pub saves: bool,
     /// The longest that a disk takes to carry out a request on a saved file, and again to answer it.
@@ -92,6 +94,7 @@ impl Layout {
             disks_hang: Arc::default(),
             quick_return: false,
             total_order: false,
+            lossy: false,
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,

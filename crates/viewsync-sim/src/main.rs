@@ -32,6 +32,11 @@ struct Arguments {
     /// Have every group begin with total order, instead of one in six.
     #[arg(long)]
     total_order: bool,
+    // Gains: the faults include loss. Off because it changes every draw that follows, and tests name particular
+    // seeds. Turn it on after a change to `link/` or `failure/`. See journal/2027-01-09-a-lossy-member.md.
+    /// Have paths lose packets, among the other faults.
+    #[arg(long)]
+    lossy: bool,
     /// Run the seat cache in the first group, and check what its buyers are told.
     #[arg(long)]
     cache: bool,
@@ -61,6 +66,7 @@ fn main() -> ExitCode {
         cache: arguments.cache,
         without_stops: arguments.without_stops,
         durable: arguments.durable,
+        lossy: arguments.lossy,
         total_order: arguments.total_order,
     };
     let campaign = Campaign::run(seeds, threads, arguments.max_failures.get(), options);
@@ -71,8 +77,9 @@ fn main() -> ExitCode {
     let durable = if arguments.durable { " --durable" } else { "" };
     let order = if arguments.total_order { " --total-order" } else { "" };
     let cache = if arguments.cache { " --cache" } else { "" };
+    let lossy = if arguments.lossy { " --lossy" } else { "" };
     eprintln!(
-        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{order}{cache} --trace"
+        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{order}{cache}{lossy} --trace"
     );
     ExitCode::FAILURE
 }

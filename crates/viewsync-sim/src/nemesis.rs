@@ -275,6 +275,18 @@ impl<'a> Nemesis<'a> {
                 self.world.set_pace(victim, group, pace);
                 self.undo_later(Plot::Hurry { server: victim, group });
             }
+            Fault::Partition | Fault::BadPaths | Fault::Weather
+                if self.world.layout().lossy && self.dice.one_in(2) =>
+            {
+                let everyone = Vec::from_iter(self.world.servers());
+                let (side, most) = match fault {
+                    Fault::Weather => (everyone.clone(), 100),
+                    Fault::Partition => (self.some_with(victim), 500),
+                    _ => (vec![victim], 500),
+                };
+                let path = Path::Lossy(self.dice.between(10, most));
+                self.spoil(&side, everyone, path);
+            }
             Fault::Partition => {
                 let side = self.some_with(victim);
                 let rest = self.world.servers().filter(|server| !side.contains(server)).collect();

@@ -52,6 +52,8 @@ pub struct Options {
     pub durable: bool,
     /// Has every group begin with total order, as one in six does otherwise.
     pub total_order: bool,
+    /// Adds paths that lose packets to the faults.
+    pub lossy: bool,
     /// Has the first group hold the seat cache, with buyers at every server.
     pub cache: bool,
     /// How much to print. It changes nothing else.
@@ -75,6 +77,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     layout.quick_return = seed % 3 == 1 || options.cache;
     layout.total_order = seed % 2 == 1 && !options.without_stops || options.total_order;
+    layout.lossy = options.lossy;
     if options.total_order {
         layout.groups.iter_mut().for_each(|(_, delivery)| *delivery = Delivery::Safe);
     }
@@ -219,7 +222,8 @@ fn bout(
     world.set_load(Some(load));
     let (mut recovery, has_stops) = (0, world.layout().has_stops());
     if opening == Opening::Formed && world.layout().is_patient() && dice.one_in(6) {
-        dice.pick(&Calm::ALL).visit(world, dice)?;
+        let of_loss = world.layout().lossy && dice.one_in(2);
+        dice.pick(if of_loss { &Calm::OF_LOSS[..] } else { &Calm::ALL }).visit(world, dice)?;
     } else if opening != Opening::Unformed && world.layout().is_patient() && dice.one_in(16) {
         calm_move(world, operators, dice)?;
     } else if opening != Opening::Unformed && has_stops && world.layout().saves && dice.one_in(8) {

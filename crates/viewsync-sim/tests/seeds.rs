@@ -56,6 +56,15 @@ fn durable_groups_keep_every_promise() {
 }
 
 #[test]
+fn groups_keep_every_promise_on_paths_that_lose_packets() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    let options = Options { lossy: true, ..Options::default() };
+    let campaign = Campaign::run(0..500, threads, 3, options);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.reached.contains_key("found paths that lose many packets"), "{campaign}");
+}
+
+#[test]
 fn the_cache_keeps_its_promises_to_buyers() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
     for durable in [false, true] {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use super::loss::TcpCounts;
 use crate::format::Format;
 use crate::name::Name;
 use crate::time::Uptime;
@@ -59,6 +60,9 @@ pub(super) struct Connection {
     pub greeted_at: Option<Uptime>,
     /// When it is closed, unless it is open by then.
     pub deadline: Uptime,
+    /// The kernel's totals at the last sample, and when the next may be taken.
+    pub counted: TcpCounts,
+    pub sample_at: Uptime,
     pub deframer: Deframer,
     pub output: Output,
 }

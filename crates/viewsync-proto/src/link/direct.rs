@@ -321,7 +321,7 @@ mod tests {
         Hello { server: guest.clone(), ..links.me.clone() }.encode(&mut hello);
         links.handle_bytes(start, id, &hello, |_, _, _, _, _| Ok(()));
         links.handle_pong(start, &guest, Default::default());
-        let pong = || Frame::new(&Head::Pong(Default::default()));
+        let pong = || Frame::new(&Head::Pong(0, None));
         while links.write(id, |output| output.push_urgent(pong())) == Some(0) {}
 
         assert!(matches!(links.reach(later, &guest), Reach::Dialling(_)));

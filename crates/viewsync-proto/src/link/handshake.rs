@@ -124,6 +124,8 @@ impl Links {
             hello: None,
             greeted_at: None,
             deadline,
+            counted: Default::default(),
+            sample_at: Default::default(),
             deframer: Default::default(),
             output: Default::default(),
         };

@@ -195,6 +195,9 @@ pub(crate) struct HealthReport {
     /// Its application has gone without leaving, so its leave counts as a failure.
     #[cbor(n(11), skip_if = "std::ops::Not::not")]
     pub is_abandoned: bool,
+    /// Those whose direct path from or to the author loses far more packets than its other paths do.
+    #[cbor(n(12), default, skip_if = "Ranks::is_none")]
+    pub lossy: Ranks,
 }
 
 /// How the author's application is doing.

@@ -26,6 +26,7 @@ mod lasting_faults;
 mod learner_storms;
 mod leftovers;
 mod long_cuts;
+mod lossy_members;
 mod lost_packets;
 mod memory;
 mod minority;

@@ -12,6 +12,8 @@ pub(crate) struct Verdict {
     pub lagging: Ranks,
     /// Those whom too few can reach directly for relays to make up for it.
     pub cut_off: Ranks,
+    /// Those who have no sound path to a majority, and some lossy one.
+    pub lossy: Ranks,
 }
 
 impl Verdict {
@@ -34,6 +36,10 @@ impl Verdict {
                 verdict.silent.insert(rank);
             }
         }
+        let doubted = reports.iter().flatten().fold(Ranks::NONE, |all, o| all | o.lossy);
+        let is_lossy =
+            |&rank: &Rank| count(&|o| (o.lossy | o.silent | o.relayed).contains(rank)) >= majority;
+        verdict.lossy = ((doubted & everyone) - verdict.crashed).iter().filter(is_lossy).collect();
         // When most are behind, that is overload, and dropping some would not help.
         if count(&|o| o.lag == Lag::KeepingUp) >= majority {
             let lags = |&rank: &Rank| reports[rank].is_some_and(|o| o.lag >= Lag::Lagging);
@@ -54,7 +60,7 @@ impl Verdict {
     /// that they do not keep the dead in the view. None is singled out: the flush keeps whoever its
     /// coordinator reaches, and the next view judges afresh.
     pub fn sparing_a_majority(self, size: usize) -> Verdict {
-        let connected = Verdict { cut_off: Ranks::NONE, ..self };
+        let connected = Verdict { cut_off: Ranks::NONE, lossy: Ranks::NONE, ..self };
         let fits = |it: &Verdict| size - it.out().len() > size / 2;
         [self, connected]
             .into_iter()
@@ -69,12 +75,13 @@ impl Verdict {
     }
 
     pub fn out(&self) -> Ranks {
-        self.crashed | self.silent | self.lagging | self.cut_off
+        self.crashed | self.silent | self.lagging | self.cut_off | self.lossy
     }
 
     pub fn reason(&self, rank: Rank) -> Option<Change> {
         let reasons = [
             (self.crashed, Change::Crashed),
+            (self.lossy, Change::Lossy),
             (self.silent, Change::Silent),
             (self.lagging, Change::Lagging),
             (self.cut_off, Change::Silent),
@@ -133,6 +140,17 @@ mod tests {
     fn relays_do_not_make_a_member_pay_for_the_silence_of_another() {
         let found = verdict(5, &[(0, 4), (1, 4), (2, 4)], &[(0, 1), (0, 2)]);
         assert_eq!(found.out(), Ranks::only(4));
+    }
+
+    #[test]
+    fn a_member_is_lossy_only_if_a_majority_has_no_sound_path_to_it() {
+        let (it, well) = (Ranks::only(4), HealthReport::default());
+        let [lossy, relayed] =
+            [HealthReport { lossy: it, ..well }, HealthReport { relayed: it, ..well }];
+        let found = |reports: [HealthReport; 5]| Verdict::reach(&reports.map(Some)).out();
+        assert_eq!(found([lossy, lossy, well, well, well]), Ranks::NONE);
+        assert_eq!(found([lossy, lossy, lossy, well, well]), it);
+        assert_eq!(found([lossy, relayed, relayed, well, well]), it);
     }
 
     #[test]

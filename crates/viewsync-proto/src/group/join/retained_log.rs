@@ -79,7 +79,8 @@ impl Segment {
 /// The members that a decision drops although their processes may be running, and until when to await them.
 fn evicted(cx: &Context, view: &View, decision: &Proposal) -> Vec<(Member, Time)> {
     let changes = decision.changes.iter();
-    let alive = changes.filter(|(_, why)| matches!(why, Change::Silent | Change::Lagging));
+    let alive =
+        changes.filter(|(_, why)| matches!(why, Change::Silent | Change::Lagging | Change::Lossy));
     let ranks = alive.filter_map(|(server, _)| view.rank_of_server(server));
     ranks.map(|rank| (view.members[rank].clone(), cx.now + RETAINED_LOG_LASTS)).collect()
 }
