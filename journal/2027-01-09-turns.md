@@ -51,6 +51,27 @@ Nothing that a server *does* slows such a client. Ignoring its SYN does. So whil
 
 A backlog of 16 is a wait of 32 ms, and buyers with 20 ms of patience then got nothing in two runs of three. It is now 3.
 
+## Figures
+
+`viewsync-load` against the owner of three, each on a core of a quiet machine, with files in memory. Three runs of each build in turn, in thousands a second.
+**The new build here had slices of 1 ms, closed at 0.6 s, and gave newcomers a sixteenth.** Those changed because of this table, which was not run again.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| Five times for 8 s, 64 connections: kept | 9, 9, 10%, never over | 76, 65, 87%, over in 1.4 to 1.8 s |
+| The same on 2,000 | 2%, never over | 57, 52, 55%, over in 6.9 s once, and twice not in 8 s |
+| 1,900 TLS clients reconnect at once: over in | 0.5 to 0.6 s | 0.4 to 0.5 s |
+| 1 bulk load | 342, 357, 317 | 295, 325, 303 |
+| 4 | 510, 461, 503 | 545, 509, 423 |
+| 32 | 518, 482, 541 | 475, 521, 445 |
+| 1,920 connections of depth 1, TLS | 34, 35, 31 | 31, 30, 26 |
+| 384 of 16, TLS | 272, 275, 273 | 274, 278, 200 |
+| 384 of 512 | 501, 503, 463 | 476, 470, 389 |
+| 24 of 512 | 496, 532, 508 | 503, 490, 472 |
+
+No bulk load got an error, and no view changed. The final build ran only on a crowded machine, with all three members on one core. Five times for 30 s kept 77%, changed no view, and was over in 3.2 s. For 6 s it kept 96%, and was over in 1.4 s.
+**So the targets of 90% and 2 s are not met, and a cost of under 5% is not shown.** One run had the server a third idle under overload. A lead: backlogs begin together, so they are closed together, and the line may run dry while their clients dial. Closed connections are also read to their end.
+
 ## What is not cured
 
 **A starved sale** (`starve.sh`: six servers and 16 busy loops on one core, and buyers who retry for a minute on eight connections to each) still leaves most buyers unanswered.
