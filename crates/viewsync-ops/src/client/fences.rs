@@ -77,13 +77,14 @@ impl Survey {
     ) -> bool {
         let silent = self.passed_over(group, plan);
         let fleet = BTreeSet::from_iter(self.answers.keys().chain(silent.iter().copied()));
+        let lacks_the_record = |it: &Name| !self.answers.contains_key(it) || has_failed(it);
         // One that remembers no group may have been added since, and so not be in their file.
         let is_new = |it: &Name| {
             self.answers.get(it).is_some_and(|it| it.groups.iter().all(|it| it.identity.is_none()))
         };
         let older = fleet.iter().copied().filter(|it| !is_new(it));
         let quorums = [Quorum::new(group, older), Quorum::new(group, fleet.iter().copied())];
-        silent.is_empty() || !quorums.iter().any(|it| it.is_met_by(&has_failed))
+        silent.is_empty() || !quorums.iter().any(|it| it.is_met_by(lacks_the_record))
     }
 
     /// The servers whose files of the group must be erased before this `force`, since no record could keep them out.
@@ -105,5 +106,67 @@ impl Survey {
         // No record counts towards more prefixes than the first.
         let keepers = Quorum::new(group, self.answers.keys());
         self.is_fenced(group, plan, |it| keepers.prefix(1).any(|first| first == it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+    use viewsync::Configuration;
+
+    use super::*;
+
+    fn names(letters: &str) -> impl Iterator<Item = Name> {
+        letters.chars().map(|it| it.to_string().parse().unwrap())
+    }
+
+    /// A durable group is forced onto the servers that answer. Only the `old` remember any group.
+    fn force(old: &str, new: &str, gone: &str) -> (Survey, Name, Plan) {
+        let group = json!({
+            "group": "other", "identity": 1, "phase": "seeking", "waiting_for": [], "move_waits_for": [],
+            "lag_ms": 0, "oldest_unstable_ms": 0, "memory_bytes": 0,
+            "counters": viewsync::Counters::default(), "recent_views": [],
+        });
+        let answer = |at: Name| {
+            let groups = Vec::from_iter(old.contains(&*at).then_some(&group));
+            let status = json!({ "cluster": "c", "server": at, "groups": groups, "peers": [] });
+            (at, from_value(status).unwrap())
+        };
+        let survey = Survey {
+            answers: names(old).chain(names(new)).map(answer).collect(),
+            unreachable: names(gone).map(|it| (it, "refused".into())).collect(),
+            ..Survey::default()
+        };
+        let mut configuration = Configuration::new(survey.answers.keys().cloned());
+        configuration.durable = true;
+        let plan = json!({
+            "order": Order::Force { gone: names(gone).collect() }, "founder": configuration.roster[0],
+            "rests_on_files": false, "participants": {}, "configuration": configuration,
+            "origin": "may_have_lost", "app_settings_in_doubt": false,
+        });
+        (survey, "g".parse().unwrap(), from_value(plan).unwrap())
+    }
+
+    #[test]
+    fn the_gone_are_unfenced_if_they_are_a_quorum_of_the_fleet_or_of_its_old_servers() {
+        for (old, new, gone, unfenced) in [
+            ("a", "", "bcde", "bcde"),
+            ("", "def", "abc", "abc"),
+            ("ab", "", "cde", ""),
+            ("def", "", "abc", ""),
+        ] {
+            let (survey, group, plan) = force(old, new, gone);
+            let found = Vec::from_iter(survey.unfenced(&group, &plan).into_iter().cloned());
+            assert_eq!(found, Vec::from_iter(names(unfenced)), "{old:?} and {new:?} answer");
+        }
+    }
+
+    #[test]
+    fn a_server_that_loses_the_record_counts_with_the_gone() {
+        for (old, gone, has_one_to_spare) in [("ab", "cde", false), ("abc", "de", true)] {
+            let (survey, group, plan) = force(old, "", gone);
+            assert_eq!(survey.is_fenced(&group, &plan, |it| &**it == "a"), has_one_to_spare);
+            assert_eq!(survey.has_a_record_to_spare(&group, &plan), has_one_to_spare);
+        }
     }
 }
