@@ -2,10 +2,13 @@
 
 use std::fmt::Debug;
 use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 /// The most that a torn write damages around itself.
 pub(crate) const PAGE_BYTES: usize = 4 << 10;
+/// The least that a disk writes whole.
+pub(crate) const SECTOR_BYTES: usize = 512;
 
 /// A directory of files.
 ///
@@ -53,6 +56,14 @@ pub trait File: Debug + Send {
     /// page has been written only if all have, so that a kill is never taken for damage.
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
+    /// Writes whole pages in one request, from memory that is aligned to a page. A power cut before the next sync
+    /// leaves each of their sectors old or new, and may garble one page.
+    fn write_pages(&mut self, pages: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Asks that its writes skip the kernel's cache, so that one handle's sync does not wait for another's pages.
+    /// Write only with [`File::write_pages`] afterwards.
+    fn bypass_cache(&mut self) {}
+
     /// Lengthens it to this many bytes with zeros, and takes the room for them on the disk.
     fn allocate(&mut self, size: u64) -> io::Result<()>;
 
@@ -86,6 +97,10 @@ pub trait File: Debug + Send {
 /// Whether a call failed for lack of room.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Reads or writes a file from its start.

@@ -5,6 +5,7 @@
 //! - [`SavedFile`] is the file that a server writes for a group when it stops.
 //! - [`small_file`] is for what is written in one piece, such as a note.
 //! - [`log`] is for a group that must survive a power cut while it runs.
+//! - [`ring`] lets all of a server's logs share one sync.
 //!
 //! Every file is called `GROUP.KIND`. A group's name may have dots, so a kind has none.
 
@@ -17,6 +18,7 @@ mod memory;
 mod real;
 mod record;
 mod record_file;
+pub mod ring;
 mod saved;
 pub mod small_file;
 

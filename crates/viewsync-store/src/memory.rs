@@ -5,11 +5,11 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::panic::Location;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use fastrand::Rng;
 
-use crate::dir::{Dir, File, PAGE_BYTES};
+use crate::dir::{Dir, File, PAGE_BYTES, SECTOR_BYTES, lock};
 
 /// A simulated disk. Clones share it, and it is deterministic.
 ///
@@ -49,6 +49,8 @@ struct Contents {
     cached: Vec<u8>,
     synced: Vec<u8>,
     dirty_pages: BTreeSet<usize>,
+    /// It is written with [`File::write_pages`].
+    tears_by_sector: bool,
 }
 
 impl MemoryDir {
@@ -192,7 +194,17 @@ impl Contents {
     fn remains(&self, rng: &mut Rng, percent_kept: u8) -> Vec<u8> {
         let mut bytes = self.synced.clone();
         bytes.resize(self.cached.len(), 0);
+        let mut may_garble = true;
         for page in self.dirty_pages.iter().map(|&number| self.page(number)) {
+            if self.tears_by_sector {
+                for at in page.clone().step_by(SECTOR_BYTES).filter(|_| rng.u8(..100) < percent_kept) {
+                    bytes[at..][..SECTOR_BYTES].copy_from_slice(&self.cached[at..][..SECTOR_BYTES]);
+                }
+                if rng.u8(..4) == 0 && std::mem::take(&mut may_garble) {
+                    rng.fill(&mut bytes[page]);
+                }
+                continue;
+            }
             let end = match (rng.u8(..100) < percent_kept, rng.u8(..4)) {
                 (true, _) => page.end,
                 (false, 0) => rng.usize(page.clone()),
@@ -287,6 +299,13 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn write_pages(&mut self, pages: &[u8], offset: u64) -> io::Result<()> {
+        let numbers = [pages.as_ptr().addr(), pages.len(), offset as usize];
+        assert!(numbers.iter().all(|it| it % PAGE_BYTES == 0), "the pages are not aligned");
+        lock(&self.inode).tears_by_sector = true;
+        self.write_at(pages, offset)
+    }
+
     fn allocate(&mut self, size: u64) -> io::Result<()> {
         self.write_at(&[], size)
     }
@@ -328,8 +347,4 @@ impl fmt::Debug for MemoryFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("MemoryFile").finish_non_exhaustive()
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use rustix::fs::{FallocateFlags, IFlags, fallocate, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{FallocateFlags, IFlags, OFlags, fallocate, fcntl_setfl, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 
 use crate::dir::{Dir, File, PAGE_BYTES};
@@ -124,6 +124,15 @@ impl File for fs::File {
         let (first, rest) = bytes.split_at(bytes.len().min(PAGE_BYTES));
         self.write_all_at(rest, offset + first.len() as u64)?;
         self.write_all_at(first, offset)
+    }
+
+    fn write_pages(&mut self, pages: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(pages, offset)
+    }
+
+    fn bypass_cache(&mut self) {
+        // A file system that has no such choice refuses it.
+        _ = fcntl_setfl(&*self, OFlags::DIRECT);
     }
 
     fn allocate(&mut self, size: u64) -> io::Result<()> {

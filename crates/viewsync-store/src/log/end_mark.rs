@@ -5,10 +5,11 @@
 //! the log's files. It has a stamp, in case an older mark takes its place.
 //!
 //! ```text
-//! GROUP.end-LOG-REACH-STAMP[-outdated]
+//! GROUP.end-LOG-REACH-STAMP[-outdated|-RINGLANE-COUNT]
 //! ```
 //!
-//! It names its log, so that the mark of an earlier one does not count.
+//! It names its log, so that the mark of an earlier one does not count. While the log is in a [ring](crate::ring), it
+//! also names that, and says how many of its lane's records lie before the reach. The ring has the rest.
 //!
 //! A rename adds the new name before it drops the old, which on a full disk needs room. So an empty file keeps a place
 //! in the directory, and the mark's contents are ballast, in case the directory must grow even so.
@@ -19,6 +20,7 @@ use super::layout::{DRAFT, Layout, Position};
 use crate::copies;
 use crate::dir::{Dir, PAGE_BYTES, is_full};
 use crate::files::{ASIDE, Files};
+use crate::ring::Ticket;
 
 const PREFIX: &str = "end-";
 /// As long as any mark's.
@@ -43,6 +45,11 @@ impl Reach {
     pub fn within(batch: Position, records: usize) -> Reach {
         Reach(batch.0 + records as u64)
     }
+
+    /// Both must lie within one batch.
+    pub fn records_before(self, later: Reach) -> u64 {
+        later.0 - self.0
+    }
 }
 
 #[derive(Debug)]
@@ -53,6 +60,7 @@ pub(super) struct EndMark {
     file: Option<MarkFile>,
     reach: Reach,
     is_outdated: bool,
+    ticket: Option<Ticket>,
     has_spare_name: bool,
 }
 
@@ -110,21 +118,37 @@ pub(super) fn is_end_mark(kind: &str) -> bool {
     kind.starts_with(PREFIX) && !kind.contains(ASIDE)
 }
 
+fn ticket_in(kind: &str) -> Option<Ticket> {
+    let mut fields = kind.strip_prefix(PREFIX)?.split('-').skip(3);
+    let ((ring, lane), count) = (fields.next()?.split_at_checked(8)?, fields.next()?);
+    let [ring, lane] = [ring, lane].map(|it| u32::from_str_radix(it, 16).ok());
+    Some(Ticket { ring: ring?, lane: lane?, count: u64::from_str_radix(count, 16).ok()? })
+}
+
+/// The ring that the file of this name needs, if it is a log's end mark.
+pub(crate) fn ring_named_by(name: &str) -> Option<u32> {
+    let (_, kind) = name.rsplit_once('.').filter(|(_, kind)| is_end_mark(kind))?;
+    ticket_in(kind).map(|it| it.ring)
+}
+
 impl EndMark {
     /// A mark that is a copy makes the log outdated.
     pub fn find(files: &Files, layout: Layout) -> io::Result<EndMark> {
         let log_prefix = format!("{PREFIX}{:08x}-", layout.tag());
-        let (file, reach, is_outdated, has_spare_name) = Default::default();
+        let (file, reach, is_outdated, ticket, has_spare_name) = Default::default();
         let mut mark =
-            EndMark { files: files.clone(), log_prefix, file, reach, is_outdated, has_spare_name };
+            EndMark { files: files.clone(), log_prefix, file, reach, is_outdated, ticket, has_spare_name };
         for kind in files.kinds()? {
             let mut fields = kind.strip_prefix(&mark.log_prefix).unwrap_or_default().split('-');
             let Some(Ok(reach)) = fields.next().map(|it| it.parse().map(Reach)) else { continue };
             let (stamp, file) = (fields.next().unwrap_or_default(), MarkFile::open(files, &kind)?);
             let is_copy = !stamp.is_empty() && !file.stamp.is_empty() && stamp != file.stamp;
             mark.is_outdated |= is_copy || kind.ends_with(OUTDATED) || kind.ends_with(TORN);
+            let ticket = ticket_in(&kind);
+            // Nothing says which of the two is the later, and so whether a ring has more.
+            mark.is_outdated |= mark.reach() == Some(reach) && ticket != mark.ticket;
             if reach >= mark.reach {
-                (mark.file, mark.reach) = (Some(file), reach);
+                (mark.file, mark.reach, mark.ticket) = (Some(file), reach, ticket);
             }
         }
         Ok(mark)
@@ -136,6 +160,10 @@ impl EndMark {
 
     pub fn is_outdated(&self) -> bool {
         self.is_outdated
+    }
+
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.ticket
     }
 
     /// The kind of its file, if that has gone.
@@ -155,23 +183,43 @@ impl EndMark {
 
     /// Call it once the log is synced so far. Once this has succeeded, no power cut undoes it.
     pub fn set_reach(&mut self, reach: Reach) -> io::Result<()> {
-        self.set(reach, self.is_outdated)
+        self.advance(reach, None).and_then(|()| self.sync())
     }
 
-    /// Likewise. It makes the mark if there is none, and removes any other.
+    /// Renames it without a sync. An outdated log is in no ring.
+    pub fn advance(&mut self, reach: Reach, ticket: Option<Ticket>) -> io::Result<()> {
+        self.rename(reach, self.is_outdated, ticket)
+    }
+
+    /// Once this has succeeded, no power cut undoes its latest name.
+    pub fn sync(&mut self) -> io::Result<()> {
+        if let Some(file) = self.file.as_mut().filter(|it| !it.is_synced) {
+            self.files.dir.sync()?;
+            file.is_synced = true;
+        }
+        Ok(())
+    }
+
+    /// No power cut undoes this either. It makes the mark if there is none, and removes any other.
     pub fn set_outdated(&mut self, is_outdated: bool) -> io::Result<()> {
-        self.set(self.reach, is_outdated)?;
+        self.rename(self.reach, is_outdated, self.ticket)?;
+        self.sync()?;
         let (files, own) = (&self.files, self.file.as_ref().map(|it| &it.kind));
         let mut others = files.kinds()?.into_iter().filter(|it| is_end_mark(it) && Some(it) != own);
         others.try_for_each(|it| files.dir.remove(&files.name(&it)))
     }
 
-    fn set(&mut self, reach: Reach, is_outdated: bool) -> io::Result<()> {
+    fn rename(&mut self, reach: Reach, is_outdated: bool, ticket: Option<Ticket>) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             none => none.insert(MarkFile::make(&self.files)?),
         };
-        let word = if is_outdated { OUTDATED } else { "" };
+        let ticket = ticket.filter(|_| !is_outdated);
+        let word = match ticket {
+            Some(Ticket { ring, lane, count }) => format!("-{ring:08x}{lane:04x}-{count:08x}"),
+            None if is_outdated => OUTDATED.to_owned(),
+            None => String::new(),
+        };
         // Of one length, so that each name fits where an earlier one was, even on a full disk.
         let kind_with =
             |digits| format!("{}{:0digits$}-{}{word}", self.log_prefix, reach.0, file.stamp);
@@ -189,10 +237,7 @@ impl EndMark {
             }
             (file.kind, file.is_synced) = (kind, false);
         }
-        if !file.is_synced {
-            self.files.dir.sync()?;
-        }
-        (file.is_synced, self.reach, self.is_outdated) = (true, reach, is_outdated);
+        (self.reach, self.is_outdated, self.ticket) = (reach, is_outdated, ticket);
         Ok(())
     }
 }

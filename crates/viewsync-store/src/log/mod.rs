@@ -12,29 +12,36 @@
 //! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
 //!
 //! An open log has two halves, for two threads: a [`Writer`], whose commits answers wait for, and an
-//! [`Upkeep`], which does all that is slow.
+//! [`Upkeep`], which does all that is slow. Its [`Intake`] commits through a [ring](crate::ring) instead.
 
 mod doubt;
 mod end_mark;
 mod inherited;
+mod batches;
+mod intake;
 mod last_batch;
 mod layout;
 mod replay;
 mod upkeep;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+pub(crate) use end_mark::ring_named_by;
+pub use intake::Intake;
 pub use layout::Position;
 pub use replay::{Batch, Replay};
 pub use upkeep::{Room, Upkeep};
 pub use writer::Writer;
 
 use crate::copies::OUTDATED;
-use crate::dir::Dir;
+use crate::dir::{Dir, lock};
+use crate::ring::{Rings, Ticket, Undrained};
+use batches::Batches;
+use intake::Backlog;
 use crate::files::Files;
 use crate::record::{damage, is_damage};
 use crate::record_file::Records;
@@ -45,7 +52,7 @@ use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number
 
 /// A group's log, which need not exist. Call nothing here while it is open.
 #[derive(Debug, Clone)]
-pub struct Log(Files);
+pub struct Log(Files, Rings);
 
 /// What [`Log::open`] found.
 #[derive(Debug)]
@@ -67,6 +74,15 @@ pub enum Opened {
 /// The records that follow a checkpoint.
 pub type Appended<'a> = &'a mut dyn Iterator<Item = Vec<u8>>;
 
+/// What comes after the last batch that a log has.
+struct Sequel {
+    /// From its ring.
+    records: Vec<Vec<u8>>,
+    /// The batches that those make.
+    pages: VecDeque<(Position, Vec<u8>)>,
+    may_lack_a_commit: bool,
+}
+
 /// What the two halves know of each other.
 #[derive(Debug)]
 struct Shared {
@@ -80,6 +96,8 @@ struct Shared {
     has_failed: AtomicBool,
     inherited: Mutex<Option<Inherited>>,
     end_mark: Mutex<EndMark>,
+    /// Never held while the disk works.
+    backlog: Mutex<Backlog>,
 }
 
 impl Shared {
@@ -114,6 +132,15 @@ impl Shared {
     }
 
     fn room_bytes(&self) -> u64 {
+        self.unwritten_bytes().saturating_sub(self.charged_bytes())
+    }
+
+    /// The room that is owed to records which wait to be drained.
+    fn charged_bytes(&self) -> u64 {
+        lock(&self.backlog).charged_bytes
+    }
+
+    fn unwritten_bytes(&self) -> u64 {
         let usable = self.segments_end.load(SeqCst).saturating_sub(writer::SPARED_BY_SENDS);
         self.layout.start_of(usable).0.saturating_sub(self.committed().0)
     }
@@ -122,12 +149,18 @@ impl Shared {
 impl Log {
     /// It does not touch the disk.
     pub fn new(dir: Arc<dyn Dir>, group: &str) -> Log {
-        Log(Files::new(dir, group))
+        Log(Files::new(dir.clone(), group), Rings::new(dir))
+    }
+
+    /// Lets the logs of one directory share the reading of a ring.
+    pub fn with_rings(self, rings: Rings) -> Log {
+        Log(self.0, rings)
     }
 
     /// The groups that have any file of a log in a directory.
     pub fn groups(dir: &dyn Dir) -> io::Result<BTreeSet<String>> {
-        Files::groups(dir, |kind| kind == VOID || is_ours(kind))
+        let groups = Files::groups(dir, |kind| kind == VOID || is_ours(kind))?;
+        Ok(groups.into_iter().filter(|it| !Rings::owns(it)).collect())
     }
 
     /// Makes a log with an empty checkpoint, in place of any other. It has no [room](Upkeep::make_room) yet.
@@ -206,19 +239,22 @@ impl Log {
             return Ok(Opened::Nothing);
         }
         match self.verify(scan) {
-            Ok((start, replay, mark)) => {
+            Ok((start, replay, mark, sequel)) => {
                 let (end, marked) = (replay.end(), replay.mark_at_end());
                 let lacks_end_mark =
                     mark.reach().is_none() && (needs_end_mark || doubt::has_a_stamp(&self.0)?);
                 let is_outdated = lacks_end_mark
                     || mark.is_outdated()
-                    || replay.may_lack_a_commit()
+                    || sequel.may_lack_a_commit
                     || doubt::is_outdated(&self.0)?;
                 let last_batch = (end > start.committed && marked.is_none())
                     .then(|| LastBatch::read(&self.0, start.layout, replay.last_copy(), end))
                     .transpose()?;
-                let reach = marked.unwrap_or(Reach::to(end));
-                let inherited = Inherited { start, is_outdated, reach, last_batch };
+                let drained_end = sequel.pages.back().map(|(at, pages)| at.after(pages.len()));
+                let end = drained_end.unwrap_or(end);
+                let reach = marked.filter(|_| drained_end.is_none()).unwrap_or(Reach::to(end));
+                let undrained = sequel.pages;
+                let inherited = Inherited { start, is_outdated, reach, last_batch, undrained };
                 let (writer, mut upkeep) = self.halves(start, end, mark, Some(inherited))?;
                 upkeep.is_outdated = is_outdated;
                 Ok(Opened::Whole(Box::new((writer, upkeep))))
@@ -230,11 +266,11 @@ impl Log {
         }
     }
 
-    /// Returns where the log starts, a replay that has reached its end, and its end mark.
+    /// Returns where the log starts, a replay that has reached its end, its end mark, and what follows from a ring.
     fn verify(
         &self,
         scan: impl FnOnce(Records, Appended) -> io::Result<()>,
-    ) -> io::Result<(Start, Replay, EndMark)> {
+    ) -> io::Result<(Start, Replay, EndMark, Sequel)> {
         if !self.0.has(CHECKPOINT)? {
             return Err(damage("its checkpoint is missing"));
         }
@@ -244,17 +280,49 @@ impl Log {
         let mark = EndMark::find(&self.0, start.layout)?;
         let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end))
             .expecting(mark.reach());
-        let mut replayed = Ok(());
-        let batches = replay.by_ref().map_while(|it| it.map_err(|it| replayed = Err(it)).ok());
-        scan(checkpoint, &mut batches.flat_map(|batch| batch.records))?;
-        replayed?;
-        replay.try_for_each(|batch| batch.map(drop))?;
+        let mut sequel = None;
+        let mut batches = std::iter::from_fn(|| match sequel.is_none().then(|| replay.next())? {
+            Some(Ok(batch)) => Some(batch.records),
+            last => {
+                let ended = last.transpose();
+                let found = ended.and_then(|_| self.sequel(&replay, &mark, start.layout, segments_end));
+                sequel.insert(found).as_mut().ok().map(|it| std::mem::take(&mut it.records))
+            }
+        });
+        scan(checkpoint, &mut batches.by_ref().flatten())?;
+        batches.for_each(drop);
+        let sequel = sequel.expect("the replay has ended")?;
         let end = replay.end();
         // No segment is written until the next exists, so the loss of the last ones shows.
         if *start.layout.segments_around(end).end() >= segments_end {
             return Err(damage("its end is missing"));
         }
-        Ok((start, replay, mark))
+        Ok((start, replay, mark, sequel))
+    }
+
+    /// Call it once the replay has ended. While the log is in a ring, that has all that was committed past the end
+    /// mark, so a drain that was torn does no harm.
+    fn sequel(
+        &self,
+        replay: &Replay,
+        mark: &EndMark,
+        layout: Layout,
+        segments_end: u64,
+    ) -> io::Result<Sequel> {
+        let Undrained { records, mut may_lack_a_commit } =
+            match (mark.ticket(), replay.records_past_mark()) {
+                (Some(it), Some(past)) => self.1.undrained(Ticket { count: it.count + past, ..it })?,
+                (ticket, _) => Undrained {
+                    records: Vec::new(),
+                    may_lack_a_commit: ticket.is_some() || replay.may_lack_a_commit(),
+                },
+            };
+        let (mut batches, limit) = (Batches::default(), segments_end.saturating_sub(writer::SPARED_BY_VOTES));
+        let fitting = records.iter().take_while(|it| batches.add(layout, replay.end(), limit, it).is_ok());
+        let fitting = Vec::from_iter(fitting.map(|it| it.to_vec()));
+        may_lack_a_commit |= fitting.len() < records.len();
+        let pages = batches.0.iter_mut().map(|it| Ok((it.at, it.pages()?.to_vec())));
+        Ok(Sequel { records: fitting, pages: pages.collect::<io::Result<_>>()?, may_lack_a_commit })
     }
 
     fn halves(
@@ -274,6 +342,7 @@ impl Log {
             has_failed: false.into(),
             inherited: inherited.into(),
             end_mark: end_mark.into(),
+            backlog: Mutex::default(),
         });
         // The first use of the log reports a failure, if that lasts.
         _ = shared.secure();
@@ -283,7 +352,7 @@ impl Log {
     /// Removes every file of the log, and makes others. A power cut on the way leaves the old log, or none.
     /// `make` must end by syncing the directory.
     fn replace<T>(&self, make: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let Log(files @ Files { dir, .. }) = self;
+        let Log(files @ Files { dir, .. }, _) = self;
         // On a full XFS disk, not even an empty file can be made.
         match files.kinds()?.iter().find(|it| is_ours(it)) {
             _ if files.has(VOID)? => {}

@@ -45,6 +45,8 @@ pub struct Replay {
     marked: Option<Reach>,
     /// Whether the log has yet to come by there.
     is_short: bool,
+    /// How many records have come since it did.
+    past_mark: Option<u64>,
 }
 
 impl Replay {
@@ -63,16 +65,23 @@ impl Replay {
             reach: Reach::to(from),
             marked: None,
             is_short: false,
+            past_mark: None,
         }
     }
 
     pub(super) fn expecting(self, marked: Option<Reach>) -> Replay {
-        Replay { marked, is_short: marked > Some(self.reach), ..self }
+        let past_mark = (marked == Some(self.reach)).then_some(0);
+        Replay { marked, is_short: marked > Some(self.reach), past_mark, ..self }
     }
 
     /// What the end mark says, if it stands at the last good batch. Nothing after that was committed.
     pub(super) fn mark_at_end(&self) -> Option<Reach> {
         self.marked.filter(|it| [self.reach, Reach::to(self.end)].contains(it))
+    }
+
+    /// How many records follow the end mark, unless the log never came by there.
+    pub(super) fn records_past_mark(&self) -> Option<u64> {
+        self.past_mark
     }
 
     pub(super) fn last_copy(&self) -> Position {
@@ -110,8 +119,12 @@ impl Replay {
             self.is_torn = has_bad_copy;
             self.reach = Reach::within(at, batch.records.len());
             let grown = Reach::within(at, 1)..=self.reach;
-            self.is_short &=
-                !self.marked.is_some_and(|it| grown.contains(&it) || it == Reach::to(self.end));
+            self.past_mark = match self.marked {
+                Some(it) if grown.contains(&it) => Some(it.records_before(self.reach)),
+                Some(it) if it == Reach::to(self.end) => Some(0),
+                _ => self.past_mark.map(|it| it + batch.records.len() as u64),
+            };
+            self.is_short &= self.past_mark.is_none();
             self.at = self.end;
             return Ok(Some(batch));
         }

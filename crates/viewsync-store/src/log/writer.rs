@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::Shared;
+use super::batches::{Batches, Unwritten};
 use super::end_mark::Reach;
-use super::layout::{BATCH_OVERHEAD_BYTES, Position, segment_kind};
-use crate::dir::{File, PAGE_BYTES};
-use crate::record::{FRAME_BYTES, MAX_RECORD_BYTES, Run, too_large};
+use super::intake::{Backlog, Intake, Slice};
+use super::layout::{Position, segment_kind};
+use crate::dir::{File, PAGE_BYTES, lock};
+use crate::ring::{Lane, Ring, Ticket};
 
 /// The last segment is never written, so that a log which has lost its last ones can tell.
-const SPARED_BY_VOTES: u64 = 1;
+pub(super) const SPARED_BY_VOTES: u64 = 1;
 /// The one before it is kept for votes.
 pub(super) const SPARED_BY_SENDS: u64 = 2;
 
@@ -19,37 +21,26 @@ pub(super) const SPARED_BY_SENDS: u64 = 2;
 #[derive(Debug)]
 pub struct Writer {
     shared: Arc<Shared>,
-    /// More than one only if they reach into another segment.
-    waiting: Vec<Unwritten>,
+    waiting: Batches,
     /// A batch that is synced and may yet grow, and where its latest copy is. Nothing waits beside it.
     growing: Option<(Unwritten, Position)>,
     /// The segment that was last written, and its number.
     segment: Option<(u64, Box<dyn File>)>,
-}
-
-/// A batch, but for its end.
-#[derive(Debug)]
-struct Unwritten {
-    at: Position,
-    run: Run,
-    bytes: Vec<u8>,
-    records: usize,
-}
-
-impl Unwritten {
-    fn add(&mut self, record: &[u8]) -> io::Result<()> {
-        self.run.write(&mut self.bytes, record).map(|()| self.records += 1)
-    }
-
-    fn fits_a_page_with(&self, records: &[impl AsRef<[u8]>]) -> bool {
-        let more: usize = records.iter().map(|it| FRAME_BYTES + it.as_ref().len()).sum();
-        self.bytes.len() + more + FRAME_BYTES <= PAGE_BYTES
-    }
+    /// How many records it has written.
+    count: u64,
+    /// What its next end mark will name.
+    lane: Option<Lane>,
+    /// A drain moves the end mark only once it is [settled](Writer::settle), since the ring vouches for its records.
+    is_draining: bool,
+    /// Where the end mark belongs, if a drain has left it behind.
+    unmarked: Option<Reach>,
+    drained_mark: Option<Position>,
 }
 
 impl Writer {
     pub(super) fn new(shared: Arc<Shared>) -> Writer {
-        Writer { shared, waiting: Vec::new(), growing: None, segment: None }
+        let (waiting, growing, segment, count, lane, is_draining, unmarked, drained_mark) = Default::default();
+        Writer { shared, waiting, growing, segment, count, lane, is_draining, unmarked, drained_mark }
     }
 
     /// Syncs as many of these records as there is room for, as votes, and says how many. Unlike commits,
@@ -72,8 +63,8 @@ impl Writer {
         let may_grow = |it: &mut Unwritten| {
             it.fits_a_page_with(&records[..0]) && self.shared.layout.fits(it.at, 2 * PAGE_BYTES)
         };
-        if self.waiting.len() == 1
-            && let Some(batch @ Unwritten { at, .. }) = self.waiting.pop_if(may_grow)
+        if self.waiting.0.len() == 1
+            && let Some(batch @ Unwritten { at, .. }) = self.waiting.0.pop_if(may_grow)
         {
             return self.write_growing(batch, at).map(|()| taken);
         }
@@ -107,29 +98,9 @@ impl Writer {
     fn append_sparing(&mut self, segments: u64, record: &[u8]) -> io::Result<()> {
         self.shared.check()?;
         self.stop_growing();
-        let (layout, framed) = (self.shared.layout, FRAME_BYTES + record.len());
-        let limit = layout.segment_bytes as usize - BATCH_OVERHEAD_BYTES - FRAME_BYTES;
-        if record.len() > limit.min(MAX_RECORD_BYTES) {
-            return Err(too_large(record.len(), limit.min(MAX_RECORD_BYTES)));
-        }
-
-        let last = self.waiting.last().map(|it| (it.at, it.bytes.len() + FRAME_BYTES));
-        let end = last.map_or(self.shared.committed(), |(at, bytes)| at.after(bytes));
-        let at = match last {
-            Some((at, bytes)) if layout.fits(at, bytes + framed) => at,
-            _ if layout.fits(end, BATCH_OVERHEAD_BYTES + framed) => end,
-            _ => layout.start_of(layout.segment_of(end) + 1),
-        };
-        if layout.segment_of(at) + segments >= self.shared.segments_end.load(SeqCst) {
-            return Err(io::Error::new(ErrorKind::StorageFull, "there is no room in the log"));
-        }
-
-        if self.waiting.last().is_none_or(|last| last.at != at) {
-            let (mut run, mut bytes) = (layout.run_at(at), Vec::with_capacity(PAGE_BYTES));
-            run.write(&mut bytes, &end.0.to_le_bytes())?;
-            self.waiting.push(Unwritten { at, run, bytes, records: 0 });
-        }
-        self.waiting.last_mut().expect("one was just added").add(record)
+        let Shared { layout, segments_end, .. } = &*self.shared;
+        let limit = segments_end.load(SeqCst).saturating_sub(segments);
+        self.waiting.add(*layout, self.shared.committed(), limit, record)
     }
 
     /// Writes and syncs all that has been appended, and returns the log's end. Once this has succeeded,
@@ -137,7 +108,13 @@ impl Writer {
     pub fn commit(&mut self) -> io::Result<Position> {
         self.shared.check()?;
         self.stop_growing();
-        for mut batch in std::mem::take(&mut self.waiting) {
+        if self.waiting.0.is_empty() && self.reach().is_some_and(|it| it != Reach::to(self.shared.committed())) {
+            // The copies of a batch that grew end in the same two places, so a mark at its end would not tell an
+            // earlier one from the last. An empty batch after it does, if there is room.
+            let limit = self.shared.segments_end.load(SeqCst).saturating_sub(SPARED_BY_VOTES);
+            _ = self.waiting.with_room(self.shared.layout, self.shared.committed(), limit, 0);
+        }
+        for mut batch in std::mem::take(&mut self.waiting.0) {
             let at = batch.at;
             let end = self.write(&mut batch, at)?;
             self.mark(Reach::to(end))?;
@@ -148,11 +125,33 @@ impl Writer {
         self.mark(Reach::to(end)).map(|()| end)
     }
 
-    fn mark(&self, reach: Reach) -> io::Result<()> {
+    fn reach(&self) -> Option<Reach> {
+        self.unmarked.or_else(|| self.shared.end_mark().reach())
+    }
+
+    fn mark(&mut self, reach: Reach) -> io::Result<()> {
+        self.unmarked = Some(reach);
+        if self.is_draining {
+            return Ok(());
+        }
+        self.move_mark()?;
+        self.shared.or_fail(|| self.shared.end_mark().sync()).map(|()| self.publish_lane())
+    }
+
+    fn move_mark(&mut self) -> io::Result<()> {
+        let ticket = self.lane.as_ref().map(|it| Ticket { count: self.count, ..it.ticket });
         self.shared.or_fail(|| {
             self.shared.secure()?;
-            self.shared.end_mark().set_reach(reach)
+            let mut mark = self.shared.end_mark();
+            let reach = self.unmarked.take().or(mark.reach()).expect("a secured log has a mark");
+            mark.advance(reach, ticket)?;
+            self.lane.take_if(|_| mark.ticket().is_none());
+            Ok(())
         })
+    }
+
+    fn publish_lane(&self) {
+        lock(&self.shared.backlog).lane.clone_from(&self.lane);
     }
 
     fn write_growing(&mut self, mut batch: Unwritten, to: Position) -> io::Result<()> {
@@ -168,10 +167,9 @@ impl Writer {
 
     /// Returns where the copy ends.
     fn write(&mut self, batch: &mut Unwritten, to: Position) -> io::Result<Position> {
-        let (Unwritten { run, bytes, .. }, Writer { shared, segment, .. }) = (batch, self);
-        let (Shared { files, layout, .. }, unended) = (&**shared, bytes.len());
-        run.end(bytes)?;
-        bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
+        let (Writer { shared, segment, .. }, added) = (&mut *self, batch.records - batch.written_records);
+        batch.written_records = batch.records;
+        let (Shared { files, layout, .. }, bytes) = (&**shared, batch.pages()?);
         let (number, offset) = (layout.segment_of(to), layout.offset_of(to));
         shared.or_fail(|| {
             shared.secure()?;
@@ -186,8 +184,108 @@ impl Writer {
             file.sync().inspect_err(|_| drop(file.write_at(&[0; PAGE_BYTES], offset)))?;
             file.check_name()
         })?;
-        let end = to.after(bytes.len());
-        bytes.truncate(unended);
-        Ok(end)
+        self.count += added as u64;
+        Ok(to.after(bytes.len()))
+    }
+}
+
+/// Its part in a [ring](crate::ring).
+impl Writer {
+    /// The part of the log that takes records in for its ring.
+    pub fn intake(&self) -> Intake {
+        Intake(self.shared.clone())
+    }
+
+    /// Like [`Writer::sync`], after all that was taken in. From then on the log is in this ring, or in none.
+    /// While it is in one, write to it only so.
+    pub fn use_ring(&mut self, ring: Option<&Arc<Ring>>, records: &[impl AsRef<[u8]>]) -> io::Result<usize> {
+        while self.drain(u64::MAX)? > 0 {}
+        let kept = self.lane.take().inspect(|it| it.ring.forget(it.ticket.lane));
+        self.lane = ring.filter(|it| !it.is_closed()).and_then(|ring| {
+            kept.filter(|it| Arc::ptr_eq(&it.ring, ring))
+                .or_else(|| Some(Lane { ring: ring.clone(), ticket: ring.issue_ticket()? }))
+        });
+        let synced = self.sync(records)?;
+        lock(&self.shared.backlog).count = self.count;
+        Ok(synced)
+    }
+
+    /// Writes and syncs the first of what was taken in. Returns whether there was any.
+    pub fn drain_slice(&mut self) -> io::Result<bool> {
+        self.drain(Backlog::SLICE).map(|bytes| bytes > 0)
+    }
+
+    /// Returns what those records had been charged.
+    fn drain(&mut self, most_bytes: u64) -> io::Result<u64> {
+        self.shared.check()?;
+        let slice = lock(&self.shared.backlog).take_slice(self.shared.layout, most_bytes);
+        let Slice { records, is_marked, charged_bytes } = slice;
+        if charged_bytes == 0 {
+            return Ok(0);
+        }
+        self.is_draining = true;
+        let synced = self.sync(&records);
+        self.is_draining = false;
+        self.shared.or_fail(|| match synced? < records.len() {
+            true => Err(io::Error::new(ErrorKind::StorageFull, "there is no room to drain the ring")),
+            false => Ok(()),
+        })?;
+        if is_marked {
+            self.drained_mark = Some(self.commit()?);
+        }
+        lock(&self.shared.backlog).charged_bytes -= charged_bytes;
+        Ok(charged_bytes)
+    }
+
+    /// Drains all that was taken in before the call.
+    pub fn drain_all(&mut self) -> io::Result<()> {
+        let mut left = lock(&self.shared.backlog).charged_bytes;
+        while left > 0 {
+            left = left.saturating_sub(self.drain(Backlog::SLICE)?);
+        }
+        Ok(())
+    }
+
+    /// Drains up to the latest mark that was taken in, and returns that, unless it has been returned before.
+    pub fn take_mark(&mut self) -> io::Result<Option<Position>> {
+        while lock(&self.shared.backlog).has_a_mark() {
+            self.drain_slice()?;
+        }
+        self.shared.check().map(|()| self.drained_mark.take())
+    }
+
+    /// Drains, and moves the end mark, but leaves the directory's sync to [`Ring::free`]. It leaves a ring that is closed.
+    pub fn settle(&mut self) -> io::Result<()> {
+        let Some(Lane { ring, .. }) = &self.lane else { return self.check_lane() };
+        // Before the drain, so that nothing can be taken in after it.
+        let leaves = ring.is_closed();
+        self.drain_all()?;
+        self.shared.check()?;
+        self.lane.take_if(|_| leaves);
+        if leaves || self.unmarked.is_some() {
+            self.move_mark().map(|()| self.publish_lane())?;
+        }
+        Ok(())
+    }
+
+    /// A log that failed as it left a ring may still name it.
+    fn check_lane(&self) -> io::Result<()> {
+        if lock(&self.shared.backlog).lane.is_some() { self.shared.check() } else { Ok(()) }
+    }
+
+    fn rings(&self) -> impl Iterator<Item = Arc<Ring>> + use<> {
+        let lanes = [self.lane.clone(), lock(&self.shared.backlog).lane.clone()];
+        lanes.into_iter().flatten().map(|it| it.ring)
+    }
+
+    /// Call it before the log is opened again. It closes any ring that the log is still in, since that will be read.
+    pub fn close(self) {
+        self.rings().for_each(|it| it.close_and_wait());
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.rings().for_each(|it| it.close());
     }
 }
