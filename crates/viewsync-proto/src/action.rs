@@ -1,12 +1,10 @@
 //! What a node asks of whoever drives it, and how it answers calls.
 
-use bytes::Bytes;
-
 use crate::configuration::{MAX_APP_BYTES, MAX_MEMBERS};
 use crate::name::Name;
 use crate::note::Note;
 use crate::settings::MAX_MESSAGE_BYTES;
-use crate::storage::FileRequest;
+use crate::storage::{Append, FileRequest};
 
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident,)*) => {$(
@@ -106,14 +104,12 @@ pub enum Action {
     ///
     /// Answers wait for this, so it must not queue behind a checkpoint. Make the log if there is none,
     /// and wait for room if the disk is full. After a failure, open the log afresh as a restart would.
-    /// A group has one append under way at most, and none while its log is being deleted or set aside.
+    /// Answer a group's appends in order. It has none under way while its log is being deleted or set aside.
     Append {
         /// The group, which need not be joined.
         group: Name,
-        /// What to add, which may be nothing.
-        records: Vec<Bytes>,
-        /// Whether to put the mark for the next checkpoint after them.
-        is_marked: bool,
+        /// What to add.
+        append: Append,
     },
 }
 

@@ -40,6 +40,19 @@ pub enum FileRequest {
     SetAside,
 }
 
+/// Records for a group's log.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Append {
+    /// What to add, which may be nothing.
+    pub records: Vec<Bytes>,
+    /// Whether to put the mark for the next checkpoint after them.
+    pub is_marked: bool,
+    /// Whether they may be committed through the ring that all of the server's logs share.
+    pub is_shared: bool,
+    /// Whether an earlier append was still unanswered. If that one fails, fail this one too, and leave no gap in the log.
+    pub overlaps: bool,
+}
+
 /// Why a [`FileRequest`] failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum FileError {

@@ -197,7 +197,9 @@ impl Contents {
         let mut may_garble = true;
         for page in self.dirty_pages.iter().map(|&number| self.page(number)) {
             if self.tears_by_sector {
-                for at in page.clone().step_by(SECTOR_BYTES).filter(|_| rng.u8(..100) < percent_kept) {
+                for at in
+                    page.clone().step_by(SECTOR_BYTES).filter(|_| rng.u8(..100) < percent_kept)
+                {
                     bytes[at..][..SECTOR_BYTES].copy_from_slice(&self.cached[at..][..SECTOR_BYTES]);
                 }
                 if rng.u8(..4) == 0 && std::mem::take(&mut may_garble) {

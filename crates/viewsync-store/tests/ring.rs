@@ -64,7 +64,8 @@ fn count(group: usize, upkeep: &Upkeep) -> io::Result<usize> {
 
 impl Server {
     fn new(dir: Arc<dyn Dir>, promised: &Promised, seed: u64) -> Server {
-        let (rings, promised, rng) = (Rings::new(dir.clone()), promised.clone(), Rng::with_seed(seed));
+        let (rings, promised, rng) =
+            (Rings::new(dir.clone()), promised.clone(), Rng::with_seed(seed));
         Server { dir, rings, ring: None, groups: Default::default(), promised, rng }
     }
 
@@ -117,14 +118,18 @@ impl Server {
         assert!(!upkeep.is_outdated(), "group {group} is in doubt");
         let found = count(group, &upkeep)?;
         assert_eq!(found, scanned);
-        assert!((confirmed.load(SeqCst)..=begun.load(SeqCst)).contains(&found), "{found}: {confirmed:?}");
+        assert!(
+            (confirmed.load(SeqCst)..=begun.load(SeqCst)).contains(&found),
+            "{found}: {confirmed:?}"
+        );
         [begun, confirmed].iter().for_each(|it| it.store(found, SeqCst));
         self.groups[group] = Some(Group { writer, upkeep, marked: None });
         Ok(())
     }
 
     fn offer(&mut self, group: usize, count: usize, is_marked: bool) -> bool {
-        let ((records, end), counts) = (self.next_records(group, count), self.promised[group].clone());
+        let ((records, end), counts) =
+            (self.next_records(group, count), self.promised[group].clone());
         let done = Box::new(move || _ = counts.confirmed.fetch_max(end, SeqCst));
         let open = self.groups[group].as_mut().unwrap();
         let is_taken = open.writer.intake().offer(&records, is_marked, done);
@@ -135,7 +140,13 @@ impl Server {
         is_taken
     }
 
-    fn append(&mut self, group: usize, count: usize, is_alone: bool, tries_ring: bool) -> io::Result<()> {
+    fn append(
+        &mut self,
+        group: usize,
+        count: usize,
+        is_alone: bool,
+        tries_ring: bool,
+    ) -> io::Result<()> {
         self.groups[group].as_mut().unwrap().upkeep.make_room(ROOM)?;
         let is_marked = self.rng.u8(..8) == 0;
         if tries_ring && !is_alone && self.offer(group, count, is_marked) {
@@ -193,7 +204,9 @@ impl Server {
         let (group, count) = (self.rng.usize(..3), self.rng.usize(..5));
         let outcome = match self.rng.u8(..100) {
             _ if self.groups[group].is_none() => self.open(group),
-            ..30 if self.ring.as_ref().is_none_or(|it| it.is_closed()) => return drop(self.renew_ring()),
+            ..30 if self.ring.as_ref().is_none_or(|it| it.is_closed()) => {
+                return drop(self.renew_ring());
+            }
             0 => return drop(self.renew_ring()),
             1..25 => return drop(self.write(group)),
             25..35 => return drop(self.free()),
@@ -266,7 +279,10 @@ fn are_whole(dir: Arc<dyn Dir>, promised: &Promised) -> [bool; 3] {
         Opened::Whole(halves) => {
             let (found, is_whole) = (count(group, &halves.1).unwrap(), !halves.1.is_outdated());
             let confirmed = promised[group].confirmed.load(SeqCst);
-            assert!(!is_whole || found >= confirmed, "{group} has {found} of {confirmed}: {names:?}");
+            assert!(
+                !is_whole || found >= confirmed,
+                "{group} has {found} of {confirmed}: {names:?}"
+            );
             is_whole
         }
         _ => false,

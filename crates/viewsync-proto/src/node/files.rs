@@ -129,7 +129,7 @@ impl Node {
         self.groups.get_mut(&group)?.group.take_state_bytes()
     }
 
-    /// Answers the group's [`Action::Append`](crate::Action::Append).
+    /// Answers the group's oldest [`Action::Append`](crate::Action::Append).
     pub fn handle_append(&mut self, now: Time, group: &Name, result: Result<(), String>) {
         self.file(group).handle_append(now, result);
     }

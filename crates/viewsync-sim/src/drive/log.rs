@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use tracing::debug;
-use viewsync_proto::{FileRequest, LogSummary, Name};
+use viewsync_proto::{Append, FileRequest, LogSummary, Name};
 
 use crate::dice::Dice;
 use crate::drive::Health;
@@ -29,10 +29,11 @@ pub(crate) struct Log {
     mark: usize,
     draft: Option<(usize, Vec<Bytes>)>,
     unread: VecDeque<Bytes>,
-    /// With whether it is marked.
-    append: Option<(Vec<Bytes>, bool)>,
-    /// That of an append which has been carried out. A crash may come before the node hears it.
-    answer: Option<Result<(), String>>,
+    appends: VecDeque<Append>,
+    /// Those of appends which have been carried out. A crash may come before the node hears them.
+    answers: Vec<Result<(), String>>,
+    /// Whether the latest append has failed.
+    has_failed: bool,
 }
 
 impl Log {
@@ -58,40 +59,54 @@ impl Log {
         Some(summary.expect("a whole log has the records that this server wrote"))
     }
 
-    pub fn ask(&mut self, records: Vec<Bytes>, is_marked: bool) {
-        assert!(self.is_idle(), "a node has one append under way at most");
-        self.append = Some((records, is_marked));
+    pub fn ask(&mut self, append: Append) {
+        assert!(
+            append.overlaps != self.is_idle(),
+            "a node knows whether it has an append under way"
+        );
+        assert!(append.is_shared || !append.overlaps, "only appends for the ring overlap");
+        self.appends.push_back(append);
     }
 
     pub fn is_idle(&self) -> bool {
-        self.append.is_none() && self.answer.is_none()
+        self.appends.is_empty() && self.answers.is_empty()
     }
 
     pub fn awaits_room(&self) -> bool {
-        self.health == Health::Full && self.reserve == 0 && self.answer.is_none()
+        self.health == Health::Full && self.reserve == 0 && self.answers.is_empty()
     }
 
-    /// Hands over an answer or, if there is none, carries out the append.
-    pub fn step(&mut self, dice: &mut Dice) -> Option<Result<(), String>> {
-        let Some((mut records, is_marked)) = self.append.take() else { return self.answer.take() };
-        let outcome = self.try_to_write();
-        if outcome.is_err() {
-            records.truncate(dice.below(records.len() + 1));
+    /// Hands over the answers or, if there are none, carries out the appends that wait, with one sync.
+    pub fn step(&mut self, dice: &mut Dice) -> Vec<Result<(), String>> {
+        if !self.answers.is_empty() {
+            return std::mem::take(&mut self.answers);
         }
         debug!("synced a log");
         self.reserve = self.reserve.saturating_sub(1);
-        self.files.appended.extend(records);
-        if is_marked {
-            self.mark = self.files.appended.len();
+        while let Some(Append { mut records, is_marked, overlaps, .. }) = self.appends.pop_front() {
+            if self.has_failed && overlaps {
+                self.answers.push(Err("an earlier append has failed".into()));
+                continue;
+            }
+            let outcome = self.try_to_write();
+            self.has_failed = outcome.is_err();
+            if self.has_failed {
+                records.truncate(dice.below(records.len() + 1));
+            }
+            self.files.appended.extend(records);
+            if is_marked {
+                self.mark = self.files.appended.len();
+            }
+            self.answers.push(outcome.map_err(|error| error.to_string()));
         }
-        self.answer = Some(outcome.map_err(|error| error.to_string()));
-        None
+        Vec::new()
     }
 
-    /// The process ends anywhere in the append in hand.
+    /// The process ends anywhere in the appends in hand.
     pub fn interrupt(&mut self, dice: &mut Dice) {
-        let Log { mut files, append, .. } = std::mem::take(self);
-        if let Some((records, _)) = append.filter(|_| dice.one_in(2)) {
+        let Log { mut files, appends, has_failed, .. } = std::mem::take(self);
+        if appends.front().is_some_and(|it| !(has_failed && it.overlaps)) && dice.one_in(2) {
+            let records = Vec::from_iter(appends.into_iter().flat_map(|it| it.records));
             files.appended.extend_from_slice(&records[..dice.below(records.len() + 1)]);
         }
         self.files = files;

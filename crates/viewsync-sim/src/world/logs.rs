@@ -1,7 +1,6 @@
 //! The driver's part in a durable group's log.
 
-use bytes::Bytes;
-use viewsync_proto::Name;
+use viewsync_proto::{Append, Name};
 
 use super::{Task, World, group_name};
 use crate::drive::Health;
@@ -34,15 +33,9 @@ impl World {
         }
     }
 
-    pub(super) fn append(
-        &mut self,
-        server: usize,
-        group: &Name,
-        records: Vec<Bytes>,
-        is_marked: bool,
-    ) {
+    pub(super) fn append(&mut self, server: usize, group: &Name, append: Append) {
         let group = self.group_named(group);
-        self.servers[server].slots[group].drive.log.ask(records, is_marked);
+        self.servers[server].slots[group].drive.log.ask(append);
         self.spin_log(server, group);
     }
 
@@ -64,14 +57,17 @@ impl World {
             return;
         }
         marks::attribute(now, server);
-        if let Some(answer) = slot.drive.log.step(&mut self.disk_dice) {
+        let answers = slot.drive.log.step(&mut self.disk_dice);
+        if !answers.is_empty() {
             if self.disk_dice.one_in(APPENDS_FOR_EACH_BACKUP) && slot.drive.log.has_state() {
                 slot.back_up();
             }
             let is_long =
                 slot.drive.log.appended_records() > self.layout.records_between_checkpoints;
             let (process, name) = (self.process(server), group_name(group));
-            process.node.handle_append(process.clock(now), &name, answer);
+            answers
+                .into_iter()
+                .for_each(|it| process.node.handle_append(process.clock(now), &name, it));
             if is_long {
                 process.node.want_checkpoint(&name);
             }

@@ -62,7 +62,13 @@ impl Batches {
     }
 
     /// The last batch, or a new one if that could not take so many more bytes.
-    pub fn with_room(&mut self, layout: Layout, committed: Position, limit: u64, framed: usize) -> io::Result<&mut Unwritten> {
+    pub fn with_room(
+        &mut self,
+        layout: Layout,
+        committed: Position,
+        limit: u64,
+        framed: usize,
+    ) -> io::Result<&mut Unwritten> {
         let last = self.0.last().map(|it| (it.at, it.length + FRAME_BYTES));
         let end = last.map_or(committed, |(at, bytes)| at.after(bytes));
         let at = match last {

@@ -136,8 +136,15 @@ impl EndMark {
     pub fn find(files: &Files, layout: Layout) -> io::Result<EndMark> {
         let log_prefix = format!("{PREFIX}{:08x}-", layout.tag());
         let (file, reach, is_outdated, ticket, has_spare_name) = Default::default();
-        let mut mark =
-            EndMark { files: files.clone(), log_prefix, file, reach, is_outdated, ticket, has_spare_name };
+        let mut mark = EndMark {
+            files: files.clone(),
+            log_prefix,
+            file,
+            reach,
+            is_outdated,
+            ticket,
+            has_spare_name,
+        };
         for kind in files.kinds()? {
             let mut fields = kind.strip_prefix(&mark.log_prefix).unwrap_or_default().split('-');
             let Some(Ok(reach)) = fields.next().map(|it| it.parse().map(Reach)) else { continue };
@@ -209,7 +216,12 @@ impl EndMark {
         others.try_for_each(|it| files.dir.remove(&files.name(&it)))
     }
 
-    fn rename(&mut self, reach: Reach, is_outdated: bool, ticket: Option<Ticket>) -> io::Result<()> {
+    fn rename(
+        &mut self,
+        reach: Reach,
+        is_outdated: bool,
+        ticket: Option<Ticket>,
+    ) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             none => none.insert(MarkFile::make(&self.files)?),

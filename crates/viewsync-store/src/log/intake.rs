@@ -24,6 +24,8 @@ pub struct Intake(pub(super) Arc<Shared>);
 pub(super) struct Backlog {
     /// As the log's end mark says.
     pub lane: Option<Lane>,
+    /// It is about to say so, or may have failed as it did.
+    pub is_joining: bool,
     /// The number of the next record.
     pub count: u64,
     /// `None` is a mark for the next checkpoint.
@@ -92,6 +94,12 @@ impl Intake {
                 (backlog.count + records.len() as u64, charged_bytes);
         }
         is_taken
+    }
+
+    /// Whether its end mark may name a ring.
+    pub fn is_in_a_ring(&self) -> bool {
+        let backlog = lock(&self.0.backlog);
+        backlog.lane.is_some() || backlog.is_joining
     }
 
     /// Whether enough has gathered to [drain a slice](super::Writer::drain_slice).

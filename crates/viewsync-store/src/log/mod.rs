@@ -14,10 +14,10 @@
 //! An open log has two halves, for two threads: a [`Writer`], whose commits answers wait for, and an
 //! [`Upkeep`], which does all that is slow. Its [`Intake`] commits through a [ring](crate::ring) instead.
 
+mod batches;
 mod doubt;
 mod end_mark;
 mod inherited;
-mod batches;
 mod intake;
 mod last_batch;
 mod layout;
@@ -39,14 +39,14 @@ pub use writer::Writer;
 
 use crate::copies::OUTDATED;
 use crate::dir::{Dir, lock};
-use crate::ring::{Rings, Ticket, Undrained};
-use batches::Batches;
-use intake::Backlog;
 use crate::files::Files;
 use crate::record::{damage, is_damage};
 use crate::record_file::Records;
+use crate::ring::{Rings, Ticket, Undrained};
+use batches::Batches;
 use end_mark::{EndMark, Reach, SPARE_NAME, is_end_mark};
 use inherited::Inherited;
+use intake::Backlog;
 use last_batch::LastBatch;
 use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number};
 
@@ -285,7 +285,8 @@ impl Log {
             Some(Ok(batch)) => Some(batch.records),
             last => {
                 let ended = last.transpose();
-                let found = ended.and_then(|_| self.sequel(&replay, &mark, start.layout, segments_end));
+                let found =
+                    ended.and_then(|_| self.sequel(&replay, &mark, start.layout, segments_end));
                 sequel.insert(found).as_mut().ok().map(|it| std::mem::take(&mut it.records))
             }
         });
@@ -311,14 +312,18 @@ impl Log {
     ) -> io::Result<Sequel> {
         let Undrained { records, mut may_lack_a_commit } =
             match (mark.ticket(), replay.records_past_mark()) {
-                (Some(it), Some(past)) => self.1.undrained(Ticket { count: it.count + past, ..it })?,
+                (Some(it), Some(past)) => {
+                    self.1.undrained(Ticket { count: it.count + past, ..it })?
+                }
                 (ticket, _) => Undrained {
                     records: Vec::new(),
                     may_lack_a_commit: ticket.is_some() || replay.may_lack_a_commit(),
                 },
             };
-        let (mut batches, limit) = (Batches::default(), segments_end.saturating_sub(writer::SPARED_BY_VOTES));
-        let fitting = records.iter().take_while(|it| batches.add(layout, replay.end(), limit, it).is_ok());
+        let (mut batches, limit) =
+            (Batches::default(), segments_end.saturating_sub(writer::SPARED_BY_VOTES));
+        let fitting =
+            records.iter().take_while(|it| batches.add(layout, replay.end(), limit, it).is_ok());
         let fitting = Vec::from_iter(fitting.map(|it| it.to_vec()));
         may_lack_a_commit |= fitting.len() < records.len();
         let pages = batches.0.iter_mut().map(|it| Ok((it.at, it.pages()?.to_vec())));

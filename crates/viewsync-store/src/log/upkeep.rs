@@ -125,7 +125,8 @@ impl Upkeep {
         self.shared.has_room_for_checkpoint.store(reserved.is_ok(), SeqCst);
         reserved?;
 
-        let bytes = (self.shared.committed().0 + self.shared.charged_bytes()).saturating_add(room.log_bytes);
+        let bytes = (self.shared.committed().0 + self.shared.charged_bytes())
+            .saturating_add(room.log_bytes);
         let wanted = bytes.div_ceil(self.shared.layout.segment_bytes) + SPARED_BY_SENDS;
         let had = self.shared.segments_end.load(SeqCst);
         let mut end = had;

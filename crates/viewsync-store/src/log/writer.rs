@@ -39,8 +39,19 @@ pub struct Writer {
 
 impl Writer {
     pub(super) fn new(shared: Arc<Shared>) -> Writer {
-        let (waiting, growing, segment, count, lane, is_draining, unmarked, drained_mark) = Default::default();
-        Writer { shared, waiting, growing, segment, count, lane, is_draining, unmarked, drained_mark }
+        let (waiting, growing, segment, count, lane, is_draining, unmarked, drained_mark) =
+            Default::default();
+        Writer {
+            shared,
+            waiting,
+            growing,
+            segment,
+            count,
+            lane,
+            is_draining,
+            unmarked,
+            drained_mark,
+        }
     }
 
     /// Syncs as many of these records as there is room for, as votes, and says how many. Unlike commits,
@@ -108,7 +119,9 @@ impl Writer {
     pub fn commit(&mut self) -> io::Result<Position> {
         self.shared.check()?;
         self.stop_growing();
-        if self.waiting.0.is_empty() && self.reach().is_some_and(|it| it != Reach::to(self.shared.committed())) {
+        if self.waiting.0.is_empty()
+            && self.reach().is_some_and(|it| it != Reach::to(self.shared.committed()))
+        {
             // The copies of a batch that grew end in the same two places, so a mark at its end would not tell an
             // earlier one from the last. An empty batch after it does, if there is room.
             let limit = self.shared.segments_end.load(SeqCst).saturating_sub(SPARED_BY_VOTES);
@@ -167,7 +180,8 @@ impl Writer {
 
     /// Returns where the copy ends.
     fn write(&mut self, batch: &mut Unwritten, to: Position) -> io::Result<Position> {
-        let (Writer { shared, segment, .. }, added) = (&mut *self, batch.records - batch.written_records);
+        let (Writer { shared, segment, .. }, added) =
+            (&mut *self, batch.records - batch.written_records);
         batch.written_records = batch.records;
         let (Shared { files, layout, .. }, bytes) = (&**shared, batch.pages()?);
         let (number, offset) = (layout.segment_of(to), layout.offset_of(to));
@@ -198,15 +212,22 @@ impl Writer {
 
     /// Like [`Writer::sync`], after all that was taken in. From then on the log is in this ring, or in none.
     /// While it is in one, write to it only so.
-    pub fn use_ring(&mut self, ring: Option<&Arc<Ring>>, records: &[impl AsRef<[u8]>]) -> io::Result<usize> {
+    pub fn use_ring(
+        &mut self,
+        ring: Option<&Arc<Ring>>,
+        records: &[impl AsRef<[u8]>],
+    ) -> io::Result<usize> {
         while self.drain(u64::MAX)? > 0 {}
+        // Before the ticket is issued, so that whoever closes the ring finds this log.
+        lock(&self.shared.backlog).is_joining = ring.is_some();
         let kept = self.lane.take().inspect(|it| it.ring.forget(it.ticket.lane));
         self.lane = ring.filter(|it| !it.is_closed()).and_then(|ring| {
             kept.filter(|it| Arc::ptr_eq(&it.ring, ring))
                 .or_else(|| Some(Lane { ring: ring.clone(), ticket: ring.issue_ticket()? }))
         });
         let synced = self.sync(records)?;
-        lock(&self.shared.backlog).count = self.count;
+        let mut backlog = lock(&self.shared.backlog);
+        (backlog.count, backlog.is_joining) = (self.count, false);
         Ok(synced)
     }
 
@@ -227,7 +248,9 @@ impl Writer {
         let synced = self.sync(&records);
         self.is_draining = false;
         self.shared.or_fail(|| match synced? < records.len() {
-            true => Err(io::Error::new(ErrorKind::StorageFull, "there is no room to drain the ring")),
+            true => {
+                Err(io::Error::new(ErrorKind::StorageFull, "there is no room to drain the ring"))
+            }
             false => Ok(()),
         })?;
         if is_marked {

@@ -66,7 +66,8 @@ impl Mark {
 
 fn parse(kind: &str) -> Option<(Extent, &str)> {
     let mut fields = kind.strip_prefix(PREFIX)?.split('-');
-    let mut number = |most: u64| u64::from_str_radix(fields.next()?, 16).ok().filter(|&it| it <= most);
+    let mut number =
+        |most: u64| u64::from_str_radix(fields.next()?, 16).ok().filter(|&it| it <= most);
     let pages = number(super::MOST_PAGES).filter(|&it| it > 0)?;
     let extent = Extent { pages, tail: number(1 << 56)?, end: number(1 << 56)? };
     Some((extent, fields.next()?))

@@ -148,7 +148,13 @@ impl Ring {
             is_mark_unsynced: false,
             is_closed: false,
         };
-        Ok(Ring { files, shape, mark: mark.into(), state: state.into(), has_landed: Condvar::new() })
+        Ok(Ring {
+            files,
+            shape,
+            mark: mark.into(),
+            state: state.into(),
+            has_landed: Condvar::new(),
+        })
     }
 
     /// The size of its file.
@@ -202,7 +208,8 @@ impl Ring {
             return None;
         }
         let handle = Some(state.idle_writers.pop()?);
-        let (taken, appends) = state.queues.take(self.at_most(TURN_BYTES), self.at_most(WRITE_BYTES));
+        let (taken, appends) =
+            state.queues.take(self.at_most(TURN_BYTES), self.at_most(WRITE_BYTES));
         let end = at + pages_for(taken.bytes);
         state.flights.push_back(Flight { end, is_synced: false, appends });
         (state.head, state.busy_writers) = (end, state.busy_writers + 1);
@@ -296,7 +303,8 @@ impl Write<'_> {
         let pages = aligned(buffer, count);
         shape.encode(self.at, self.synced, &self.taken.to_batch(), pages);
         let first = self.at % shape.pages;
-        let (before_end, wrapped) = pages.split_at(count.min(shape.pages - first) as usize * PAGE_BYTES);
+        let (before_end, wrapped) =
+            pages.split_at(count.min(shape.pages - first) as usize * PAGE_BYTES);
         file.write_pages(before_end, first * PAGE_BYTES as u64)?;
         if !wrapped.is_empty() {
             file.write_pages(wrapped, 0)?;

@@ -114,7 +114,11 @@ impl Rings {
             }
         }
         let scan = Shape { id, pages }.scan(&bytes, tail, end);
-        let parsed = scan.batches.into_iter().try_for_each(|it| entries::parse(it.into(), &mut lanes));
-        Ok(Contents { lanes, may_lack_a_commit: scan.may_lack_a_commit || is_copy || parsed.is_none() })
+        let parsed =
+            scan.batches.into_iter().try_for_each(|it| entries::parse(it.into(), &mut lanes));
+        Ok(Contents {
+            lanes,
+            may_lack_a_commit: scan.may_lack_a_commit || is_copy || parsed.is_none(),
+        })
     }
 }

@@ -79,7 +79,8 @@ impl Shape {
 
     /// Makes these pages of lap 0, which has no batches.
     pub fn blank(self, at: u64, pages: &mut [u8]) {
-        for (position, sector) in (at * SECTORS_PER_PAGE as u64..).zip(pages.chunks_mut(SECTOR_BYTES))
+        for (position, sector) in
+            (at * SECTORS_PER_PAGE as u64..).zip(pages.chunks_mut(SECTOR_BYTES))
         {
             self.seal(sector, position, Head { at, synced: at, ..Head::default() });
         }
@@ -95,7 +96,8 @@ impl Shape {
             sector[HEAD_BYTES..][..part.len()].copy_from_slice(part);
             xor(&mut parity[index % SECTORS_PER_PAGE * SECTOR_BYTES + HEAD_BYTES..], part);
         }
-        for (position, sector) in (at * SECTORS_PER_PAGE as u64..).zip(pages.chunks_mut(SECTOR_BYTES))
+        for (position, sector) in
+            (at * SECTORS_PER_PAGE as u64..).zip(pages.chunks_mut(SECTOR_BYTES))
         {
             self.seal(sector, position, head);
         }
@@ -130,10 +132,13 @@ impl Shape {
     /// The first batch that cannot be repaired was torn, and so was never confirmed, only if it has an old sector, and
     /// neither the mark nor a later batch says that it was synced.
     pub fn scan(self, file: &[u8], tail: u64, marked: u64) -> Scan {
-        let positions = tail * SECTORS_PER_PAGE as u64..(tail + self.pages) * SECTORS_PER_PAGE as u64;
+        let positions =
+            tail * SECTORS_PER_PAGE as u64..(tail + self.pages) * SECTORS_PER_PAGE as u64;
         let sectors = Vec::from_iter(positions.map(|it| self.read(file, it)));
         let heads = || {
-            sectors.iter().filter_map(|it| if let Sector::New(head, _) = it { Some(*head) } else { None })
+            sectors
+                .iter()
+                .filter_map(|it| if let Sector::New(head, _) = it { Some(*head) } else { None })
         };
         let synced = heads().map(|it| it.synced).fold(marked, u64::max);
         let (mut heads, mut at, mut batches) = (heads(), tail, Vec::new());

@@ -202,6 +202,14 @@ impl File for HeldFile {
         self.change(|it| it.write_at(bytes, offset))
     }
 
+    fn write_pages(&mut self, pages: &[u8], offset: u64) -> io::Result<()> {
+        self.change(|it| it.write_pages(pages, offset))
+    }
+
+    fn bypass_cache(&mut self) {
+        self.file.bypass_cache();
+    }
+
     fn allocate(&mut self, size: u64) -> io::Result<()> {
         self.change(|it| it.allocate(size))
     }

@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tracing::{error, info};
-use viewsync_proto::{BadRecord, LogSummary, Name};
-use viewsync_store::log::{Log, Opened, Position, Replay, Room, Upkeep, Writer};
+use viewsync_proto::{Append, BadRecord, LogSummary, Name};
+use viewsync_store::log::{Intake, Log, Opened, Position, Replay, Room, Upkeep, Writer};
+use viewsync_store::ring::{Done, Ring, Rings};
 use viewsync_store::{Dir, is_full};
 
 use super::lock;
@@ -26,6 +27,8 @@ pub(super) struct GroupLog {
     writer: Mutex<Option<Writer>>,
     upkeep: Mutex<Option<Upkeep>>,
     accounting: Mutex<Accounting>,
+    /// Why a drain failed. Records that were not yet confirmed may have gone with it, so the next append must fail.
+    drain_failure: Mutex<Option<io::Error>>,
     pub meter: Mutex<Meter>,
 }
 
@@ -41,8 +44,9 @@ struct Accounting {
     checkpoint_room_bytes: u64,
     /// The next checkpoint will be of a state that fits, and is far smaller than the log's.
     will_gain_room: bool,
-    /// The latest, with the bytes that had been appended by then.
-    mark: Option<(Position, u64)>,
+    /// The latest, with the bytes that had been appended by then. One that went to the ring has no position yet.
+    mark: Option<(Option<Position>, u64)>,
+    intake: Option<Intake>,
     checkpoint: Option<Checkpoint>,
     /// It has the room that it needs, but could not get all that it would like.
     is_tight: bool,
@@ -64,11 +68,31 @@ pub(super) struct Appended {
     pub needs_tending: bool,
 }
 
+impl Accounting {
+    fn note_append(&mut self, records: &[Bytes], mark: Option<Option<Position>>) {
+        self.sizes.appended_bytes += bytes_in(records);
+        if let Some(position) = mark {
+            self.is_length_outdated |= self.sizes.has_shrunk_to(self.snapshot_bytes);
+            self.sizes.peak_snapshot_bytes = self.snapshot_bytes;
+            self.mark = Some((position, self.sizes.appended_bytes));
+        }
+    }
+}
+
 impl GroupLog {
-    pub fn new(dir: Arc<dyn Dir>, group: &Name) -> GroupLog {
-        let (writer, upkeep, accounting, meter) = Default::default();
-        let log = Log::new(dir.clone(), group);
-        GroupLog { group: group.clone(), dir, log, writer, upkeep, accounting, meter }
+    pub fn new(dir: Arc<dyn Dir>, rings: Rings, group: &Name) -> GroupLog {
+        let (writer, upkeep, accounting, drain_failure, meter) = Default::default();
+        let log = Log::new(dir.clone(), group).with_rings(rings);
+        GroupLog {
+            group: group.clone(),
+            dir,
+            log,
+            writer,
+            upkeep,
+            accounting,
+            drain_failure,
+            meter,
+        }
     }
 
     /// Opens the log, before any other call. `None` if it holds nothing.
@@ -120,13 +144,15 @@ impl GroupLog {
         };
         let mut sizes = Sizes::default();
         sizes.checkpoint_bytes = upkeep.checkpoint_bytes()?;
+        let intake = Some(new.intake());
         (*writer, *lock(&self.upkeep)) = (Some(new), Some(upkeep));
-        *lock(&self.accounting) = Accounting { sizes, ..Accounting::default() };
+        *lock(&self.accounting) = Accounting { sizes, intake, ..Accounting::default() };
         Ok(true)
     }
 
     fn close(&self, writer: &mut Option<Writer>) {
-        (*writer, *lock(&self.upkeep)) = (None, None);
+        writer.take().into_iter().for_each(Writer::close);
+        *lock(&self.upkeep) = None;
         *lock(&self.accounting) = Accounting::default();
         self.set_shortage(None);
     }
@@ -135,17 +161,62 @@ impl GroupLog {
         act(lock(&self.upkeep).as_mut().ok_or_else(|| io::Error::other("the log is not open"))?)
     }
 
+    /// Hands an append to the ring, if that will take it. It does not touch the disk.
+    pub fn offer(&self, append: &Append, done: Done) -> Option<Appended> {
+        let (Append { records, is_marked, .. }, mut accounting) = (append, lock(&self.accounting));
+        let intake = accounting.intake.as_ref().filter(|it| it.offer(records, *is_marked, done))?;
+        let needs_tending = intake.room_bytes() < accounting.sizes.ahead_bytes();
+        accounting.note_append(records, is_marked.then_some(None));
+        Some(Appended { only: None, needs_tending })
+    }
+
+    pub fn has_a_slice(&self) -> bool {
+        lock(&self.accounting).intake.as_ref().is_some_and(Intake::has_a_slice)
+    }
+
+    /// If it has one. The next append reports a failure.
+    pub fn drain_slice(&self) {
+        if self.has_a_slice() {
+            _ = self.drain(Writer::drain_slice);
+        }
+    }
+
+    /// It waits for no append of a log that is in no ring.
+    pub fn settle(&self) -> io::Result<()> {
+        let is_in_ring = lock(&self.accounting).intake.as_ref().is_some_and(Intake::is_in_a_ring);
+        if is_in_ring { self.drain(Writer::settle) } else { Ok(()) }
+    }
+
+    /// It does nothing if the log is not open.
+    fn drain<T: Default>(&self, how: fn(&mut Writer) -> io::Result<T>) -> io::Result<T> {
+        let mut writer = lock(&self.writer);
+        writer.as_mut().map_or(Ok(T::default()), how).inspect_err(|error| {
+            self.close(&mut writer);
+            lock(&self.accounting).has_failed = true;
+            *lock(&self.drain_failure) = Some(io::Error::other(error.to_string()));
+            lock(&self.meter).append_failure = Some(error.to_string());
+        })
+    }
+
+    /// Writes to the log itself, after all that the ring has taken. Later appends may then go to this `ring`.
+    ///
     /// After a failure, the next call opens the log afresh, which drops whatever was not synced.
-    pub fn append(&self, records: &[Bytes], is_marked: bool) -> io::Result<Appended> {
+    pub fn append(
+        &self,
+        records: &[Bytes],
+        is_marked: bool,
+        ring: Option<&Arc<Ring>>,
+    ) -> io::Result<Appended> {
         lock(&self.meter).begin_sync();
         let mut writer = lock(&self.writer);
-        let appended = match self.open(&mut writer, true) {
+        let failure = lock(&self.drain_failure).take();
+        let appended = match failure.map_or_else(|| self.open(&mut writer, true), Err) {
             Err(error) if is_full(&error) => {
                 self.set_shortage(Some(&error));
                 Ok(Appended { only: Some(0), needs_tending: false })
             }
             Err(error) => Err(error),
-            Ok(_) => self.sync(writer.as_mut().expect("it is open"), records, is_marked),
+            Ok(_) => self.sync(writer.as_mut().expect("it is open"), records, is_marked, ring),
         };
         if appended.is_err() {
             self.close(&mut writer);
@@ -156,25 +227,25 @@ impl GroupLog {
         appended
     }
 
-    fn sync(&self, writer: &mut Writer, all: &[Bytes], is_marked: bool) -> io::Result<Appended> {
-        let mut synced = writer.sync(all)?;
+    fn sync(
+        &self,
+        writer: &mut Writer,
+        all: &[Bytes],
+        is_marked: bool,
+        ring: Option<&Arc<Ring>>,
+    ) -> io::Result<Appended> {
+        let mut synced = writer.use_ring(ring, all)?;
         if synced < all.len() {
             // Large records leave up to half of each segment unused.
             match self.with_upkeep(|it| it.make_urgent_room(2 * bytes_in(&all[synced..]))) {
                 Err(error) if !is_full(&error) => return Err(error),
-                _ => synced += writer.sync(&all[synced..])?,
+                _ => synced += writer.use_ring(ring, &all[synced..])?,
             }
         }
         let only = Some(synced).filter(|&it| it < all.len());
         let mark = (is_marked && only.is_none()).then(|| writer.commit()).transpose()?;
         let mut accounting = lock(&self.accounting);
-        accounting.sizes.appended_bytes += bytes_in(&all[..synced]);
-        if mark.is_some() {
-            accounting.is_length_outdated |=
-                accounting.sizes.has_shrunk_to(accounting.snapshot_bytes);
-            accounting.sizes.peak_snapshot_bytes = accounting.snapshot_bytes;
-        }
-        accounting.mark = mark.map(|it| (it, accounting.sizes.appended_bytes)).or(accounting.mark);
+        accounting.note_append(&all[..synced], mark.map(Some));
         Ok(Appended { only, needs_tending: writer.room_bytes() < accounting.sizes.ahead_bytes() })
     }
 
@@ -266,9 +337,9 @@ impl GroupLog {
     }
 
     pub fn write(&self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {
+        let mark = is_first.then(|| self.take_mark());
         let written = self.with_upkeep(|upkeep| {
-            if is_first {
-                let mark = lock(&self.accounting).mark.take();
+            if let Some(mark) = mark {
                 let (from, covered_bytes) = mark.ok_or(io::Error::other("the log has no mark"))?;
                 lock(&self.accounting).checkpoint =
                     Some(Checkpoint { covered_bytes, written_bytes: 0 });
@@ -291,6 +362,12 @@ impl GroupLog {
             lock(&self.accounting).will_gain_room = false;
         }
         written
+    }
+
+    /// The next append reports a failure.
+    fn take_mark(&self) -> Option<(Position, u64)> {
+        let (position, bytes) = lock(&self.accounting).mark.take()?;
+        Some((position.or_else(|| self.drain(Writer::take_mark).ok()?)?, bytes))
     }
 
     fn finish_checkpoint(&self, upkeep: &mut Upkeep) -> io::Result<()> {
@@ -319,6 +396,7 @@ impl GroupLog {
     }
 
     pub fn read(&self) -> io::Result<Reading> {
+        self.drain(Writer::drain_all)?;
         if !self.open(&mut lock(&self.writer), false)? {
             return Err(io::Error::new(ErrorKind::NotFound, "the log has gone"));
         }
@@ -330,8 +408,12 @@ impl GroupLog {
     /// With `keeps`, returns the first of the names that its files now have.
     pub fn discard(&self, keeps: bool) -> io::Result<Option<String>> {
         let mut writer = lock(&self.writer);
+        if let Some(writer) = writer.as_mut().filter(|it| it.intake().is_in_a_ring()) {
+            // Files that are set aside need no ring then, and the other logs keep theirs.
+            _ = writer.use_ring(None, &[[]; 0]);
+        }
         self.close(&mut writer);
-        *lock(&self.meter) = Meter::default();
+        (*lock(&self.drain_failure), *lock(&self.meter)) = Default::default();
         if !Log::groups(&*self.dir)?.contains(&*self.group) {
             return self.dir.sync().map(|()| None);
         }
@@ -361,14 +443,18 @@ mod tests {
     #[test]
     fn records_that_were_on_their_way_as_the_disk_filled_take_the_next_checkpoints_room() {
         let disk = MemoryDir::default();
-        let log = GroupLog::new(Arc::new(disk.clone()), &"g".parse().unwrap());
+        let log = GroupLog::new(
+            Arc::new(disk.clone()),
+            Rings::new(Arc::new(disk.clone())),
+            &"g".parse().unwrap(),
+        );
         let records = vec![Bytes::from(vec![1; 100_000]); 200];
-        assert_eq!(log.append(&records, false).unwrap().only, None);
+        assert_eq!(log.append(&records, false, None).unwrap().only, None);
         log.tend();
         disk.set_capacity(Some(disk.used_bytes()));
         let fitting = log.with_upkeep(|it| Ok(it.room_bytes())).unwrap() / 100_000;
         for _ in 0..fitting + 50 {
-            assert_eq!(log.append(&records[..1], false).unwrap().only, None);
+            assert_eq!(log.append(&records[..1], false, None).unwrap().only, None);
         }
         log.tend();
         assert!(!log.has_room());

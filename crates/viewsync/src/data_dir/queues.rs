@@ -1,23 +1,24 @@
 //! A group's two lines of work for the disk: appends, which answers wait for, and all that is slow.
 //!
-//! Both borrow the runtime's blocking threads, so an idle group has none. Those threads never take the node's
+//! Both borrow a few of the runtime's blocking [threads](super::threads), so an idle group has none. Those threads never take the node's
 //! lock, so a sync costs two wake-ups, and the runtime never waits for a thread that has lost its processor.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
-use viewsync_proto::{FileError, FileRequest, Name};
+use viewsync_proto::{Append, FileError, FileRequest, Name};
 
+use super::appends::Appends;
 use super::log::GroupLog;
+use super::ring::RingDriver;
+use super::threads::Threads;
 use super::worker::{Outcome, Worker};
 use crate::state::{DiskJob, Shared, State, Store};
 
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
+pub(super) const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 /// So that an idle group's figures are fresh.
 const TEND_EVERY: Duration = Duration::from_secs(5);
 
@@ -27,32 +28,38 @@ type Request = (Store, FileRequest, Option<oneshot::Sender<Outcome>>);
 #[derive(Debug)]
 pub(super) struct Queues {
     requests: mpsc::UnboundedSender<Request>,
-    appends: mpsc::UnboundedSender<(Vec<Bytes>, bool)>,
+    appends: mpsc::UnboundedSender<Append>,
     tasks: [JoinHandle<Option<()>>; 2],
 }
 
-struct Lines {
-    shared: Arc<Shared>,
-    group: Name,
-    log: Arc<GroupLog>,
-    needs_tending: Notify,
+pub(super) struct Lines {
+    pub shared: Arc<Shared>,
+    pub group: Name,
+    pub log: Arc<GroupLog>,
+    pub ring: Arc<RingDriver>,
+    pub threads: Threads,
+    pub needs_tending: Notify,
 }
 
 impl Queues {
-    pub fn start(shared: Arc<Shared>, group: Name, worker: Worker, log: Arc<GroupLog>) -> Queues {
-        let lines = Arc::new(Lines { shared, group, log, needs_tending: Notify::new() });
+    pub fn start(lines: Lines, worker: Worker) -> Queues {
+        let lines = Arc::new(lines);
         lines.needs_tending.notify_one();
         let (requests, requested) = mpsc::unbounded_channel();
         let (appends, to_append) = mpsc::unbounded_channel();
         let slow = tokio::spawn(lines.clone().carry_out(worker, requested));
-        Queues { requests, appends, tasks: [slow, tokio::spawn(lines.append(to_append))] }
+        Queues {
+            requests,
+            appends,
+            tasks: [slow, tokio::spawn(Appends::new(lines).run(to_append))],
+        }
     }
 
     /// A send fails only if the runtime is shutting down.
     pub fn push(&self, job: DiskJob) {
         match job {
             DiskJob::Request(store, request) => drop(self.requests.send((store, request, None))),
-            DiskJob::Append { records, is_marked } => drop(self.appends.send((records, is_marked))),
+            DiskJob::Append(append) => drop(self.appends.send(append)),
         }
     }
 
@@ -88,7 +95,7 @@ impl Lines {
             };
             let Some((store, request, waiter)) = next else {
                 let log = self.log.clone();
-                spawn_blocking(move || log.tend()).await.ok()?;
+                self.threads.upkeep.run(move || log.tend()).await?;
                 self.tell_node(|_| {});
                 continue;
             };
@@ -96,7 +103,7 @@ impl Lines {
                 && matches!(request, FileRequest::Write { .. } | FileRequest::Spend);
             let outcome;
             (outcome, worker) =
-                spawn_blocking(move || (worker.carry_out(store, request), worker)).await.ok()?;
+                self.threads.upkeep.run(move || (worker.carry_out(store, request), worker)).await?;
             if let Some(waiter) = waiter {
                 drop(waiter.send(outcome));
                 continue;
@@ -111,38 +118,8 @@ impl Lines {
         }
     }
 
-    async fn append(
-        self: Arc<Self>,
-        mut appends: mpsc::UnboundedReceiver<(Vec<Bytes>, bool)>,
-    ) -> Option<()> {
-        loop {
-            let (records, is_marked) = appends.recv().await?;
-            let outcome = self.append_whole(records, is_marked).await?.map_err(|it| it.to_string());
-            self.tell_node(|it| it.node.handle_append(self.shared.now(), &self.group, outcome));
-        }
-    }
-
-    /// Waits for room if it must. `None` if the server stops meanwhile.
-    async fn append_whole(&self, mut rest: Vec<Bytes>, is_marked: bool) -> Option<io::Result<()>> {
-        loop {
-            let log = self.log.clone();
-            let outcome;
-            (outcome, rest) =
-                spawn_blocking(move || (log.append(&rest, is_marked), rest)).await.ok()?;
-            if outcome.as_ref().is_ok_and(|it| it.needs_tending) {
-                self.needs_tending.notify_one();
-            }
-            let Ok(Some(synced)) = outcome.as_ref().map(|it| it.only) else {
-                return Some(outcome.map(drop));
-            };
-            rest.drain(..synced);
-            self.tell_node(|_| {})?;
-            sleep(LOOK_FOR_ROOM_EVERY).await;
-        }
-    }
-
     /// `None` if the server has stopped.
-    fn tell_node(&self, news: impl FnOnce(&mut State)) -> Option<()> {
+    pub fn tell_node(&self, news: impl FnOnce(&mut State)) -> Option<()> {
         let mut state = self.shared.lock()?;
         news(&mut state);
         state.node.set_log_room(&self.group, self.log.has_room() || self.log.will_gain_room());

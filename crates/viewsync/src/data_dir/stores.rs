@@ -6,17 +6,21 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tracing::{error, warn};
 use viewsync_proto::{BadRecord, Name};
 use viewsync_store::log::Log;
+use viewsync_store::ring::Rings;
 use viewsync_store::{Dir, Found, SavedFile};
 
 use super::lock;
 use super::log::GroupLog;
 use super::meter::DiskStatus;
 use super::notes::Notes;
-use super::queues::Queues;
+use super::queues::{Lines, Queues};
+use super::ring::{Logs, RingDriver, RingTask};
+use super::threads::Threads;
 use super::worker::Worker;
 use crate::error::Error;
 use crate::state::{DiskJob, Shared};
@@ -30,7 +34,12 @@ pub(crate) struct Stores {
     path: Arc<Path>,
     dir: Arc<dyn Dir>,
     notes: Arc<Notes>,
-    logs: Mutex<BTreeMap<Name, Arc<GroupLog>>>,
+    logs: Logs,
+    rings: Rings,
+    ring: Arc<RingDriver>,
+    /// It starts with the first queues.
+    ring_task: Mutex<Option<RingTask>>,
+    pub threads: Threads,
     /// For each group, so that a large state holds up no other.
     queues: Mutex<BTreeMap<Name, Queues>>,
     /// The groups that would become durable if there were room.
@@ -39,8 +48,10 @@ pub(crate) struct Stores {
 
 impl Stores {
     pub(super) fn new(path: Arc<Path>, dir: Arc<dyn Dir>, notes: Arc<Notes>) -> Stores {
-        let (logs, queues, without_room) = Default::default();
-        Stores { path, dir, notes, logs, queues, without_room }
+        let (logs, rings) = (Logs::default(), Rings::new(dir.clone()));
+        let ring = Arc::new(RingDriver::new(dir.clone(), rings.clone(), logs.clone()));
+        let (ring_task, threads, queues, without_room) = Default::default();
+        Stores { path, dir, notes, logs, rings, ring, ring_task, threads, queues, without_room }
     }
 
     /// Checks every file whole, and tells the node of it. Those of groups that are not `noted` are set aside.
@@ -68,7 +79,10 @@ impl Stores {
                         }
                         _ => Error::UnreadState { group, dir: dir.clone(), error },
                     })
-            })
+            })?;
+            // One that stays is deleted before the next is made.
+            _ = self.rings.sweep(None);
+            Ok(())
         };
         spawn_blocking(find_all).await.unwrap_or(Err(Error::Stopped))
     }
@@ -122,7 +136,7 @@ impl Stores {
     }
 
     fn log(&self, group: &Name) -> Arc<GroupLog> {
-        let new = || Arc::new(GroupLog::new(self.dir.clone(), group));
+        let new = || Arc::new(GroupLog::new(self.dir.clone(), self.rings.clone(), group));
         lock(&self.logs).entry(group.clone()).or_insert_with(new).clone()
     }
 
@@ -130,7 +144,16 @@ impl Stores {
         act(lock(&self.queues).entry(group.clone()).or_insert_with(|| {
             let file = SavedFile::new(self.dir.clone(), group);
             let worker = Worker::new(group.clone(), file, self.log(group), self.notes.clone());
-            Queues::start(to.clone(), group.clone(), worker, self.log(group))
+            lock(&self.ring_task).get_or_insert_with(|| self.ring.start());
+            let lines = Lines {
+                shared: to.clone(),
+                group: group.clone(),
+                log: self.log(group),
+                ring: self.ring.clone(),
+                threads: self.threads.clone(),
+                needs_tending: Notify::new(),
+            };
+            Queues::start(lines, worker)
         }))
     }
 
@@ -146,10 +169,12 @@ impl Stores {
         Ok(())
     }
 
-    /// Waits for every request so far.
+    /// Waits for every request so far, and leaves all in the logs.
     pub async fn finish(&self) {
         let queues = std::mem::take(&mut *lock(&self.queues));
         join_all(queues.into_values().map(Queues::finish)).await;
+        let ring_task = lock(&self.ring_task).take();
+        join_all(ring_task.map(RingTask::finish)).await;
     }
 
     /// Of the groups that have a log, or are loading.

@@ -1,12 +1,11 @@
 //! What the node leaves for the data directory to do.
 
-use bytes::Bytes;
-use viewsync_proto::FileRequest;
+use viewsync_proto::{Append, FileRequest};
 
 /// What the node asks of the disk.
 pub(crate) enum DiskJob {
     Request(Store, FileRequest),
-    Append { records: Vec<Bytes>, is_marked: bool },
+    Append(Append),
 }
 
 /// Which of a group's two stores a request is for.

@@ -12,6 +12,7 @@ use super::log::{Log, Position};
 use super::record::{Head, Record};
 use crate::action::Action;
 use crate::configuration::Delivery;
+use crate::format::Format;
 use crate::name::Name;
 use crate::storage::{FileError, FileRequest};
 use crate::time::Time;
@@ -151,8 +152,8 @@ impl SavedFile {
     }
 
     pub fn poll_action(&mut self, now: Time, batch_bytes: usize) -> Option<Action> {
-        if let Some((records, is_marked)) = self.log.take_batch(now, batch_bytes) {
-            return Some(Action::Append { group: self.group.clone(), records, is_marked });
+        if let Some(append) = self.log.take_batch(now, batch_bytes) {
+            return Some(Action::Append { group: self.group.clone(), append });
         }
         let removes_log = matches!(
             self.unsent.front()?,
@@ -266,7 +267,15 @@ impl SavedFile {
     /// The checkpoint can be written once the log is synced up to the position that is returned.
     pub fn begin_checkpoint(&mut self, head: Head) -> Position {
         (self.draft, self.has_log, self.spending) = (Some(head), true, Some(Spending::Record));
-        self.log.mark()
+        self.log.mark(self.may_use_ring())
+    }
+
+    /// No build that knows of no ring opens a log with such a view in it. And a view of one has no second disk to make
+    /// up for a ring's last writes, which a copy or a disk that lied can undo unnoticed.
+    fn may_use_ring(&self) -> bool {
+        self.logged_head().is_some_and(|Head { view, is_broken_off, .. }| {
+            !is_broken_off && view.configuration.format >= Format::V8 && view.members.len() > 1
+        })
     }
 
     /// It does nothing if there is no log.
@@ -281,9 +290,10 @@ impl SavedFile {
             Record::Entered(..) => self.spending = Some(Spending::Record),
             _ => {}
         }
+        let was_shared = self.may_use_ring();
         let head = self.head.as_mut().filter(|_| self.kind == Kind::Log);
         head.into_iter().chain(&mut self.draft).for_each(|head| head.follow(&record));
-        self.log.push(record);
+        self.log.push(record, was_shared && self.may_use_ring());
     }
 
     /// After a failure nobody knows how much reached the disk, so nothing can follow on from it.

@@ -1,17 +1,20 @@
 //! The records on their way to a durable group's log.
 //!
-//! One append is with the disk at a time, and all that gathers meanwhile shares the next sync.
+//! Appends for the server's ring overlap, so that a record is there for the ring's next write. Any other goes to the
+//! disk alone, and all that gathers meanwhile shares the next sync.
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use super::record::Record;
+use crate::storage::Append;
 use crate::time::Time;
 use crate::timing::FILE_RETRY_INTERVAL;
 
 /// How many entries have been queued up to some moment.
 pub(crate) type Position = u64;
+
+/// More than come in the time of two writes, unless the disk has stalled.
+const MOST_APPENDS: usize = 32;
 
 enum Entry {
     Record(Record),
@@ -27,8 +30,10 @@ pub(crate) struct Log {
     synced: Position,
     /// The end of the latest record that a vote may rest on. Chunks alone hold up no barrier.
     binding: Position,
-    /// The end of the append that is with the disk.
-    appending: Option<Position>,
+    /// The end of the latest record that must not go through the ring.
+    unshared: Position,
+    /// The end and the cost of each append that is with the disk.
+    appending: VecDeque<(Position, usize)>,
     /// When to try again, if the last append has failed.
     retry_at: Option<Time>,
     pub is_full: bool,
@@ -36,8 +41,11 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, record: Record, is_shared: bool) {
         self.queued += 1;
+        if !is_shared {
+            self.unshared = self.queued;
+        }
         if record.is_binding() {
             self.binding = self.queued;
         }
@@ -45,9 +53,12 @@ impl Log {
         self.unsent.push_back(Entry::Record(record));
     }
 
-    pub fn mark(&mut self) -> Position {
+    pub fn mark(&mut self, is_shared: bool) -> Position {
         self.unsent.push_back(Entry::Mark);
         self.queued += 1;
+        if !is_shared {
+            self.unshared = self.queued;
+        }
         self.queued
     }
 
@@ -68,7 +79,7 @@ impl Log {
     }
 
     pub fn is_appending(&self) -> bool {
-        self.appending.is_some()
+        !self.appending.is_empty()
     }
 
     pub fn is_failing(&self) -> bool {
@@ -83,12 +94,23 @@ impl Log {
         self.unsent_bytes
     }
 
-    /// The next append's records, and whether a mark follows them.
-    pub fn take_batch(&mut self, now: Time, limit_bytes: usize) -> Option<(Vec<Bytes>, bool)> {
-        if self.unsent.is_empty() || self.is_appending() || Some(now) < self.retry_at {
+    fn sent(&self) -> Position {
+        self.queued - self.unsent.len() as u64
+    }
+
+    pub fn take_batch(&mut self, now: Time, limit_bytes: usize) -> Option<Append> {
+        if self.unsent.is_empty() || Some(now) < self.retry_at {
             return None;
         }
-        let (mut records, mut is_marked) = (Vec::new(), false);
+        let (is_shared, overlaps) = (self.unshared <= self.sent(), self.is_appending());
+        let may_overlap = is_shared
+            && !self.is_failing()
+            && self.appending.len() < MOST_APPENDS
+            && self.appending.iter().map(|(_, bytes)| bytes).sum::<usize>() < limit_bytes / 4;
+        if overlaps && !may_overlap {
+            return None;
+        }
+        let (mut records, mut is_marked, before) = (Vec::new(), false, self.unsent_bytes);
         let rest_bytes = self.unsent_bytes.checked_sub(limit_bytes);
         while !is_marked
             && Some(self.unsent_bytes) >= rest_bytes
@@ -102,17 +124,19 @@ impl Log {
                 Entry::Mark => is_marked = true,
             }
         }
-        self.appending = Some(self.queued - self.unsent.len() as u64);
-        Some((records, is_marked))
+        self.appending.push_back((self.sent(), before - self.unsent_bytes));
+        Some(Append { records, is_marked, is_shared, overlaps })
     }
 
     pub fn handle_success(&mut self) {
-        (self.synced, self.retry_at) = (self.appending.take().unwrap_or(self.synced), None);
+        (self.synced, self.retry_at) =
+            (self.appending.pop_front().map_or(self.synced, |(end, _)| end), None);
     }
 
     pub fn handle_failure(&mut self, now: Time) {
         self.discard();
-        (self.appending, self.retry_at) = (None, Some(now + FILE_RETRY_INTERVAL));
+        self.appending.pop_front();
+        self.retry_at = Some(now + FILE_RETRY_INTERVAL);
     }
 
     pub fn discard(&mut self) {

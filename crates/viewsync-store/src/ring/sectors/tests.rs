@@ -33,16 +33,19 @@ fn blank() -> Vec<u8> {
 }
 
 fn stories(rng: &mut Rng) -> Vec<Story> {
-    let lasts: [&[usize]; 6] = [&[200], &[5000], &[9000], &[200, 200], &[9000, 200], &[200, 5000, 200]];
+    let lasts: [&[usize]; 6] =
+        [&[200], &[5000], &[9000], &[200, 200], &[9000, 200], &[200, 5000, 200]];
     let story = |last: &[usize]| {
-        let mut story = Story { batches: Vec::new(), spans: Vec::new(), old: Vec::new(), new: blank() };
+        let mut story =
+            Story { batches: Vec::new(), spans: Vec::new(), old: Vec::new(), new: blank() };
         let (mut at, mut synced) = (SHAPE.pages, 0);
         for (index, &bytes) in [300, 5000].iter().chain(last).enumerate() {
             if index <= 2 {
                 (synced, story.old) = (at, story.new.clone());
             }
             let batch = Vec::from_iter((0..bytes).map(|_| rng.u8(..)));
-            let [from, to] = [at, at + pages_for(bytes)].map(|it| (it - SHAPE.pages) as usize * PAGE_BYTES);
+            let [from, to] =
+                [at, at + pages_for(bytes)].map(|it| (it - SHAPE.pages) as usize * PAGE_BYTES);
             SHAPE.encode(at, synced, &batch, &mut story.new[from..to]);
             story.batches.push(batch);
             story.spans.push(from..to);
@@ -102,7 +105,8 @@ fn a_tear_leaves_no_doubt_even_with_a_garbled_page_in_each_write() {
     let mut rng = Rng::with_seed(1);
     let stories = stories(&mut rng);
     for story in stories.iter().cycle().take(2 * TRIALS) {
-        let (mut file, kept, garbles) = (story.old.clone(), [0, 50, 90, 100][rng.usize(..4)], rng.bool());
+        let (mut file, kept, garbles) =
+            (story.old.clone(), [0, 50, 90, 100][rng.usize(..4)], rng.bool());
         for span in &story.spans[2..] {
             for at in span.clone().step_by(SECTOR_BYTES).filter(|_| rng.u8(..100) < kept) {
                 file[at..][..SECTOR_BYTES].copy_from_slice(&story.new[at..][..SECTOR_BYTES]);
@@ -144,7 +148,8 @@ fn zeros_and_garbage_are_repaired_or_reported() {
     for fill in fills {
         is_repaired_or_reported(|story, file, rng| {
             let starts = [rng.usize(..story.last().end), rng.choice(&story.spans).unwrap().start];
-            let (start, length) = (rng.choice(starts), rng.choice([1, 512, 4096, 8192, 20_000, 1 << 20]));
+            let (start, length) =
+                (rng.choice(starts), rng.choice([1, 512, 4096, 8192, 20_000, 1 << 20]));
             let rest = &mut file[start.unwrap()..];
             let length = length.unwrap().min(rest.len());
             fill(&mut rest[..length], rng);
@@ -174,7 +179,9 @@ fn a_page_in_the_wrong_place_or_with_its_earlier_bytes_is_repaired() {
 fn a_last_write_under_other_pages_or_those_of_another_ring_is_reported() {
     let mut foreign = blank();
     Shape { id: 1, ..SHAPE }.blank(0, &mut foreign);
-    is_repaired_or_reported(|story, file, _| file[story.last()].copy_from_slice(&foreign[story.last()]));
+    is_repaired_or_reported(|story, file, _| {
+        file[story.last()].copy_from_slice(&foreign[story.last()])
+    });
     is_repaired_or_reported(|story, file, _| {
         file.copy_within(foreign.len() - story.last().len().., story.last().start)
     });

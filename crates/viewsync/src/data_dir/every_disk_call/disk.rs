@@ -113,6 +113,10 @@ impl File for Faulty<Box<dyn File>> {
         self.change().and_then(|()| self.inner.write_at(bytes, offset))
     }
 
+    fn write_pages(&mut self, pages: &[u8], offset: u64) -> io::Result<()> {
+        self.change().and_then(|()| self.inner.write_pages(pages, offset))
+    }
+
     fn allocate(&mut self, size: u64) -> io::Result<()> {
         self.change().and_then(|()| self.inner.allocate(size))
     }

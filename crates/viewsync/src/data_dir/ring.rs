@@ -1,0 +1,247 @@
+//! The threads and the clock of the server's [ring](viewsync_store::ring).
+//!
+//! It is made once a group can use it, and deleted at a stop or after a failure. Until there is one, or if the disk
+//! cannot spare the room, appends go straight to their logs.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tokio::sync::{Notify, oneshot};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
+use tracing::{debug, warn};
+use viewsync_proto::Name;
+use viewsync_store::Dir;
+use viewsync_store::ring::{Ring, Rings};
+
+use super::lock;
+use super::log::GroupLog;
+
+/// It is freed each time that a quarter has been written. The tests of every disk call keep hundreds in memory.
+const RING_BYTES: u64 = if cfg!(test) { 256 << 10 } else { 8 << 20 };
+/// The logs' own reserves come first.
+const LEAST_FREE_BYTES: u64 = 4 * RING_BYTES;
+/// With a third, syncs of 1 ms would take all of a cloud disk's 3,000 operations a second.
+const WRITERS: usize = 2;
+/// A disk that is slower than this seldom overlaps two writes.
+const SLOW_WRITE: Duration = Duration::from_millis(20);
+/// A shorter sleep would be mostly the timer's slack.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
+/// How long the ring's end mark stays unsynced, and so how recent a copy must be to pass after a power cut.
+const FREE_EVERY: Duration = Duration::from_secs(1);
+/// But a commit's rename can wait for that sync, so it comes at most once in so many writes' time.
+const WRITES_BETWEEN_FREES: u32 = 20;
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+pub(super) type Logs = Arc<Mutex<BTreeMap<Name, Arc<GroupLog>>>>;
+
+#[derive(Debug)]
+pub(super) struct RingDriver {
+    dir: Arc<dyn Dir>,
+    rings: Rings,
+    logs: Logs,
+    writers: Mutex<Writers>,
+    is_wanted: Notify,
+    needs_draining: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Writers {
+    ring: Option<Arc<Ring>>,
+    /// The threads at work, and those of them that are in a write.
+    threads: usize,
+    writing: usize,
+    last_began: Option<Instant>,
+    usual_write: Duration,
+    last_write: Duration,
+}
+
+/// The task that makes, drains and deletes rings. To drop this stops it.
+#[derive(Debug)]
+pub(super) struct RingTask {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<Option<()>>,
+}
+
+impl RingTask {
+    /// Waits until all that the ring has is in the logs, and the ring has gone.
+    pub async fn finish(self) {
+        drop(self.stop);
+        _ = self.task.await;
+    }
+}
+
+impl Writers {
+    fn limit(&self) -> usize {
+        if self.last_write > SLOW_WRITE { 1 } else { WRITERS }
+    }
+
+    /// Writes that begin together end together, and are then no better than one.
+    fn stagger(&self) -> Duration {
+        let since = self.last_began.filter(|_| self.writing > 0).map(|it| it.elapsed());
+        since.map_or(Duration::ZERO, |it| {
+            (self.usual_write.min(SLOW_WRITE) / WRITERS as u32).saturating_sub(it)
+        })
+    }
+
+    fn note_write(&mut self, took: Duration) {
+        // So that one stall does not space out the writes after it.
+        let counted = took.min(2 * self.usual_write + 2 * SHORTEST_SLEEP);
+        (self.usual_write, self.last_write) = ((7 * self.usual_write + counted) / 8, took);
+    }
+}
+
+impl RingDriver {
+    pub fn new(dir: Arc<dyn Dir>, rings: Rings, logs: Logs) -> RingDriver {
+        let (writers, is_wanted, needs_draining) = Default::default();
+        RingDriver { dir, rings, logs, writers, is_wanted, needs_draining }
+    }
+
+    pub fn start(self: &Arc<Self>) -> RingTask {
+        let (stop, stopped) = oneshot::channel();
+        RingTask { stop, task: tokio::spawn(self.clone().run(stopped)) }
+    }
+
+    /// The ring for a log to join. If there is none, one will be made.
+    pub fn ring(&self) -> Option<Arc<Ring>> {
+        let ring = lock(&self.writers).ring.clone();
+        if ring.is_none() {
+            self.is_wanted.notify_one();
+        }
+        ring
+    }
+
+    pub fn wake_drain(&self) {
+        self.needs_draining.notify_one();
+    }
+
+    /// Call it once the ring has taken an append.
+    pub fn wake_writer(self: &Arc<Self>) {
+        let mut writers = lock(&self.writers);
+        // A thread that is between two writes will find it.
+        if writers.threads == writers.writing && writers.threads < writers.limit() {
+            writers.threads += 1;
+            drop(writers);
+            let this = self.clone();
+            spawn_blocking(move || this.write_while_there_is_work());
+        }
+    }
+
+    fn write_while_there_is_work(&self) {
+        let mut writers = lock(&self.writers);
+        while let Some(ring) = writers.ring.clone().filter(|it| it.has_waiting())
+            && writers.writing < writers.limit()
+        {
+            let wait = writers.stagger();
+            if wait > SHORTEST_SLEEP {
+                drop(writers);
+                std::thread::sleep(wait - SHORTEST_SLEEP / 2);
+                writers = lock(&self.writers);
+                continue;
+            }
+            let Some(write) = ring.begin_write() else { break };
+            let began = Instant::now();
+            (writers.writing, writers.last_began) = (writers.writing + 1, Some(began));
+            drop(writers);
+            if let Err(error) = write.finish() {
+                warn!(%error, "cannot write the ring, so commits go straight to the logs for now");
+            }
+            if ring.is_filling() || ring.is_closed() {
+                self.wake_drain();
+            }
+            writers = lock(&self.writers);
+            writers.writing -= 1;
+            writers.note_write(began.elapsed());
+        }
+        writers.threads -= 1;
+    }
+
+    async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&RingDriver) -> T + Send + 'static,
+    ) -> Option<T> {
+        let this = self.clone();
+        spawn_blocking(move || job(&this)).await.ok()
+    }
+
+    async fn run(self: Arc<Self>, mut stopped: oneshot::Receiver<()>) -> Option<()> {
+        let mut rest = Duration::ZERO;
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut stopped => return self.blocking(|it| _ = it.rings.sweep(None)).await,
+                () = async { sleep(rest).await; self.is_wanted.notified().await } => rest = RETRY_AFTER,
+            }
+            let Some(ring) = self.blocking(RingDriver::make).await? else { continue };
+            lock(&self.writers).ring = Some(ring.clone());
+            let is_stopped = self.keep(&ring, &mut stopped).await?;
+            lock(&self.writers).ring = None;
+            self.blocking(move |it| it.retire(&ring)).await?;
+            if is_stopped {
+                return Some(());
+            }
+        }
+    }
+
+    fn make(&self) -> Option<Arc<Ring>> {
+        _ = self.rings.sweep(None);
+        self.dir.free_bytes().ok().filter(|&it| it >= LEAST_FREE_BYTES)?;
+        let id = getrandom::u32().expect("the operating system has randomness");
+        let made = self.rings.create(id, RING_BYTES, WRITERS).inspect_err(|error| {
+            debug!(%error, "cannot make a ring");
+            _ = self.rings.sweep(None);
+        });
+        made.ok()
+    }
+
+    /// Drains and frees it until it is closed or the server stops. Returns whether it was the latter.
+    async fn keep(
+        self: &Arc<Self>,
+        ring: &Arc<Ring>,
+        stopped: &mut oneshot::Receiver<()>,
+    ) -> Option<bool> {
+        let mut freed_at = Instant::now();
+        while !ring.is_closed() {
+            let period = FREE_EVERY.max(WRITES_BETWEEN_FREES * lock(&self.writers).usual_write);
+            tokio::select! {
+                biased;
+                _ = &mut *stopped => return Some(true),
+                _ = timeout(period.saturating_sub(freed_at.elapsed()), self.needs_draining.notified()) => {}
+            }
+            let is_due = freed_at.elapsed() >= period;
+            if is_due || ring.is_filling() {
+                freed_at = Instant::now();
+            }
+            if ring.is_filling() || is_due && !ring.is_at_rest() {
+                let ring = ring.clone();
+                if let Err(error) = self.blocking(move |it| it.free(&ring)).await? {
+                    warn!(%error, "cannot drain the ring, so commits go straight to the logs for now");
+                }
+                self.wake_writer();
+            } else if self.logs().iter().any(|it| it.has_a_slice()) {
+                self.blocking(|it| it.logs().iter().for_each(|log| log.drain_slice())).await?;
+            } else {
+                continue;
+            }
+            self.wake_drain();
+        }
+        Some(false)
+    }
+
+    fn logs(&self) -> Vec<Arc<GroupLog>> {
+        lock(&self.logs).values().cloned().collect()
+    }
+
+    fn free(&self, ring: &Ring) -> io::Result<()> {
+        ring.free(|| self.logs().iter().try_for_each(|it| it.settle()))
+    }
+
+    /// A log that fails keeps the ring on the disk, for when it is next opened.
+    fn retire(&self, ring: &Ring) {
+        ring.close_and_wait();
+        self.logs().iter().for_each(|it| _ = it.settle());
+        _ = self.rings.sweep(None);
+    }
+}
