@@ -305,11 +305,12 @@ impl Write<'_> {
         let first = self.at % shape.pages;
         let (before_end, wrapped) =
             pages.split_at(count.min(shape.pages - first) as usize * PAGE_BYTES);
-        file.write_pages(before_end, first * PAGE_BYTES as u64)?;
-        if !wrapped.is_empty() {
-            file.write_pages(wrapped, 0)?;
+        for (part, page) in [(before_end, first), (wrapped, 0)] {
+            if !part.is_empty() {
+                file.write_pages(part, page * PAGE_BYTES as u64)?;
+                file.sync()?;
+            }
         }
-        file.sync()?;
         file.check_name()?;
         self.ring.land(self.at + count)?;
         self.has_succeeded = true;
