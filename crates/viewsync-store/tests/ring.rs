@@ -331,9 +331,9 @@ fn a_ring_that_is_missing_emptied_or_without_its_mark_outdates_its_logs_for_good
     let server = Server::with_undrained(Arc::new(dir.clone()));
     assert_eq!(are_whole(on(dir.image()), &server.promised), [true; 3]);
     let harms: [fn(&mut Image); 3] = [
-        |it| drop(it.remove(&ring_file(it, ".pages"))),
+        |it| drop(it.remove(&ring_file(it, ".log-ring"))),
         |it| drop(it.remove(&ring_file(it, ".end-"))),
-        |it| it.get_mut(&ring_file(it, ".pages")).unwrap().fill(0),
+        |it| it.get_mut(&ring_file(it, ".log-ring")).unwrap().fill(0),
     ];
     for harm in harms {
         let mut image = dir.image();

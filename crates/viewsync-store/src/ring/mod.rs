@@ -2,7 +2,7 @@
 //!
 //! | file | what it is |
 //! | --- | --- |
-//! | `ring@ID.pages` | the ring, which is written over in laps. `sectors.rs` has its format |
+//! | `ring@ID.log-ring` | the ring, which is written over in laps. `sectors.rs` has its format |
 //! | `ring@ID.end-…` | its end mark |
 //!
 //! A log [joins](crate::log::Writer::use_ring) a ring by naming it in its own end mark. Records that it then
@@ -34,7 +34,7 @@ use entries::{Queues, Taken};
 use mark::{Extent, Mark};
 use sectors::{Shape, pages_for};
 
-const PAGES: &str = "pages";
+const PAGES: &str = "log-ring";
 const LEAST_PAGES: u64 = 16;
 const MOST_PAGES: u64 = 1 << 16;
 /// A cloud disk splits a request of more than 256 KiB.

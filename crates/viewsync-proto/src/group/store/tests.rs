@@ -1,6 +1,7 @@
 //! Saved files and logs, and the format of their records. `samples.txt` has the bytes that every later build must read.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -9,7 +10,7 @@ use crate::action::Action;
 use crate::format::Format;
 use crate::group::rig::{A, B, Rig, chunk, name};
 use crate::status::Change;
-use crate::storage::BadRecord;
+use crate::storage::{Append, BadRecord};
 use crate::time::Time;
 use crate::view::{Epoch, Forced, View};
 use crate::wire::{Backed, Backings, Ballot, Extent, HeldState, Proposal, Span, Split, StateMark};
@@ -153,4 +154,60 @@ fn a_failed_append_is_forgotten_with_the_log_that_was_removed_meanwhile() {
     assert!(matches!(file.poll_action(now, 1000), Some(Action::Log { .. })));
     file.handle_reply(now, Ok(Vec::new()));
     assert!(!file.is_failing() && file.may_begin_checkpoint(now));
+}
+
+/// With the appends that it makes of each record, if none is answered.
+fn appends(file: &mut SavedFile, records: impl IntoIterator<Item = Record>) -> Vec<Append> {
+    let next = |record| {
+        file.append(record);
+        let Action::Append { append, .. } = file.poll_action(Time::default(), 1 << 20)? else {
+            panic!("it is no append")
+        };
+        Some(append)
+    };
+    records.into_iter().filter_map(next).collect()
+}
+
+fn view_of(members: usize, format: Format) -> Arc<View> {
+    let mut view = View::clone(&Rig::new(members, A).view);
+    Arc::make_mut(&mut view.configuration).format = format;
+    Arc::new(view)
+}
+
+fn log_in(view: Arc<View>) -> SavedFile {
+    let mut file = SavedFile::none(name(A));
+    file.know_log(Head { view, ..head() });
+    file
+}
+
+#[test]
+fn only_a_view_of_several_in_format_8_uses_the_ring_and_overlaps_its_appends() {
+    let flags = |members, format| {
+        let all = appends(&mut log_in(view_of(members, format)), [1, 2].map(Record::Clock));
+        Vec::from_iter(all.iter().map(|it| (it.is_shared, it.overlaps)))
+    };
+    assert_eq!(flags(2, Format::V8), [(true, false), (true, true)]);
+    assert_eq!(flags(1, Format::V8), [(false, false)]);
+    assert_eq!(flags(2, Format::V7), [(false, false)]);
+}
+
+#[test]
+fn the_record_of_a_move_into_or_out_of_such_a_view_goes_to_the_log_itself() {
+    let [lone, old, shared] =
+        [(1, Format::V8), (2, Format::V7), (2, Format::V8)].map(|it| view_of(it.0, it.1));
+    for (from, to) in [(&lone, &shared), (&old, &shared), (&shared, &lone)] {
+        let all = appends(&mut log_in(from.clone()), [Record::Entered(to.clone(), false)]);
+        assert!(!all[0].is_shared);
+    }
+}
+
+#[test]
+fn after_a_failure_nothing_is_appended_until_all_that_was_under_way_has_failed() {
+    let (mut file, later) = (log_in(view_of(2, Format::V8)), Time::default() + Duration::from_secs(9));
+    assert_eq!(appends(&mut file, [1, 2].map(Record::Clock)).len(), 2);
+    file.handle_append(Time::default(), Err("read-only".into()));
+    assert_eq!(file.poll_action(later, 1000), None);
+    file.handle_append(Time::default(), Err("read-only".into()));
+    let Some(Action::Append { append, .. }) = file.poll_action(later, 1000) else { panic!("no retry") };
+    assert!(!append.overlaps && append.records[0] == Record::Break.to_bytes());
 }

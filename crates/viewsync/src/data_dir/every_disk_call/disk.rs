@@ -23,13 +23,15 @@ pub struct Rack {
     pub changes: AtomicU64,
     /// Those of the busiest disk.
     pub calls: AtomicU64,
+    /// The writes to a ring that were not part of making it.
+    pub ring_commits: AtomicU64,
     pub is_dead: watch::Sender<bool>,
 }
 
 impl Rack {
     pub fn new(fault: Fault) -> Arc<Rack> {
-        let (changes, calls, is_dead) = Default::default();
-        Arc::new(Rack { fault, changes, calls, is_dead })
+        let (changes, calls, ring_commits, is_dead) = Default::default();
+        Arc::new(Rack { fault, changes, calls, ring_commits, is_dead })
     }
 
     pub fn mount(self: &Arc<Rack>, disk: &MemoryDir) -> Arc<dyn Dir> {
@@ -114,6 +116,7 @@ impl File for Faulty<Box<dyn File>> {
     }
 
     fn write_pages(&mut self, pages: &[u8], offset: u64) -> io::Result<()> {
+        self.rack.ring_commits.fetch_add(u64::from(offset < self.inner.size()?), SeqCst);
         self.change().and_then(|()| self.inner.write_pages(pages, offset))
     }
 

@@ -171,6 +171,10 @@ impl Running<'_> {
     async fn live(&mut self) {
         self.start().await;
         self.write(8).await;
+        // Enough to have the ring drained and freed.
+        for _ in 0..8 {
+            self.write(5_000).await;
+        }
         let checkpoints = |it: &Self| it.first().0.status().disks[GROUP].checkpoints;
         let before = checkpoints(self);
         while checkpoints(self) == before {
@@ -223,6 +227,12 @@ fn live_and_return(fault: Fault, seed: u64) -> Arc<Rack> {
     rack
 }
 
+fn sound_life() -> Arc<Rack> {
+    let rack = live_and_return(Fault::None, 0);
+    assert!(rack.ring_commits.load(SeqCst) > 0, "the life has no commit through a ring");
+    rack
+}
+
 fn try_each(count: &AtomicU64, fault: fn(u64) -> Fault) {
     let (count, next) = (count.load(SeqCst), AtomicU64::new(0));
     assert!(count > 100, "a life has only {count} steps");
@@ -238,10 +248,10 @@ fn try_each(count: &AtomicU64, fault: fn(u64) -> Fault) {
 
 #[test]
 fn no_failed_disk_call_loses_a_write_or_keeps_the_group_from_serving() {
-    try_each(&live_and_return(Fault::None, 0).calls, Fault::Failure);
+    try_each(&sound_life().calls, Fault::Failure);
 }
 
 #[test]
 fn nor_does_a_crash_of_every_server_at_any_change_to_a_disk() {
-    try_each(&live_and_return(Fault::None, 0).changes, Fault::Crash);
+    try_each(&sound_life().changes, Fault::Crash);
 }
