@@ -20,6 +20,7 @@ use crate::files::Files;
 
 /// An empty file, which says that the group's other files may lack what their server did later.
 pub(crate) const OUTDATED: &str = "outdated";
+const UNKNOWN_BIRTH: [u8; 8] = [0; 8];
 const SUFFIX: &[u8] = b"was born";
 const STAMP_BYTES: usize = size_of::<u64>() + size_of::<u32>() + SUFFIX.len();
 
@@ -30,7 +31,7 @@ pub(crate) enum Stamp {
     Foreign,
     /// The file is of 0.2.0.
     Missing,
-    /// The file system keeps no birth times.
+    /// The file system keeps no birth times, or kept none when the file was written.
     Unknown,
 }
 
@@ -60,8 +61,13 @@ fn stamp_for(birth: [u8; 8]) -> Vec<u8> {
     [&birth[..], &crc32fast::hash(&birth).to_le_bytes(), SUFFIX].concat()
 }
 
-pub(crate) fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
+fn stamp_of(file: &dyn File) -> io::Result<Option<Vec<u8>>> {
     Ok(birth_of(file)?.map(stamp_for))
+}
+
+/// For a saved file, which has one even if its birth is unknown, so that it is not later taken for a file of 0.2.0.
+pub(crate) fn head_stamp_of(file: &dyn File) -> io::Result<Vec<u8>> {
+    Ok(stamp_for(birth_of(file)?.unwrap_or(UNKNOWN_BIRTH)))
 }
 
 /// Less than a whole number, so that it stands out after those of a checkpoint's first record. It may be empty.
@@ -79,6 +85,9 @@ pub(crate) fn unstamp(head: &mut Vec<u8>, file: &dyn File) -> io::Result<Stamp> 
     let at = head.len().saturating_sub(STAMP_BYTES);
     let is_stamped = head[at..].first_chunk().is_some_and(|&birth| stamp_for(birth) == head[at..]);
     let found = if is_stamped { head.split_off(at) } else { Vec::new() };
+    if found.starts_with(&UNKNOWN_BIRTH) {
+        return Ok(Stamp::Unknown);
+    }
     Ok(Stamp::compare(&stamp_of(file)?.unwrap_or_default(), &found))
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct Draft {
 impl Draft {
     pub fn stamped(files: &Files, kind: &'static str) -> io::Result<Draft> {
         let mut draft = Draft::over(files.dir.create(&files.name(kind))?, files, kind)?;
-        draft.stamp = copies::stamp_of(&*draft.writer.get_ref().file)?;
+        draft.stamp = Some(copies::head_stamp_of(&*draft.writer.get_ref().file)?);
         Ok(draft)
     }
 

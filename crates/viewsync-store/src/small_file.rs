@@ -17,7 +17,7 @@ pub fn replace(dir: &dyn Dir, name: &str, bytes: &[u8]) -> io::Result<()> {
     replace_with(dir, name, |_| Ok(bytes.to_vec()))
 }
 
-/// Likewise, for contents that include the new file's [`birth`], so that a copy gives itself away.
+/// Likewise, for contents that include the new file's birth, so that [a copy](is_copy) gives itself away.
 pub fn replace_stamped(
     dir: &dyn Dir,
     name: &str,
@@ -26,11 +26,14 @@ pub fn replace_stamped(
     replace_with(dir, name, |file| bytes(birth_number(file)?))
 }
 
-/// A number that no copy of the file inherits. It is zero if the file system keeps no birth times.
-pub fn birth(dir: &dyn Dir, name: &str) -> io::Result<u64> {
-    birth_number(&*dir.open(name)?)
+/// Whether the file is known not to be the one that was `born` then. A birth that is unknown, then or now, is no
+/// evidence: an upgrade of the system can make birth times appear or vanish.
+pub fn is_copy(dir: &dyn Dir, name: &str, born: u64) -> io::Result<bool> {
+    let birth = birth_number(&*dir.open(name)?)?;
+    Ok(born != 0 && birth != 0 && born != birth)
 }
 
+/// A number that no copy of the file inherits. It is zero if the file system keeps no birth times.
 fn birth_number(file: &dyn File) -> io::Result<u64> {
     Ok(birth_of(file)?.map_or(0, u64::from_le_bytes))
 }

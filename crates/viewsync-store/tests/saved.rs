@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::panic::Location;
 use std::sync::Arc;
 
-use viewsync_store::{Dir, Found, MAX_RECORD_BYTES, MemoryDir, RealDir, SavedFile};
+use viewsync_store::{Dir, Found, MAX_RECORD_BYTES, MemoryDir, RealDir, SavedFile, small_file};
 
 /// Which save the disk holds, and whether it is spent.
 type Holds = Option<(u8, bool)>;
@@ -244,5 +244,26 @@ fn a_copy_is_no_vote_however_much_of_its_end_is_lost() {
             Found::Damaged { .. } if lost > 0 => {}
             other => panic!("{other:?} without {lost} bytes"),
         }
+    }
+}
+
+#[test]
+fn a_file_is_no_copy_because_birth_times_have_appeared_or_vanished() {
+    let (home, without) = (tempfile::tempdir().unwrap(), MemoryDir::default());
+    let dirs: [Arc<dyn Dir>; 2] = [Arc::new(RealDir::new(home.path())), Arc::new(without)];
+    for [earlier, later] in [[&dirs[0], &dirs[1]], [&dirs[1], &dirs[0]]] {
+        play(&SavedFile::new(earlier.clone(), "g"), &[Act::Save(1)]);
+        let mut born = 0;
+        let stamp = |birth| {
+            born = birth;
+            Ok(Vec::new())
+        };
+        small_file::replace_stamped(&**earlier, "note", stamp).unwrap();
+        for name in ["g.saved", "note"] {
+            let bytes = small_file::read(&**earlier, name, u64::MAX).unwrap();
+            small_file::replace(&**later, name, &bytes).unwrap();
+        }
+        assert_eq!(holds(&SavedFile::new(later.clone(), "g")), Ok(Some((1, false))));
+        assert!(!small_file::is_copy(&**later, "note", born).unwrap());
     }
 }

@@ -109,8 +109,9 @@ impl Notes {
 
     fn read_note(&self, group: &Name) -> io::Result<Option<Note>> {
         let Some(Stamped::<Note> { contents, born }) = self.read(group)? else { return Ok(None) };
-        let birth = small_file::birth(&*self.dir, &file_name(group))?;
-        let is_restored = contents.is_restored.or((born != Some(birth)).then_some(true));
+        let is_copy =
+            born.map_or(Ok(true), |it| small_file::is_copy(&*self.dir, &file_name(group), it))?;
+        let is_restored = contents.is_restored.or(is_copy.then_some(true));
         Ok(Some(Note { is_restored, ..contents }))
     }
 

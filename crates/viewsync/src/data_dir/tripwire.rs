@@ -41,7 +41,7 @@ pub(super) fn inspect(dir: &dyn Dir) -> io::Result<(Tripwire, Tenure)> {
     };
     let tripwire = match found.as_ref().and_then(|it| it.born) {
         None => Tripwire::Gone,
-        Some(born) if born == small_file::birth(dir, FILE)? => Tripwire::Intact,
+        Some(born) if !small_file::is_copy(dir, FILE, born)? => Tripwire::Intact,
         Some(_) => Tripwire::Copied,
     };
     Ok((tripwire, found.map(|it| it.contents).unwrap_or_default()))

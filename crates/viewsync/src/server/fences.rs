@@ -141,5 +141,5 @@ impl FenceFile {
 }
 
 fn is_original(dir: &dyn Dir, born: Option<u64>) -> io::Result<bool> {
-    born.map_or(Ok(false), |born| Ok(born == small_file::birth(dir, ORDERS_FILE)?))
+    born.map_or(Ok(false), |born| Ok(!small_file::is_copy(dir, ORDERS_FILE, born)?))
 }

@@ -203,11 +203,14 @@ fn the_record_of_a_move_into_or_out_of_such_a_view_goes_to_the_log_itself() {
 
 #[test]
 fn after_a_failure_nothing_is_appended_until_all_that_was_under_way_has_failed() {
-    let (mut file, later) = (log_in(view_of(2, Format::V8)), Time::default() + Duration::from_secs(9));
+    let (mut file, later) =
+        (log_in(view_of(2, Format::V8)), Time::default() + Duration::from_secs(9));
     assert_eq!(appends(&mut file, [1, 2].map(Record::Clock)).len(), 2);
     file.handle_append(Time::default(), Err("read-only".into()));
     assert_eq!(file.poll_action(later, 1000), None);
     file.handle_append(Time::default(), Err("read-only".into()));
-    let Some(Action::Append { append, .. }) = file.poll_action(later, 1000) else { panic!("no retry") };
+    let Some(Action::Append { append, .. }) = file.poll_action(later, 1000) else {
+        panic!("no retry")
+    };
     assert!(!append.overlaps && append.records[0] == Record::Break.to_bytes());
 }
