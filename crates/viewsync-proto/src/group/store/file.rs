@@ -273,9 +273,9 @@ impl SavedFile {
     /// No build that knows of no ring opens a log with such a view in it. And a view of one has no second disk to make
     /// up for a ring's last writes, which a copy or a disk that lied can undo unnoticed.
     fn may_use_ring(&self) -> bool {
-        self.logged_head().is_some_and(|Head { view, is_broken_off, .. }| {
-            !is_broken_off && view.configuration.format >= Format::V8 && view.members.len() > 1
-        })
+        let mut heads = self.logged_head().into_iter().chain(&self.draft);
+        heads.clone().all(|it| it.view.configuration.format >= Format::V8)
+            && heads.find(|it| !it.is_broken_off).is_some_and(|it| it.view.members.len() > 1)
     }
 
     /// It does nothing if there is no log.

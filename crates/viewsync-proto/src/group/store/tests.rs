@@ -214,3 +214,17 @@ fn after_a_failure_nothing_is_appended_until_all_that_was_under_way_has_failed()
     };
     assert!(!append.overlaps && append.records[0] == Record::Break.to_bytes());
 }
+
+#[test]
+fn a_new_checkpoint_lets_a_log_use_the_ring_unless_an_earlier_build_could_still_open_that() {
+    let is_shared = |mut file: SavedFile| {
+        appends(&mut file, [Record::Break])
+            .iter()
+            .for_each(|_| file.handle_append(Time::default(), Ok(())));
+        file.begin_checkpoint(Head { view: view_of(2, Format::V8), ..head() });
+        appends(&mut file, [Record::Clock(1)])[0].is_shared
+    };
+    assert!(is_shared(SavedFile::none(name(A))));
+    assert!(is_shared(log_in(view_of(2, Format::V8))));
+    assert!(!is_shared(log_in(view_of(2, Format::V7))));
+}
