@@ -113,6 +113,15 @@ impl RingDriver {
         ring
     }
 
+    /// How much of this free room the next ring will take.
+    pub fn will_take(&self, free_bytes: u64) -> u64 {
+        if free_bytes >= LEAST_FREE_BYTES && lock(&self.writers).ring.is_none() {
+            RING_BYTES
+        } else {
+            0
+        }
+    }
+
     pub fn wake_drain(&self) {
         self.needs_draining.notify_one();
     }
@@ -187,7 +196,7 @@ impl RingDriver {
 
     fn make(&self) -> Option<Arc<Ring>> {
         _ = self.rings.sweep(None);
-        self.dir.free_bytes().ok().filter(|&it| it >= LEAST_FREE_BYTES)?;
+        self.dir.free_bytes().ok().filter(|&it| self.will_take(it) > 0)?;
         let id = getrandom::u32().expect("the operating system has randomness");
         let made = self.rings.create(id, RING_BYTES, WRITERS).inspect_err(|error| {
             debug!(%error, "cannot make a ring");

@@ -194,6 +194,11 @@ impl Stores {
         lock(&self.logs).get(group).map(|it| it.state_bytes())
     }
 
+    /// What a ring leaves of so much free room.
+    pub fn room_for_logs(&self, free_bytes: u64) -> u64 {
+        free_bytes - self.ring.will_take(free_bytes)
+    }
+
     pub fn short_of_room(&self) -> Vec<Name> {
         let logs = lock(&self.logs);
         logs.iter().filter(|(_, it)| !it.has_room()).map(|(group, _)| group.clone()).collect()
