@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
 use tracing::{debug, warn};
 use viewsync_proto::Name;
 use viewsync_store::Dir;
@@ -31,7 +31,7 @@ const SLOW_WRITE: Duration = Duration::from_millis(20);
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 /// How long the ring's end mark stays unsynced, and so how recent a copy must be to pass after a power cut.
 const FREE_EVERY: Duration = Duration::from_secs(1);
-/// But a commit's rename can wait for that sync, so it comes at most once in so many writes' time.
+/// But a commit's rename can wait for that sync, so on a busy disk it comes at most once in so many writes' time.
 const WRITES_BETWEEN_FREES: u32 = 20;
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
@@ -84,6 +84,12 @@ impl Writers {
         since.map_or(Duration::ZERO, |it| {
             (self.usual_write.min(SLOW_WRITE) / WRITERS as u32).saturating_sub(it)
         })
+    }
+
+    fn can_spare_a_sync(&self, since_the_last: Duration) -> bool {
+        let is_idle = self.writing == 0
+            && self.last_began.is_none_or(|it| it.elapsed() > 3 * self.last_write);
+        is_idle || since_the_last >= WRITES_BETWEEN_FREES * self.last_write
     }
 
     fn note_write(&mut self, took: Duration) {
@@ -211,19 +217,20 @@ impl RingDriver {
         ring: &Arc<Ring>,
         stopped: &mut oneshot::Receiver<()>,
     ) -> Option<bool> {
-        let mut freed_at = Instant::now();
+        let (mut freed_at, mut look_at) = (Instant::now(), Instant::now() + FREE_EVERY);
         while !ring.is_closed() {
-            let period = FREE_EVERY.max(WRITES_BETWEEN_FREES * lock(&self.writers).usual_write);
             tokio::select! {
                 biased;
                 _ = &mut *stopped => return Some(true),
-                _ = timeout(period.saturating_sub(freed_at.elapsed()), self.needs_draining.notified()) => {}
+                _ = timeout_at(look_at.into(), self.needs_draining.notified()) => {}
             }
-            let is_due = freed_at.elapsed() >= period;
-            if is_due || ring.is_filling() {
-                freed_at = Instant::now();
+            let (now, is_filling) = (Instant::now(), ring.is_filling());
+            let is_due = now >= look_at && lock(&self.writers).can_spare_a_sync(now - freed_at);
+            if now >= look_at || is_filling {
+                look_at = now + FREE_EVERY;
             }
-            if ring.is_filling() || is_due && !ring.is_at_rest() {
+            if is_filling || is_due && !ring.is_at_rest() {
+                freed_at = now;
                 let ring = ring.clone();
                 if let Err(error) = self.blocking(move |it| it.free(&ring)).await? {
                     warn!(%error, "cannot drain the ring, so commits go straight to the logs for now");
@@ -232,6 +239,9 @@ impl RingDriver {
             } else if self.logs().iter().any(|it| it.has_a_slice()) {
                 self.blocking(|it| it.logs().iter().for_each(|log| log.drain_slice())).await?;
             } else {
+                if ring.is_at_rest() {
+                    freed_at = now;
+                }
                 continue;
             }
             self.wake_drain();
