@@ -21,6 +21,7 @@ mod record_file;
 pub mod ring;
 mod saved;
 pub mod small_file;
+mod ticket;
 
 pub use copies::mark_outdated;
 pub use dir::{Dir, File, is_full};

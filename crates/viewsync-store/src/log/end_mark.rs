@@ -20,7 +20,7 @@ use super::layout::{DRAFT, Layout, Position};
 use crate::copies;
 use crate::dir::{Dir, PAGE_BYTES, is_full};
 use crate::files::{ASIDE, Files};
-use crate::ring::Ticket;
+use crate::ticket::Ticket;
 
 const PREFIX: &str = "end-";
 /// As long as any mark's.
@@ -118,19 +118,6 @@ pub(super) fn is_end_mark(kind: &str) -> bool {
     kind.starts_with(PREFIX) && !kind.contains(ASIDE)
 }
 
-fn ticket_in(kind: &str) -> Option<Ticket> {
-    let mut fields = kind.strip_prefix(PREFIX)?.split('-').skip(3);
-    let ((ring, lane), count) = (fields.next()?.split_at_checked(8)?, fields.next()?);
-    let [ring, lane] = [ring, lane].map(|it| u32::from_str_radix(it, 16).ok());
-    Some(Ticket { ring: ring?, lane: lane?, count: u64::from_str_radix(count, 16).ok()? })
-}
-
-/// The ring that the file of this name needs, if it is a log's end mark.
-pub(crate) fn ring_named_by(name: &str) -> Option<u32> {
-    let (_, kind) = name.rsplit_once('.').filter(|(_, kind)| is_end_mark(kind))?;
-    ticket_in(kind).map(|it| it.ring)
-}
-
 impl EndMark {
     /// A mark that is a copy makes the log outdated.
     pub fn find(files: &Files, layout: Layout) -> io::Result<EndMark> {
@@ -151,7 +138,7 @@ impl EndMark {
             let (stamp, file) = (fields.next().unwrap_or_default(), MarkFile::open(files, &kind)?);
             let is_copy = !stamp.is_empty() && !file.stamp.is_empty() && stamp != file.stamp;
             mark.is_outdated |= is_copy || kind.ends_with(OUTDATED) || kind.ends_with(TORN);
-            let ticket = ticket_in(&kind);
+            let ticket = Ticket::in_kind(&kind);
             // Nothing says which of the two is the later, and so whether a ring has more.
             mark.is_outdated |= mark.reach() == Some(reach) && ticket != mark.ticket;
             if reach >= mark.reach {
@@ -228,7 +215,7 @@ impl EndMark {
         };
         let ticket = ticket.filter(|_| !is_outdated);
         let word = match ticket {
-            Some(Ticket { ring, lane, count }) => format!("-{ring:08x}{lane:04x}-{count:08x}"),
+            Some(ticket) => ticket.to_string(),
             None if is_outdated => OUTDATED.to_owned(),
             None => String::new(),
         };

@@ -9,7 +9,8 @@ use super::Shared;
 use super::layout::{BATCH_OVERHEAD_BYTES, Layout};
 use crate::dir::{PAGE_BYTES, lock};
 use crate::record::FRAME_BYTES;
-use crate::ring::{Done, Lane, Ticket};
+use crate::ring::{Done, Lane};
+use crate::ticket::Ticket;
 
 /// A drain syncs after about so much, so that commits on the same disk wait little.
 const SLICE_BYTES: u64 = 128 << 10;

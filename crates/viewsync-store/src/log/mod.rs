@@ -30,7 +30,6 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-pub(crate) use end_mark::ring_named_by;
 pub use intake::Intake;
 pub use layout::Position;
 pub use replay::{Batch, Replay};
@@ -42,7 +41,8 @@ use crate::dir::{Dir, lock};
 use crate::files::Files;
 use crate::record::{damage, is_damage};
 use crate::record_file::Records;
-use crate::ring::{Rings, Ticket, Undrained};
+use crate::ring::{Rings, Undrained};
+use crate::ticket::Ticket;
 use batches::Batches;
 use end_mark::{EndMark, Reach, SPARE_NAME, is_end_mark};
 use inherited::Inherited;

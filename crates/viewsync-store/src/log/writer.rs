@@ -10,7 +10,8 @@ use super::end_mark::Reach;
 use super::intake::{Backlog, Intake, Slice};
 use super::layout::{Position, segment_kind};
 use crate::dir::{File, PAGE_BYTES, lock};
-use crate::ring::{Lane, Ring, Ticket};
+use crate::ring::{Lane, Ring};
+use crate::ticket::Ticket;
 
 /// The last segment is never written, so that a log which has lost its last ones can tell.
 pub(super) const SPARED_BY_VOTES: u64 = 1;

@@ -30,6 +30,7 @@ pub(crate) use rings::Undrained;
 
 use crate::dir::{File, PAGE_BYTES, lock};
 use crate::files::Files;
+use crate::ticket::Ticket;
 use entries::{Queues, Taken};
 use mark::{Extent, Mark};
 use sectors::{Shape, pages_for};
@@ -45,16 +46,6 @@ const TURN_BYTES: usize = 128 << 10;
 const BACKLOG_BYTES: usize = 512 << 10;
 /// A new ring is synced as it is filled, so that commits beside it wait little.
 const FILL_PAGES: u64 = 128;
-
-/// A log's place in a ring.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Ticket {
-    pub ring: u32,
-    /// Drawn afresh each time that a log joins.
-    pub lane: u32,
-    /// The lane's records with lower numbers are in the log.
-    pub count: u64,
-}
 
 /// A ring that this process has made. Any thread may call it.
 pub struct Ring {

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use super::entries::{self, Lanes};
 use super::mark::{Extent, Mark};
 use super::sectors::Shape;
-use super::{PAGES, Ring, Ticket};
+use super::{PAGES, Ring};
 use crate::dir::{Cursor, Dir, PAGE_BYTES, lock};
 use crate::files::Files;
+use crate::ticket::Ticket;
 
 /// No group's name has an `@`.
 const PREFIX: &str = "ring@";
@@ -65,7 +66,8 @@ impl Rings {
     pub fn sweep(&self, in_use: Option<&Ring>) -> io::Result<bool> {
         lock(&self.read).clear();
         let names = self.dir.list()?;
-        let named = Vec::from_iter(names.iter().filter_map(|it| crate::log::ring_named_by(it)));
+        let tickets = names.iter().filter_map(|it| Ticket::in_kind(it.rsplit_once('.')?.1));
+        let named = Vec::from_iter(tickets.map(|it| it.ring));
         let id_of = |name: &str| {
             let (id, _) = name.strip_prefix(PREFIX)?.split_once('.')?;
             u32::from_str_radix(id, 16).ok().filter(|&id| in_use.is_none_or(|it| it.shape.id != id))
