@@ -3,6 +3,8 @@
 //! Both borrow a few of the runtime's blocking [threads](super::threads), so an idle group has none. Those threads never take the node's
 //! lock, so a sync costs two wake-ups, and the runtime never waits for a thread that has lost its processor.
 
+mod appends;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +13,14 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use viewsync_proto::{Append, FileError, FileRequest, Name};
 
-use super::appends::Appends;
+use self::appends::Appends;
 use super::log::GroupLog;
 use super::ring::RingDriver;
 use super::threads::Threads;
 use super::worker::{Outcome, Worker};
 use crate::state::{DiskJob, Shared, State, Store};
 
-pub(super) const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 /// So that an idle group's figures are fresh.
 const TEND_EVERY: Duration = Duration::from_secs(5);
 
@@ -119,7 +121,7 @@ impl Lines {
     }
 
     /// `None` if the server has stopped.
-    pub fn tell_node(&self, news: impl FnOnce(&mut State)) -> Option<()> {
+    fn tell_node(&self, news: impl FnOnce(&mut State)) -> Option<()> {
         let mut state = self.shared.lock()?;
         news(&mut state);
         state.node.set_log_room(&self.group, self.log.has_room() || self.log.will_gain_room());

@@ -9,8 +9,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use viewsync_proto::Append;
 
-use super::lock;
-use super::queues::{LOOK_FOR_ROOM_EVERY, Lines};
+use super::{LOOK_FOR_ROOM_EVERY, Lines};
+use crate::data_dir::lock;
 
 pub(super) struct Appends {
     lines: Arc<Lines>,
