@@ -149,6 +149,10 @@ fn a_group_with_no_room_refuses_writes_and_goes_on_once_there_is_room() {
 #[test]
 fn a_damaged_log_is_set_aside_and_loses_no_sale() {
     let mut sale = Sale::open("");
+    // The log itself must go on past the damage, or it would only seem to lack its end.
+    sale.sell(0, 30);
+    let log = sale.fleet.dir.path().join("data/s0/g.log-0");
+    eventually("a drain", || std::fs::read(&log).unwrap()[300_000..310_000].contains(&b'x'));
     for (server, file) in ["g.log-0", "g.checkpoint"].into_iter().enumerate() {
         sale.crash();
         let path = sale.fleet.dir.path().join(format!("data/s{server}/{file}"));
