@@ -269,7 +269,8 @@ fn leaving_out_any_one_sync_of_the_ring_or_its_replay_is_caught() {
             std::panic::catch_unwind(|| live(&dir, seed)).is_err()
         })
     };
-    assert_eq!(Vec::from_iter(places.iter().filter(|it| !is_caught(it))), [&Location::caller(); 0]);
+    let missed = Vec::from_iter(places.iter().filter(|it| !is_caught(it)));
+    assert!(missed.is_empty(), "{missed:?}");
 }
 
 /// For each log, whether a start has all that was confirmed. If not, it must know that.
