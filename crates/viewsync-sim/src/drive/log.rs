@@ -30,6 +30,8 @@ pub(crate) struct Log {
     draft: Option<(usize, Vec<Bytes>)>,
     unread: VecDeque<Bytes>,
     appends: VecDeque<Append>,
+    /// How many of those had come when the present sync began.
+    syncing: usize,
     /// Those of appends which have been carried out. A crash may come before the node hears them.
     answers: Vec<Result<(), String>>,
     /// Whether the latest append has failed.
@@ -65,6 +67,7 @@ impl Log {
             "a node knows whether it has an append under way"
         );
         assert!(append.is_shared || !append.overlaps, "only appends for the ring overlap");
+        self.syncing += usize::from(self.is_idle());
         self.appends.push_back(append);
     }
 
@@ -76,14 +79,16 @@ impl Log {
         self.health == Health::Full && self.reserve == 0 && self.answers.is_empty()
     }
 
-    /// Hands over the answers or, if there are none, carries out the appends that wait, with one sync.
+    /// Hands over the answers or, if there are none, carries out the appends of one sync.
     pub fn step(&mut self, dice: &mut Dice) -> Vec<Result<(), String>> {
         if !self.answers.is_empty() {
+            self.syncing = self.appends.len();
             return std::mem::take(&mut self.answers);
         }
         debug!("synced a log");
         self.reserve = self.reserve.saturating_sub(1);
-        while let Some(Append { mut records, is_marked, overlaps, .. }) = self.appends.pop_front() {
+        let synced = Vec::from_iter(self.appends.drain(..std::mem::take(&mut self.syncing)));
+        for Append { mut records, is_marked, overlaps, .. } in synced {
             if self.has_failed && overlaps {
                 self.answers.push(Err("an earlier append has failed".into()));
                 continue;
