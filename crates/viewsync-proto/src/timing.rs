@@ -111,7 +111,7 @@ pub(crate) const BORNE_LATENESS: Duration = Duration::from_millis(5);
 
 /// A root that carries light traffic for several senders takes a batch interval that leaves two rounds of this.
 pub(crate) const LIGHT_SEND_TAKES: Duration = Duration::from_millis(12);
-/// That interval is no shorter than this. It is also how long any root waits for answers before it sends more.
+/// That interval is no shorter than this. It is also the longest that a root waits for answers before it sends more.
 pub(crate) const LONG_BATCH_INTERVAL: Duration = Duration::from_millis(8);
 /// With a batch interval no longer than this, sends go with the answers to waves, and take three intervals to be stable.
 pub(crate) const LONGEST_CARRYING_INTERVAL: Duration = Duration::from_micros(2500);

@@ -42,6 +42,8 @@ pub struct Layout {
     pub has_wrong_clocks: bool,
     /// The network.
     pub wiring: Wiring,
+    /// Among how many zones the servers are dealt in turn.
+    pub zones: usize,
     /// The longest that a process takes to get round to its input.
     pub turn_delay: Micros,
     /// Bytes added to every snapshot.
@@ -86,6 +88,7 @@ impl Layout {
             starts_by_itself: true,
             has_wrong_clocks: false,
             wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
+            zones: 1,
             turn_delay: 0,
             snapshot_ballast: 0,
             spill_records: None,
@@ -197,6 +200,7 @@ impl Layout {
                 buffer_bytes: dice.pick(&[4 << 10, 64 << 10, 1 << 20]).max(latency as usize * 8),
                 backs_off: dice.one_in(2),
             },
+            zones: 1 + latency as usize % 4,
             // The second throw is unused. Without it, every recorded seed would play another run.
             turn_delay: (dice.pick(&[0, 50, 500]), size >= LARGE_VIEW && dice.one_in(2)).0,
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),

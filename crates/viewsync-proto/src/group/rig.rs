@@ -84,6 +84,7 @@ impl Rig {
             last_stay: 1,
             wall_clock: Default::default(),
             peers_changed: false,
+            zones: Default::default(),
             keeps_files: false,
             files: Default::default(),
         };

@@ -52,3 +52,4 @@ mod stragglers;
 mod survivors;
 mod total_order;
 mod waves;
+mod zones;

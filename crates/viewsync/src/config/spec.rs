@@ -87,7 +87,8 @@ pub struct ServerSpec {
     pub client: Option<String>,
     /// Where it serves status, metrics and operator commands.
     pub http: Option<String>,
-    /// What it fails together with: a rack, a power feed or a zone. Only warnings rest on it.
+    /// What it fails together with: a rack, a power feed or a zone. Broadcasts cross between racks as
+    /// seldom as they can, and a group that one rack could stop is warned of.
     pub rack: Option<Arc<str>>,
 }
 

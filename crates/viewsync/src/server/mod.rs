@@ -172,6 +172,9 @@ impl Server {
     fn brief_node(&self, state: &mut State, fleet: &Fleet) {
         let servers = fleet.servers().iter().map(|spec| spec.name.clone());
         state.node.set_fleet(self.0.hold.now(), servers);
+        let placed =
+            fleet.servers().iter().filter_map(|it| Some((it.name.clone(), it.rack.as_deref()?)));
+        state.node.set_zones(viewsync_proto::Zones::new(placed));
         state.node.set_format_of_new_groups(fleet.named_format().unwrap_or(crate::Format::NEWEST));
         let notes = state.notes.clone();
         let named = fleet.groups().iter().map(|spec| &spec.name).chain(notes.keys());

@@ -59,7 +59,8 @@ impl Throttle {
         let least_rate = self.traffic_rate(now).min(self.limit_bytes as f64) * LEAST_SHARE;
         let most = timeout + timing.grace_after_learning(now - self.began);
         let earned = Duration::try_from_secs_f64(bytes as f64 / least_rate.max(1.0));
-        let since = self.worked_until.max(now - timeout);
+        // One that has lapsed must first make up for some of that, or each large frame on a thin path would earn a wait.
+        let since = self.worked_until.max(now - 2 * timeout);
         self.worked_until = (since + earned.unwrap_or(most).min(most)).min(now + most - timeout);
     }
 

@@ -19,6 +19,8 @@ use crate::view::View;
 const FULL_WAVE_BYTES_FOR_EACH_MEMBER: usize = 512;
 /// Most of a gigabit, which is also what a relay writes when a view of 40 carries Tidewell's whole peak.
 const ONE_WRITERS_BYTES_A_SECOND: f64 = 100e6;
+/// An answer that takes no longer than this is waited for. A second wave would cost more than it saved.
+const SHORTEST_OVERLAP: Duration = Duration::from_micros(500);
 
 pub(super) struct Batching {
     size: usize,
@@ -93,6 +95,17 @@ impl Batching {
     pub fn timeout(&self, cx: &Context) -> Duration {
         wave_timeout(cx, self.round)
     }
+}
+
+/// How long after a wave the next begins although answers are missing, if a majority takes a `round`.
+///
+/// About three waves are then under way, so neither distance, a sync nor a lost packet makes sends queue. With two, a
+/// send can be slower than with one, since it may just miss each wave that it needs. Answers that come soon after the
+/// batch interval are worth the wait, since the next wave then brings their outcome. And as a round grows through
+/// overload, waves become fewer, down to a rate that even a small machine can take.
+pub(super) fn overlap_after(cx: &Context, batch_interval: Duration, round: Duration) -> Duration {
+    let pace = (round / 3).max(batch_interval * 3 / 2).clamp(SHORTEST_OVERLAP, LONG_BATCH_INTERVAL);
+    batch_interval.max(pace) + cx.lateness().min(2 * LONG_BATCH_INTERVAL)
 }
 
 /// How long a member may take to answer a wave, if a majority takes a `round`. Lateness outlasts its cause, so it

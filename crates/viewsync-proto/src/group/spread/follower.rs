@@ -28,6 +28,8 @@ pub(super) struct Follower {
     /// This member's latest acknowledgement, and the latest wave that it has answered for its whole branch.
     told: Ack,
     answered: u64,
+    /// The wave before the latest.
+    previous: u64,
     /// Whether that acknowledgement was of all that any wave has brought.
     has_told_all: bool,
     /// The acknowledgements that go with the next answer.
@@ -52,6 +54,7 @@ impl Follower {
             gap,
             told,
             answered,
+            previous: 0,
             has_told_all: true,
             gathered,
             held_since,
@@ -63,6 +66,9 @@ impl Follower {
         let tree = &mut self.tree;
         if wave.header.stamp < tree.header.stamp {
             return;
+        }
+        if wave.header.stamp > tree.header.stamp {
+            self.previous = tree.header.stamp;
         }
         let Branch { awaited, late, answers_root } = wave.branch;
         let parent = if answers_root { tree.root } else { from };
@@ -148,7 +154,12 @@ impl Follower {
         let has_progressed = || !self.progress(streams).eq(self.told.progress.iter().copied());
         let is_syncing = |it: Rank| streams.synced(it) < streams.held(it).min(self.tree.last[it]);
         let is_wanted = match is_first {
-            true => !self.tree.senders.iter().any(is_syncing) || has_progressed(),
+            // A slow disk holds an answer back only until the next wave. It does not make a member a poor relay.
+            true => {
+                self.previous > self.answered
+                    || !self.tree.senders.iter().any(is_syncing)
+                    || has_progressed()
+            }
             false => {
                 answered == self.tree.header.stamp
                     && (!self.gathered.is_empty() || has_progressed())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::batching::{Batching, delay_of_load};
+use super::batching::{Batching, delay_of_load, overlap_after};
 use super::cursor::{self, FRAME_BYTES, Load};
 use super::routes::{DIRECT_UP_TO, Routes, Shape};
 use super::tree::Tree;
@@ -21,7 +21,7 @@ pub(super) struct Root {
     tally: Tally,
     /// Whether there is a reason for a wave besides new chunks, and one that should wait for no batch interval.
     is_pressed: bool,
-    /// The wave whose round is being timed.
+    /// The wave whose round is being timed, until a majority has answered it.
     timed: Option<u64>,
     /// The last of its own chunks that is committed, and since when the next has been in a wave.
     uncommitted_since: Option<(u64, Time)>,
@@ -37,10 +37,10 @@ pub(super) struct Root {
 }
 
 impl Root {
-    pub fn new(size: usize, me: Rank) -> Root {
+    pub fn new(size: usize, me: Rank, zones: Vec<Ranks>) -> Root {
         Root {
             tree: Tree::new(size, me),
-            routes: Routes::new(size, me),
+            routes: Routes::new(size, me, zones),
             tally: Tally::new(size),
             is_pressed: false,
             timed: None,
@@ -183,9 +183,10 @@ impl Root {
             _ if is_full => Duration::ZERO,
             true if self.is_pressed => Duration::ZERO,
             true => batch_interval,
-            // On a long path waves overlap, at a rate that even a small machine can take.
             false => {
-                batch_interval.max(LONG_BATCH_INTERVAL) + cx.lateness().min(2 * LONG_BATCH_INTERVAL)
+                let unanswered_micros = header.stamp - self.timed.unwrap_or(header.stamp);
+                let round = batching.round.max(Duration::from_micros(unanswered_micros));
+                overlap_after(cx, batch_interval, round)
             }
         };
         is_wanted && (wait.is_zero() || cx.has_come(Time::from_micros(header.stamp) + wait))
@@ -237,8 +238,13 @@ impl Root {
         } else {
             Duration::ZERO
         };
-        let is_followed = is_shared && batch_interval <= LONGEST_CARRYING_INTERVAL;
-        let shape = match batch_interval > LONGEST_CARRYING_INTERVAL && batching.fits_one_writer {
+        let is_heard =
+            self.timed.is_none_or(|it| now < Time::from_micros(it) + 2 * batching.timeout(cx));
+        let is_followed = is_shared && is_heard && batch_interval <= LONGEST_CARRYING_INTERVAL;
+        let shape = match batch_interval > LONGEST_CARRYING_INTERVAL
+            && batching.fits_one_writer
+            && !self.routes.spans_zones()
+        {
             true => Shape::Star,
             false if is_followed || !is_settled => Shape::Loop,
             false => Shape::Tree,
