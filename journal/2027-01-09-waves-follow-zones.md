@@ -16,7 +16,7 @@ tenth of the time, and their tails mean little. Distrust differences under a qua
 | relays by zone † | 16.0, 44, 63 | 5.9 | 5.1 |
 | the same, on a calm host | 14.2, 38, 52 | 5.5 | 5.1 |
 | and a second wave once the one before last is answered | 11.4, 34, 48 | 6.9 | 5.3 |
-| **or a wave every 1.9 ms, answered or not** | **7.9, 24, 37** | 8.2 | 5.3 |
+| or a wave every 1.9 ms, answered or not | 7.9, 24, 37 | 8.2 | 5.3 |
 | or every 1.27 ms, with twice the patience for a late member | 6.9, 24, 45 | 10.0 | 5.4 |
 | the same, with over three times the patience | 6.5, 30, 47 | 10.0 | 5.4 |
 | twice the patience, and without the two rules on keeping a root | 6.3, 24, 38 | 10.1 | 5.4 |
@@ -43,15 +43,16 @@ and would make an edit of `rack` a change of configuration that all files must a
 **Each zone gets its share of about √n relays.** A `rack` may also be a real rack with two members, and a relay for each would make the root write to half the view.
 So zones too small for half a relay are pooled. A light wave no longer goes straight to everyone if a far zone has over two members.
 
-**A wave that lacks answers is followed after a third of a round, or one and a half batch intervals if that is more.** I got this wrong twice.
+**Waves that lack answers divide six fifths of a round into three or two, whichever leaves a batch interval between them.** I got this wrong three times.
 
 1. *Half a round, and at least the batch interval.* On loopback the median to stable rose from 2.8 to 3.6 ms, since the next wave left just before the last answers
    came, and so without their outcome. Hence the one and a half. Then the story of a burst failed by half a millisecond. I blamed the spacing of posts, shortened the light batch interval for it, and
-   made it worse (13.5 ms). The real cause is rounding: with a beat *b* and a round *R*, a send takes *b* + 2*b*⌈*R*/*b*⌉. That is 3*R* when answers clock the waves, and up to 4*R* for a *b* just over *R*/2.
+   made it worse (13.5 ms). The real cause is rounding: with a beat *b* and a round *R*, a send takes *b* + 2*b*⌈*R*/*b*⌉. That is 3*R* when answers clock the waves, and up to 5*R* for a *b* just under *R*.
 2. *Let answers clock two waves.* That mends the story, and loses under loss (11.4 against 7.9). I think that is because a wave which waits grows beyond TCP's window, and then takes two round trips. I did not trace it.
    It is kept in [a patch](results/2027-01-09-answer-clocked-waves.patch).
+3. *A third of a round, and at least one and a half batch intervals.* The story failed again, and a trace of its waves showed the second term giving a beat of 2.76 ms beside a round of 3.
 
-With a third, the same sum is never worse than 3*R*. [The first trial's knobs](results/2027-01-09-wave-knobs.patch) apply to the release.
+A beat that divides a little more than the round has no such loss. [The first trial's knobs](results/2027-01-09-wave-knobs.patch) apply to the release.
 
 **More patience for a late member was not taken**, although the prototype had it. It gained nothing that I could tell from noise, and on loopback with
 members pausing for 120 ms it took p99.9 to committed from 12.7 to 24.6 ms.

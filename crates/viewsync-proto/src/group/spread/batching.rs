@@ -19,7 +19,7 @@ use crate::view::View;
 const FULL_WAVE_BYTES_FOR_EACH_MEMBER: usize = 512;
 /// Most of a gigabit, which is also what a relay writes when a view of 40 carries Tidewell's whole peak.
 const ONE_WRITERS_BYTES_A_SECOND: f64 = 100e6;
-/// An answer that takes no longer than this is waited for. A second wave would cost more than it saved.
+/// Waves that overlap are at least this far apart. More would cost more than they saved.
 const SHORTEST_OVERLAP: Duration = Duration::from_micros(500);
 
 pub(super) struct Batching {
@@ -99,12 +99,13 @@ impl Batching {
 
 /// How long after a wave the next begins although answers are missing, if a majority takes a `round`.
 ///
-/// About three waves are then under way, so neither distance, a sync nor a lost packet makes sends queue. With two, a
-/// send can be slower than with one, since it may just miss each wave that it needs. Answers that come soon after the
-/// batch interval are worth the wait, since the next wave then brings their outcome. And as a round grows through
-/// overload, waves become fewer, down to a rate that even a small machine can take.
+/// Up to three waves are then under way, so neither distance, a sync nor a lost packet makes sends queue. They divide a
+/// little more than a round evenly. Otherwise each would just miss the answers to an earlier one, with their sends and
+/// their outcome. As a round grows through overload, waves become fewer, down to a rate that even a small machine can take.
 pub(super) fn overlap_after(cx: &Context, batch_interval: Duration, round: Duration) -> Duration {
-    let pace = (round / 3).max(batch_interval * 3 / 2).clamp(SHORTEST_OVERLAP, LONG_BATCH_INTERVAL);
+    let (span, least) = (round * 6 / 5, batch_interval.max(SHORTEST_OVERLAP));
+    let shortest = [span / 3, span / 2].into_iter().find(|&it| it >= least);
+    let pace = shortest.unwrap_or(span.max(least * 3 / 2)).min(LONG_BATCH_INTERVAL);
     batch_interval.max(pace) + cx.lateness().min(2 * LONG_BATCH_INTERVAL)
 }
 
