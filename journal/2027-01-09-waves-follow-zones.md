@@ -62,6 +62,9 @@ another wave only while a majority answers, and a sender stays with a root that 
 Without these, a stall of all disks made every sender turn to the next root and then become its own, 40 trees at the worst moment. With ordinary disks they gave 14.5, 34, 46
 against 16.4, 38, 49, which is within the noise. I meant that run to have stalls of 100 ms, but the simulated disk reads only its first `stall=`. So only the simulator's stories show their worth.
 
+Two more stories then failed. A new view's first waves each rest on the answers to the one before, so they no longer overlap. And a silent root was found 5 ms late at every other phase, with or without
+overlap, because one wave with no posts ended its promise of the next. It now promises waves for a round and a batch interval after the last post. The known issue of a cut relay link then stopped showing, but only because its light traffic now went around the relays, so its story keeps the traffic heavy.
+
 ## A side effect on joins
 
 Smaller chunks moved the frames of a hopeless joiner's feed, and `senders_keep_their_rate_beside_a_joiner_whose_path_carries_next_to_nothing` fell from 0.96 to 0.89.

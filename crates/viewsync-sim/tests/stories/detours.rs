@@ -517,7 +517,20 @@ fn a_member_of_a_busy_view_that_is_cut_off_from_its_relay_is_reached_within_twen
 #[should_panic(expected = "it is waited for again")]
 // known issue: A cut relay link delays sends again and again
 fn known_issue_a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once() {
-    assert_eq!(cut_off_in_a_busy_view(3), [0; 3], "it is waited for again");
+    let (mut stage, ranks @ [.., relay]) = after_heavy_traffic::<16>(Delivery::OnReceipt);
+    // Light traffic would go around the relays.
+    let heavy_for = |stage: &mut Stage, millis| {
+        for &sender in ranks.iter().cycle().take(millis) {
+            stage.send_bytes(sender, 40_000, false).unwrap();
+            stage.wait(MS);
+        }
+    };
+    heavy_for(&mut stage, 100);
+    stage.set_paths(&[relay], &[ranks[3]], Path::Cut);
+    heavy_for(&mut stage, 20);
+    let before = repairs(&stage);
+    heavy_for(&mut stage, 40);
+    assert_eq!(repairs(&stage), before, "it is waited for again");
 }
 
 #[test]

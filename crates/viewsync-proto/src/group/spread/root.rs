@@ -27,6 +27,8 @@ pub(super) struct Root {
     uncommitted_since: Option<(u64, Time)>,
     /// Until when it keeps to the batch interval, since it has lately carried the chunks of others.
     shared_until: Time,
+    /// Until when answers to such a wave may bring more. One wave that has none breaks no promise of the next.
+    followed_until: Time,
     /// The senders whose chunks are in the next wave although they have not posted them.
     adopted: Ranks,
     /// For each stream, the last commit that a wave has told of.
@@ -46,6 +48,7 @@ impl Root {
             timed: None,
             uncommitted_since: None,
             shared_until: Time::default(),
+            followed_until: Time::default(),
             adopted: Ranks::NONE,
             announced: vec![Streams::VIEW_CHUNK; size],
             told: vec![Default::default(); size],
@@ -75,6 +78,10 @@ impl Root {
 
     pub fn has_unstable(&self, streams: &Streams) -> bool {
         self.tree.senders.iter().any(|it| streams.agreed(it).stable < self.tree.last[it])
+    }
+
+    pub fn is_settled(&self, streams: &Streams) -> bool {
+        streams.agreed(self.tree.root).stable >= Streams::VIEW_CHUNK
     }
 
     /// With a long batch interval, nobody is in a hurry for an answer.
@@ -183,6 +190,10 @@ impl Root {
             _ if is_full => Duration::ZERO,
             true if self.is_pressed => Duration::ZERO,
             true => batch_interval,
+            // Each of a view's first waves rests on the answers to the one before.
+            false if !self.is_settled(streams) => {
+                LONG_BATCH_INTERVAL + cx.lateness().min(2 * LONG_BATCH_INTERVAL)
+            }
             false => {
                 let unanswered_micros = header.stamp - self.timed.unwrap_or(header.stamp);
                 let round = batching.round.max(Duration::from_micros(unanswered_micros));
@@ -221,6 +232,7 @@ impl Root {
         batching: &Batching,
         absent: Ranks,
     ) {
+        let is_settled = self.is_settled(streams);
         let (now, me, tree) = (cx.now, self.tree.root, &mut self.tree);
         let (stamp, posters) = (now.as_micros().max(tree.header.stamp + 1), tree.posters());
         let is_shared = !(posters - std::mem::take(&mut self.adopted) - Ranks::only(me)).is_empty();
@@ -230,9 +242,9 @@ impl Root {
         }
         if is_shared {
             self.shared_until = now + 4 * LONG_BATCH_INTERVAL + delay_of_load(cx);
+            self.followed_until = now + batching.round + batching.batch_interval;
         }
         // Every send is waiting for a new view to become stable.
-        let is_settled = streams.agreed(me).stable >= Streams::VIEW_CHUNK;
         let batch_interval = if now < self.shared_until && is_settled {
             batching.batch_interval
         } else {
@@ -240,7 +252,9 @@ impl Root {
         };
         let is_heard =
             self.timed.is_none_or(|it| now < Time::from_micros(it) + 2 * batching.timeout(cx));
-        let is_followed = is_shared && is_heard && batch_interval <= LONGEST_CARRYING_INTERVAL;
+        let is_followed = (is_shared || now < self.followed_until)
+            && is_heard
+            && batch_interval <= LONGEST_CARRYING_INTERVAL;
         let shape = match batch_interval > LONGEST_CARRYING_INTERVAL
             && batching.fits_one_writer
             && !self.routes.spans_zones()
