@@ -25,6 +25,7 @@ impl FiledServers for ServersOf {
 
     fn get(&self, server: &Name) -> Option<FiledServer<'_>> {
         let spec = self.0.server(server)?;
-        Some(FiledServer { address: &spec.address, client: spec.client.as_deref() })
+        let (client, cluster) = (spec.client.as_deref(), spec.cluster.as_deref());
+        Some(FiledServer { address: &spec.address, client, cluster })
     }
 }

@@ -34,9 +34,17 @@ pub struct DevArgs {
     /// Write fleet.toml into this directory and leave it there [default: a temporary directory]
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// If the program has cluster ports: the first, or `None` for any free ones.
+    #[arg(skip)]
+    cluster_ports: Option<Option<u16>>,
 }
 
 impl DevArgs {
+    /// Also gives each server a `cluster` address: these ports, or any that are free.
+    pub fn with_cluster_ports(self, first: Option<u16>) -> DevArgs {
+        DevArgs { cluster_ports: Some(first), ..self }
+    }
+
     /// Runs servers `s1` to `sN` on the loopback address until SIGINT or SIGTERM.
     ///
     /// Each is a child process, `CURRENT_EXE serve --fleet FILE --name NAME --data-dir DIR`, whose `serve` takes
@@ -63,11 +71,12 @@ impl DevArgs {
         let (stop, stopping) = watch::channel(());
         let mut running = JoinSet::new();
         print_line(format!("fleet file: {}", file.display()));
-        for DevServer { name, client, http, .. } in servers {
+        for DevServer { name, client, cluster, http, .. } in servers {
             let child = spawn(&program, &file, &name).map_err(Error::io("start a server"))?;
             let pid = child.id().unwrap_or_default();
+            let cluster = cluster.map(|it| format!("  cluster 127.0.0.1:{it}")).unwrap_or_default();
             print_line(format!(
-                "{name}  pid {pid}  clients 127.0.0.1:{client}  status http://127.0.0.1:{http}/"
+                "{name}  pid {pid}  clients 127.0.0.1:{client}  status http://127.0.0.1:{http}/{cluster}"
             ));
             let stopping = stopping.clone();
             running.spawn(async move { (name, supervise(child, stopping).await) });
@@ -102,11 +111,13 @@ impl DevArgs {
     fn choose_ports(&self) -> Result<Vec<DevServer>, Error> {
         let (client, _held) = hold(Some(self.port), self.servers)?;
         let (http, _held) = hold(self.http_port, self.servers)?;
+        let cluster = self.cluster_ports.map(|first| hold(first, self.servers)).transpose()?;
         let (peer, _held) = hold(None, self.servers)?;
         let server = |index| DevServer {
             name: format!("s{}", index + 1),
             peer: peer + index,
             client: client + index,
+            cluster: cluster.as_ref().map(|(first, _held)| first + index),
             http: http + index,
         };
         Ok((0..self.servers).map(server).collect())
@@ -117,6 +128,7 @@ struct DevServer {
     name: String,
     peer: u16,
     client: u16,
+    cluster: Option<u16>,
     http: u16,
 }
 
@@ -137,8 +149,9 @@ fn fleet_toml(
     settings_of: impl Fn(&str) -> String,
 ) -> String {
     let mut toml = format!("{HEADING}\ncluster = \"dev\"\nauto_init = true\n\n");
-    for DevServer { name, peer, client, http } in servers {
+    for DevServer { name, peer, client, cluster, http } in servers {
         let _ = writeln!(toml, "[servers.{name}]\naddress = \"127.0.0.1:{peer}\"");
+        toml.extend(cluster.map(|port| format!("cluster = \"127.0.0.1:{port}\"\n")));
         let _ = writeln!(toml, "client = \"127.0.0.1:{client}\"\nhttp = \"127.0.0.1:{http}\"\n");
     }
     let roster: Vec<_> = servers.iter().map(|server| &server.name).collect();

@@ -64,7 +64,10 @@ fn fingerprint(fleet: &Fleet) -> u32 {
 }
 
 fn client_fingerprint(fleet: &Fleet) -> u32 {
-    hash(fleet.servers().iter().map(|it| format!("{};", it.client.as_deref().unwrap_or_default())))
+    hash(fleet.servers().iter().map(|it| {
+        let [client, cluster] = [&it.client, &it.cluster].map(|it| it.as_deref().unwrap_or_default());
+        format!("{client};{cluster}")
+    }))
 }
 
 /// FNV-1a, because unlike the standard library's hash it is the same in every build.

@@ -4,6 +4,7 @@
 //! keys, which is written into the group's configuration when it first starts and never changes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -70,6 +71,12 @@ impl Share {
     pub fn contains(&self, key: &[u8]) -> bool {
         let part = || slot(key) as usize * self.parts() / SLOTS as usize;
         self.covers(key) && (self.parts() == 1 || part() == self.before)
+    }
+
+    /// The slots in which it holds the keys of its prefix.
+    pub fn slots(&self) -> Range<u16> {
+        let first_of = |part: usize| (part * usize::from(SLOTS)).div_ceil(self.parts()) as u16;
+        first_of(self.before)..first_of(self.before + 1)
     }
 
     /// Whether it holds every key that begins so.
@@ -144,6 +151,15 @@ mod tests {
             for (place, share) in shares.iter().enumerate() {
                 assert!(!shares[..place].iter().any(|other| other.overlaps(share)), "{shares:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_share_has_exactly_the_keys_of_its_slots() {
+        let keys = Vec::from_iter((0..100_000).map(|it: u32| it.to_string().into_bytes()));
+        for (before, after) in [(0, 0), (0, 2), (1, 1), (2, 0), (6, 3), (70, 79)] {
+            let share = Share { before, after, ..Share::default() };
+            assert!(keys.iter().all(|it| share.contains(it) == share.slots().contains(&slot(it))));
         }
     }
 

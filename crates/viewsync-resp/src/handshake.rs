@@ -76,6 +76,8 @@ pub struct Handshake {
     pub protocol: Protocol,
     /// For a [`Conversation`](crate::Conversation): when the kernel took it, which may be long before it was accepted.
     pub connected_at: Option<Instant>,
+    /// It came to a [port for Redis Cluster clients](crate::Listener::bind_cluster).
+    pub is_cluster: bool,
 }
 
 impl Handshake {
@@ -105,6 +107,7 @@ impl Handshake {
             transaction: Transaction::default(),
             protocol: Protocol::Resp2,
             connected_at: None,
+            is_cluster: false,
         };
         // If there is no room, it may yet prove to be the operator. A client is told at its first command.
         let _ = handshake.admit_if_open();
@@ -130,6 +133,11 @@ impl Handshake {
     /// What `CLIENT ID` answers.
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    /// What `HELLO` and `INFO` call this kind of server.
+    pub fn mode(&self) -> &'static str {
+        if self.is_cluster { "cluster" } else { "standalone" }
     }
 
     /// Whether it has given a token, or needs none.
@@ -283,7 +291,7 @@ impl Handshake {
             ("version", Value::bulk(REDIS_VERSION)),
             ("proto", Value::Integer(protocol as i64)),
             ("id", Value::Integer(self.id as i64)),
-            ("mode", Value::bulk("standalone")),
+            ("mode", Value::bulk(self.mode())),
             ("role", Value::bulk("master")),
             ("modules", Value::array([])),
         ]))

@@ -52,10 +52,11 @@ pub struct Listener {
     backoff: Option<Pin<Box<Sleep>>>,
 }
 
-type Accepted = (Box<dyn RawSocket>, Source);
+/// With whether it came to a cluster port.
+type Accepted = (Box<dyn RawSocket>, Source, bool);
 
 enum Door {
-    Tcp(TcpListener),
+    Tcp { listener: TcpListener, is_cluster: bool },
     Unix(UnixListener, PathBuf),
 }
 
@@ -91,6 +92,19 @@ impl Listener {
     ///
     /// If there is none, or if it is off loopback and the [`Security`] does not allow that.
     pub async fn bind_tcp(&mut self, address: &str) -> Result<SocketAddr, ListenError> {
+        self.bind(address, false).await
+    }
+
+    /// The same, for Redis Cluster clients. Their [handshakes](Handshake::is_cluster) say so.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Listener::bind_tcp`].
+    pub async fn bind_cluster(&mut self, address: &str) -> Result<SocketAddr, ListenError> {
+        self.bind(address, true).await
+    }
+
+    async fn bind(&mut self, address: &str, is_cluster: bool) -> Result<SocketAddr, ListenError> {
         let failed = |error| ListenError::Io(address.to_owned(), error);
         let mut last_error = io::ErrorKind::AddrNotAvailable.into();
         for candidate in tokio::net::lookup_host(address).await.map_err(failed)? {
@@ -98,7 +112,7 @@ impl Listener {
             match listen_tcp(candidate, &self.admission.limits) {
                 Ok(listener) => {
                     let bound = listener.local_addr().map_err(failed)?;
-                    self.doors.push(Door::Tcp(listener));
+                    self.doors.push(Door::Tcp { listener, is_cluster });
                     return Ok(bound);
                 }
                 Err(error) => last_error = error,
@@ -168,8 +182,9 @@ impl Listener {
             let accepted = ready!(self.poll_accept(cx));
             self.accepted += 1;
             let id = self.accepted;
-            match accepted.and_then(|(socket, from)| Caller::new(socket, from, id, &self.admission))
-            {
+            match accepted.and_then(|(socket, from, is_cluster)| {
+                Caller::new(socket, from, is_cluster, id, &self.admission)
+            }) {
                 Ok(caller) => return Poll::Ready(caller),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
@@ -193,7 +208,7 @@ impl Listener {
 
 impl Door {
     fn set_backlog(&self, backlog: u32) {
-        if let Door::Tcp(listener) = self
+        if let Door::Tcp { listener, .. } = self
             && let Err(error) = SockRef::from(listener).listen(backlog as i32)
         {
             tracing::warn!(%error, "cannot change the length of the client port's queue");
@@ -202,10 +217,10 @@ impl Door {
 
     fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
         Poll::Ready(Ok(match self {
-            Door::Unix(listener, _) => (Box::new(ready!(listener.poll_accept(cx))?.0), None),
-            Door::Tcp(listener) => {
+            Door::Unix(listener, _) => (Box::new(ready!(listener.poll_accept(cx))?.0), None, false),
+            Door::Tcp { listener, is_cluster } => {
                 let (socket, from) = ready!(listener.poll_accept(cx))?;
-                (Box::new(socket), Some(from.ip().to_canonical()))
+                (Box::new(socket), Some(from.ip().to_canonical()), *is_cluster)
             }
         }))
     }

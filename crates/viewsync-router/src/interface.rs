@@ -66,6 +66,19 @@ pub struct FiledServer<'a> {
     pub address: &'a str,
     /// Where clients do.
     pub client: Option<&'a str>,
+    /// Where Redis Cluster clients do.
+    pub cluster: Option<&'a str>,
+}
+
+impl<'a> FiledServer<'a> {
+    /// The host and the port of one of its addresses. One on every interface has the host that its peers call.
+    pub(crate) fn dialled(&self, address: &'a str) -> Option<(&'a str, &'a str)> {
+        let (mut host, port) = address.rsplit_once(':')?;
+        if matches!(host, "0.0.0.0" | "[::]") {
+            host = self.address.rsplit_once(':')?.0;
+        }
+        Some((host.trim_matches(['[', ']']), port))
+    }
 }
 
 /// A group, as the file has it.

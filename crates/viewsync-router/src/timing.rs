@@ -40,6 +40,8 @@ pub const BELIEVE_CUT_OFF: Duration = ms(2000);
 pub const REFUSAL_LASTS: Duration = ms(3000);
 /// What may be a Sentinel client's connection is closed once it has had only `CLUSTERDOWN` for this long.
 pub const STRANDED_AFTER: Duration = ms(5000);
+/// A cluster client is sent to an owner only when it has been the owner for this long.
+pub const OWNER_IS_STEADY_AFTER: Duration = ms(1000);
 /// The longest that a lookup holds up a connection.
 pub const LOOKUP_WAIT: Duration = ms(500);
 /// How long a reply shows that its server is there, or a lookup that it need not be repeated.

@@ -1,6 +1,7 @@
 //! One connection: its input, as commands that start in order.
 
 mod backlog;
+mod cluster;
 mod dispatch;
 mod listening;
 pub mod memory;
@@ -10,6 +11,7 @@ mod overload;
 pub mod own;
 mod scatter;
 pub mod sentinel;
+mod topology;
 mod transaction;
 pub mod turns;
 
@@ -20,6 +22,7 @@ use viewsync_proto::Time;
 use viewsync_resp::{CUT_SHORT, Handshake, Request as Parsed, RequestParser, Value, split_command};
 
 use self::backlog::{Backlog, Kind, Request};
+use self::cluster::Redirects;
 use self::listening::Listening;
 use self::memory::Usage;
 use self::orders::Orders;
@@ -105,6 +108,8 @@ pub struct Connection {
     pub orders: Orders,
     pub listening: Listening,
     refusals: Option<sentinel::Refusals>,
+    /// Only on the cluster port.
+    redirects: Option<Redirects>,
 
     /// What the server's totals include for it.
     pub counted: Usage,
@@ -120,6 +125,7 @@ impl Connection {
         let (unanswered_writes, last_slot, last_group) = Default::default();
         let (transaction, listening, counted, is_woken, has_unread) = Default::default();
         Connection {
+            redirects: handshake.is_cluster.then(|| Redirects::new(now)),
             handshake,
             stage,
             input,
@@ -166,9 +172,20 @@ impl Connection {
     }
 
     pub fn receive(&mut self, input: &[u8], is_behind: bool, now: Time) {
+        if self.has_started_all_input() {
+            self.redirects.iter_mut().for_each(Redirects::end_pipeline);
+        }
         self.lag.note_read(now, is_behind);
         self.read_at = now;
         self.input.extend_from_slice(input);
+    }
+
+    /// Whether nothing that the client is known to have sent is still to start.
+    fn has_started_all_input(&self) -> bool {
+        self.held.is_none()
+            && self.input.is_empty()
+            && self.parser.is_between_commands()
+            && !self.lag.is_behind
     }
 
     /// Starts commands until the input runs out, and then returns true. It stops sooner at one that has to wait,

@@ -8,6 +8,7 @@ use viewsync_proto::Name;
 use viewsync_replica::Share;
 
 use super::group::Group;
+use super::slots::SlotMap;
 use crate::FiledGroup;
 use crate::limits::UNFILED_NAMES;
 
@@ -31,6 +32,7 @@ pub struct Directory {
     by_name: BTreeMap<Name, GroupId>,
     by_prefix: BTreeMap<Vec<u8>, Vec<(Share, Place)>>,
     prefix_lengths: Vec<usize>,
+    slots: SlotMap,
     holders: Vec<GroupId>,
     unfiled: Vec<GroupId>,
     revision: u64,
@@ -66,6 +68,10 @@ impl Directory {
     /// The groups that may hold keys, in the order of their names.
     pub fn holders(&self) -> &[GroupId] {
         &self.holders
+    }
+
+    pub fn slots(&self) -> &SlotMap {
+        &self.slots
     }
 
     /// The groups that the file lacks, and that are not known to have been removed.
@@ -176,6 +182,9 @@ impl Directory {
                 .or_insert_with(|| Vec::with_capacity(1))
                 .push(claim);
         }
+        self.slots = SlotMap::new(self.by_prefix.values().map(|alike| {
+            alike.iter().map(|(share, place)| (share.slots().start, place.group)).collect()
+        }));
         self.prefix_lengths = self.by_prefix.keys().map(Vec::len).collect();
         self.prefix_lengths.sort_unstable();
         self.prefix_lengths.dedup();

@@ -49,6 +49,11 @@ pub struct Group {
     pub(super) minority_at: Time,
     /// When it last had an owner, if nothing has since been found wrong with it. It may only be moving.
     pub(super) lost_owner_at: Option<Time>,
+    /// The owner that was last heard of, and since when.
+    last_owner: Option<Name>,
+    pub owner_since: Time,
+    /// When this server last heard that another had taken over from it.
+    pub owned_until: Option<Time>,
     pub era: KnownEra,
     /// While an answer is being handed out: the changes that its requests are known to have seen.
     pub answer_is_after: Option<Position>,
@@ -79,6 +84,9 @@ impl Group {
             confirmed_at,
             minority_at: Time::default(),
             lost_owner_at: None,
+            last_owner: None,
+            owner_since: Time::default(),
+            owned_until: None,
             era,
             answer_is_after: None,
             referrals: Referrals::default(),
@@ -88,6 +96,14 @@ impl Group {
 
     pub fn placement(&self) -> Option<&Placement> {
         if let Reach::Owner(placement) = &self.reach { Some(placement) } else { None }
+    }
+
+    pub(super) fn note_owner(&mut self, owner: &Name, me: &Name, now: Time) {
+        let old = self.last_owner.replace(owner.clone());
+        if old.as_ref() != Some(owner) {
+            self.owner_since = now;
+            self.owned_until = old.filter(|it| it == me).map(|_| now).or(self.owned_until);
+        }
     }
 
     pub fn term(&self) -> Option<Term> {

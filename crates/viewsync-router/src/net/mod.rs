@@ -9,6 +9,7 @@ mod passes;
 mod paths;
 mod referrals;
 mod search;
+mod slots;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -162,6 +163,9 @@ impl Net {
                 self.searches.remove(&Goal::Owner(id));
             }
             let group = &mut self.groups[id];
+            if let Reach::Owner(placement) = &reach {
+                group.note_owner(placement.owner(), &self.config.server, self.clock.now);
+            }
             group.lost_owner_at = group.placement().map(|_| self.clock.running);
             (group.reach, group.approach, self.has_news) = (reach, Default::default(), true);
             self.tell_of_referrals(id);

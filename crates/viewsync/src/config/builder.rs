@@ -52,6 +52,12 @@ impl FleetBuilder {
         self
     }
 
+    /// Sets where a server's cache serves Redis Cluster clients.
+    pub fn cluster(mut self, server: impl AsRef<str>, address: impl ToString) -> Self {
+        self.server_entry(server).cluster = Some(address.to_string());
+        self
+    }
+
     /// Sets where a server serves status, metrics and operator commands.
     pub fn http(mut self, server: impl AsRef<str>, address: impl ToString) -> Self {
         self.server_entry(server).http = Some(address.to_string());

@@ -73,6 +73,7 @@ fn check_servers(file: &FleetFile) -> Result<(), ConfigError> {
             ("address", Some(&server.address)),
             ("listen", server.listen.as_ref()),
             ("client", server.client.as_ref()),
+            ("cluster", server.cluster.as_ref()),
             ("http", server.http.as_ref()),
         ] {
             if let Some(address) = address.filter(|address| host_of(address).is_none()) {

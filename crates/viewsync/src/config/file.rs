@@ -59,6 +59,7 @@ pub(super) struct ServerEntry {
     pub address: String,
     pub listen: Option<String>,
     pub client: Option<String>,
+    pub cluster: Option<String>,
     pub http: Option<String>,
     pub rack: Option<Arc<str>>,
 }
@@ -97,15 +98,15 @@ impl FleetFile {
 
 impl ServerEntry {
     pub fn named(self, name: Name) -> ServerSpec {
-        let ServerEntry { address, listen, client, http, rack } = self;
-        ServerSpec { name, address, listen, client, http, rack }
+        let ServerEntry { address, listen, client, cluster, http, rack } = self;
+        ServerSpec { name, address, listen, client, cluster, http, rack }
     }
 }
 
 impl From<&ServerSpec> for ServerEntry {
     fn from(spec: &ServerSpec) -> ServerEntry {
-        let ServerSpec { name: _, address, listen, client, http, rack } = spec.clone();
-        ServerEntry { address, listen, client, http, rack }
+        let ServerSpec { name: _, address, listen, client, cluster, http, rack } = spec.clone();
+        ServerEntry { address, listen, client, cluster, http, rack }
     }
 }
 

@@ -55,7 +55,7 @@ pub enum Plaintext {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Auth {
-    /// Holds the token for the `client` port.
+    /// Holds the token for the `client` and `cluster` ports.
     pub client_token_file: Option<PathBuf>,
     /// Holds the token for the `http` port.
     pub operator_token_file: Option<PathBuf>,
@@ -85,6 +85,8 @@ pub struct ServerSpec {
     pub listen: Option<String>,
     /// Where its sidecar or cache serves clients.
     pub client: Option<String>,
+    /// Where its cache serves Redis Cluster clients.
+    pub cluster: Option<String>,
     /// Where it serves status, metrics and operator commands.
     pub http: Option<String>,
     /// What it fails together with: a rack, a power feed or a zone. Broadcasts cross between racks as
@@ -98,9 +100,9 @@ impl ServerSpec {
         self.listen.as_deref().unwrap_or(&self.address)
     }
 
-    /// The hosts in its `address`, `client` and `http`, without ports, brackets or a final dot.
+    /// The hosts in its `address`, `client`, `cluster` and `http`, without ports, brackets or a final dot.
     pub fn hosts(&self) -> impl Iterator<Item = &str> {
-        let addresses = [Some(&self.address), self.client.as_ref(), self.http.as_ref()];
+        let addresses = [Some(&self.address), self.client.as_ref(), self.cluster.as_ref(), self.http.as_ref()];
         addresses.into_iter().flatten().filter_map(|address| host_of(address))
     }
 }

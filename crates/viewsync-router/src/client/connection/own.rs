@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::sync::LazyLock;
 
-use viewsync_engine::COMMANDS;
+use viewsync_engine::{COMMANDS, Command};
 use viewsync_replica::{Route, Stage};
 use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
 
@@ -31,9 +31,10 @@ const OWN: &[(&str, i64, &str, &str)] = &[
     ("info", -1, "", "Describes this server and its groups"),
     ("config", -2, "GET name [name ...]", "Gives the settings that libraries ask for"),
     ("role", 1, "", "Says master, since every server takes every command"),
-    ("cluster", -2, "", "Says that this is not Redis Cluster"),
-    ("readonly", 1, "", "Does nothing"),
-    ("readwrite", 1, "", "Does nothing"),
+    ("cluster", -2, "SLOTS|SHARDS|NODES|INFO|MYID|KEYSLOT key", "Says who owns each slot"),
+    ("readonly", 1, "", "Has this server take every read, on the cluster port"),
+    ("readwrite", 1, "", "Undoes READONLY"),
+    ("asking", 1, "", "Does nothing"),
     ("reset", 1, "", "Ends any transaction, subscription and tracking"),
     ("wait", 3, "replicas timeout", "Counts the other members that have the last write"),
     ("waitaof", 4, "local replicas timeout", "Says that there is no append-only file"),
@@ -111,10 +112,14 @@ impl Connection {
             "refill" => self.refill(cx, args)?,
             "pubsub" => self.describe_topics(cx, args[0], &args[1..])?,
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
-            "info" => Value::bulk(info(cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown)),
+            "info" => Value::bulk(info(cx, &self.handshake)),
             "config" => config(cx.feeds, args[0], &args[1..])?,
             "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
-            "cluster" => return fail("ERR This instance has cluster support disabled"),
+            "cluster" => self.cluster(cx, args[0], &args[1..])?,
+            "readonly" | "readwrite" => {
+                self.redirects.iter_mut().for_each(|it| it.reads_anywhere = name == "readonly");
+                Value::OK
+            }
             "wait" => self
                 .once_settled()
                 .map(|()| Value::Integer(self.copies_elsewhere(cx.net).unwrap_or(0)))?,
@@ -123,6 +128,7 @@ impl Connection {
                 self.once_settled()?;
                 cx.feeds.forget(self.id());
                 (self.transaction, self.listening, self.deadline_ms) = Default::default();
+                self.redirects.iter_mut().for_each(|it| it.reads_anywhere = false);
                 self.handshake.protocol = Protocol::Resp2;
                 Value::simple("RESET")
             }
@@ -145,6 +151,11 @@ impl Connection {
             (None, _) if matches!(name, b"auth" | b"hello") => {
                 self.once_settled().map(|()| None)?
             }
+            (None, asked @ [_, ..])
+                if name == b"command" && words[1].eq_ignore_ascii_case(b"getkeys") =>
+            {
+                Some(keys_of(asked)?)
+            }
             (None, _) => None,
         };
         let Some(reply) = reply else { return self.greet(cx, words) };
@@ -158,6 +169,13 @@ impl Connection {
         let fewest = written.map(|id| copies_in(net, *id)).min();
         fewest.unwrap_or_else(|| copies_in(net, self.last_group?))
     }
+}
+
+/// Cluster clients ask this of commands whose keys have no fixed place.
+fn keys_of(words: &Words) -> Outcome<Value> {
+    let command = Command::resolve(words).or_else(|error| fail(error.text()))?;
+    let keys = Vec::from_iter(command.keys(words).map(|key| Value::bulk(key.to_vec())));
+    if keys.is_empty() { fail("ERR The command has no key arguments") } else { Ok(Value::array(keys)) }
 }
 
 /// How many members other than the owner have each write that this group has answered.
@@ -198,7 +216,9 @@ fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {
     }
 }
 
-fn info(net: &Net, clients: usize, last_clusterdown: &str) -> String {
+fn info(cx: &Context, handshake: &Handshake) -> String {
+    let (net, clients, last_clusterdown) = (&cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown);
+    let (mode, is_cluster) = (handshake.mode(), u8::from(handshake.is_cluster));
     let (mut groups, mut loading, mut used) = (String::new(), 0, 0);
     for group in net.groups.all() {
         let Some(membership) = &group.membership else { continue };
@@ -223,11 +243,11 @@ fn info(net: &Net, clients: usize, last_clusterdown: &str) -> String {
     // Some clients send nothing while this is set, so it must not be while any key can be served.
     let loading = loading > 0 && loading == net.groups.all().count();
     format!(
-        "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:standalone\r\nviewsync_version:{}\r\n\
+        "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:{mode}\r\nviewsync_version:{}\r\n\
          server_name:{}\r\nprocess_id:{}\r\n\r\n# Clients\r\nconnected_clients:{clients}\r\n\r\n\
          # Persistence\r\nloading:{}\r\n\r\n# Memory\r\nused_memory:{used}\r\nmaxmemory_policy:noeviction\r\n\r\n\
          # Replication\r\nrole:master\r\nconnected_slaves:0\r\n\r\n\
-         # Cluster\r\ncluster_enabled:0\r\nlast_clusterdown:{last_clusterdown}\r\n\r\n\
+         # Cluster\r\ncluster_enabled:{is_cluster}\r\nlast_clusterdown:{last_clusterdown}\r\n\r\n\
          # Groups\r\n{groups}",
         env!("CARGO_PKG_VERSION"),
         net.config.server,

@@ -45,10 +45,7 @@ impl Connection {
     fn is_at_rest(&self) -> bool {
         self.stage == Stage::Open
             && self.outbox.is_settled()
-            && self.held.is_none()
-            && self.input.is_empty()
-            && self.parser.is_between_commands()
-            && !self.lag.is_behind
+            && self.has_started_all_input()
             && !self.listening.has_subscriptions()
     }
 
@@ -62,15 +59,15 @@ impl Connection {
         Ok(match (&verb.to_ascii_lowercase()[..], args.len(), named) {
             (b"masters", 0, _) => {
                 let groups = cx.net.groups.holders().to_vec();
-                self.confirm_owners(cx, &groups)?;
+                self.refer_to_owners(cx, &groups)?;
                 Value::array(groups.into_iter().filter_map(|id| master(cx.net, id)))
             }
             (b"master", 1, Some(id)) => {
-                self.confirm_owners(cx, &[id])?;
+                self.refer_to_owners(cx, &[id])?;
                 master(cx.net, id).map_or_else(|| fail(cx.net.groups[id].unavailable()), Ok)?
             }
             (b"get-master-addr-by-name", 1, Some(id)) => {
-                self.confirm_owners(cx, &[id])?;
+                self.refer_to_owners(cx, &[id])?;
                 let Some(address) = owner_address(cx.net, id) else {
                     return fail(cx.net.groups[id].unavailable());
                 };
@@ -91,11 +88,15 @@ impl Connection {
         })
     }
 
+    fn refer_to_owners(&self, cx: &mut Context, groups: &[GroupId]) -> Outcome {
+        groups.iter().for_each(|id| cx.net.refer_a_client(*id));
+        self.confirm_owners(cx, groups)
+    }
+
     /// A server outside a group hears of a new owner only by asking. If that is slow, it says what it last knew.
-    fn confirm_owners(&self, cx: &mut Context, groups: &[GroupId]) -> Outcome {
+    pub(super) fn confirm_owners(&self, cx: &mut Context, groups: &[GroupId]) -> Outcome {
         let mut is_known = true;
         for &id in groups {
-            cx.net.refer_a_client(id);
             if cx.net.groups[id].is_outside() && !cx.net.is_fresh(cx.net.groups[id].confirmed_at) {
                 cx.net.seek_owner(id);
                 is_known = false;
@@ -106,14 +107,11 @@ impl Connection {
     }
 }
 
-/// A host and a port. A server that takes clients on every interface is given by the host that its peers call.
+/// A host and a port.
 fn client_address(net: &Net, server: &Name) -> Option<[String; 2]> {
     let filed = net.servers.get(server)?;
-    let (mut host, port) = filed.client?.rsplit_once(':')?;
-    if matches!(host, "0.0.0.0" | "[::]") {
-        host = filed.address.rsplit_once(':')?.0;
-    }
-    Some([host.trim_matches(['[', ']']).into(), port.into()])
+    let (host, port) = filed.dialled(filed.client?)?;
+    Some([host.into(), port.into()])
 }
 
 /// An owner that the file lacks is reached through this server.

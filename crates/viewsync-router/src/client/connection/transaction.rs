@@ -43,6 +43,11 @@ impl Transaction {
         self.queued.is_some()
     }
 
+    /// With `MULTI` or with `WATCH`.
+    pub fn has_begun(&self) -> bool {
+        self.is_open() || self.watched_span != Span::Any
+    }
+
     pub fn is_doomed(&self) -> bool {
         self.queued.as_ref().is_some_and(|it| it.is_doomed)
     }

@@ -68,6 +68,7 @@ fn clashes(fleet: &Fleet) -> Vec<String> {
         let own = [
             ("peer", Some(spec.listen_address())),
             ("client", spec.client.as_deref()),
+            ("cluster", spec.cluster.as_deref()),
             ("operator", spec.http.as_deref()),
         ];
         for (kind, address) in own {
@@ -94,10 +95,12 @@ fn exposures(fleet: &Fleet) -> Vec<String> {
     type Port = fn(&ServerSpec) -> Option<&String>;
     let peer: Port = |spec| spec.listen.as_ref().or(Some(&spec.address));
     let (client, http): (Port, Port) = (|spec| spec.client.as_ref(), |spec| spec.http.as_ref());
+    let cluster: Port = |spec| spec.cluster.as_ref();
     let (tls, auth) = (fleet.tls_dir().is_some(), fleet.auth());
     let needs = [
         ("peer", peer, "[tls]", tls),
         ("client", client, "[auth] client_token_file", auth.client_token_file.is_some()),
+        ("cluster", cluster, "[auth] client_token_file", auth.client_token_file.is_some()),
         ("operator", http, "[tls]", tls),
         ("operator", http, "[auth] operator_token_file", auth.operator_token_file.is_some()),
     ];

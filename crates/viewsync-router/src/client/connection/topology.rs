@@ -1,0 +1,167 @@
+//! The fleet as Redis Cluster would describe it, for `CLUSTER SLOTS`, `SHARDS`, `NODES` and `INFO`.
+//!
+//! A Redis node is a master or the replica of one master, and clients keep one role for each address. So a server
+//! that owns any group is the master of all its ranges, and any other member is a replica in its first group's shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::ops::RangeInclusive;
+
+use viewsync_engine::SLOTS;
+use viewsync_proto::Name;
+use viewsync_resp::Value;
+
+use crate::net::{GroupId, Net};
+
+/// A server with a cluster port.
+#[derive(Clone)]
+pub struct Node {
+    pub server: Name,
+    host: String,
+    port: u16,
+}
+
+struct Shard {
+    master: Node,
+    replicas: Vec<Node>,
+    ranges: Vec<RangeInclusive<u16>>,
+}
+
+/// The shard of slot 0 comes first.
+pub struct Topology(Vec<Shard>);
+
+/// It is the same on every server, and after a restart.
+pub fn node_id(server: &Name) -> String {
+    sha1_smol::Sha1::from(server.as_bytes()).digest().to_string()
+}
+
+impl Node {
+    pub fn of(net: &Net, server: &Name) -> Option<Node> {
+        let filed = net.servers.get(server)?;
+        let (host, port) = filed.dialled(filed.cluster?)?;
+        Some(Node { server: server.clone(), host: host.into(), port: port.parse().ok()? })
+    }
+
+    /// The group's owner, as last heard. Failing that, a server that will forward, and that others would choose too.
+    pub fn master_of(net: &Net, id: GroupId) -> Option<Node> {
+        let (group, node) = (&net.groups[id], |it: &Name| Node::of(net, it));
+        (group.placement().and_then(|it| node(it.owner())))
+            .or_else(|| members(net, id).find_map(node))
+            .or_else(|| group.likely_members().iter().find_map(node))
+            .or_else(|| net.servers.names().into_iter().find_map(node))
+    }
+
+    /// As Redis writes it, with no brackets for IPv6.
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    fn in_slots(&self) -> Value {
+        let (host, id) = (Value::bulk(self.host.clone()), Value::bulk(node_id(&self.server)));
+        Value::array([host, Value::Integer(self.port.into()), id, Value::Map(Vec::new())])
+    }
+
+    fn in_shards(&self, role: &'static str) -> Value {
+        Value::map([
+            ("id", Value::bulk(node_id(&self.server))),
+            ("port", Value::Integer(self.port.into())),
+            ("ip", Value::bulk(self.host.clone())),
+            ("endpoint", Value::bulk(self.host.clone())),
+            ("role", Value::bulk(role)),
+            ("replication-offset", Value::Integer(1)),
+            ("health", Value::bulk("online")),
+        ])
+    }
+
+    /// The start of its line in `CLUSTER NODES`.
+    fn in_nodes(&self, me: &Name, master: Option<&Node>) -> String {
+        let myself = if self.server == *me { "myself," } else { "" };
+        let role = master.map_or("master -".into(), |it| format!("slave {}", node_id(&it.server)));
+        format!("{} {}@0 {myself}{role} 0 0 1 connected", node_id(&self.server), self.address())
+    }
+}
+
+fn members(net: &Net, id: GroupId) -> impl Iterator<Item = &Name> {
+    let placement = net.groups[id].placement();
+    placement.into_iter().flat_map(|it| it.view().members.iter()).map(|it| &it.server)
+}
+
+fn ends(range: &RangeInclusive<u16>) -> [Value; 2] {
+    [range.start(), range.end()].map(|slot| Value::Integer((*slot).into()))
+}
+
+impl Topology {
+    pub fn of(net: &Net) -> Topology {
+        let (mut shards, mut by_master, mut groups) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for (range, id) in net.groups.slots().ranges() {
+            let Some(master) = Node::master_of(net, id) else { continue };
+            let index = *by_master.entry(master.server.clone()).or_insert_with(|| {
+                shards.push(Shard { master, replicas: Vec::new(), ranges: Vec::new() });
+                shards.len() - 1
+            });
+            shards[index].ranges.push(range);
+            groups.push((id, index));
+        }
+        let mut listed = BTreeSet::from_iter(by_master.keys());
+        for (id, index) in groups {
+            let unlisted = members(net, id).filter(|it| listed.insert(*it));
+            shards[index].replicas.extend(unlisted.filter_map(|it| Node::of(net, it)));
+        }
+        // Clients look for the server that they asked.
+        let me = Node::of(net, &net.config.server).filter(|it| !listed.contains(&it.server));
+        shards.extend(me.map(|master| Shard { master, replicas: Vec::new(), ranges: Vec::new() }));
+        Topology(shards)
+    }
+
+    /// The number of this server's shard, and whether it is the master. `None` if it has no slots either way.
+    pub fn role_of(&self, server: &Name) -> Option<(usize, bool)> {
+        let has = |it: &Shard| it.replicas.iter().chain([&it.master]).any(|it| it.server == *server);
+        let index = self.0.iter().position(|it| !it.ranges.is_empty() && has(it))?;
+        Some((index, self.0[index].master.server == *server))
+    }
+
+    pub fn slots(&self) -> Value {
+        let ranges = self.0.iter().flat_map(|shard| shard.ranges.iter().map(move |it| (it, shard)));
+        let mut ranges = Vec::from_iter(ranges);
+        ranges.sort_by_key(|(range, _)| range.start());
+        Value::array(ranges.into_iter().map(|(range, shard)| {
+            let nodes = [&shard.master].into_iter().chain(&shard.replicas);
+            Value::array(ends(range).into_iter().chain(nodes.map(Node::in_slots)))
+        }))
+    }
+
+    pub fn shards(&self) -> Value {
+        Value::array(self.0.iter().map(|Shard { master, replicas, ranges }| {
+            let replicas = replicas.iter().map(|it| it.in_shards("replica"));
+            Value::map([
+                ("slots", Value::array(ranges.iter().flat_map(ends))),
+                ("nodes", Value::array([master.in_shards("master")].into_iter().chain(replicas))),
+            ])
+        }))
+    }
+
+    pub fn nodes(&self, me: &Name) -> Value {
+        let mut text = String::new();
+        for Shard { master, replicas, ranges } in &self.0 {
+            text += &master.in_nodes(me, None);
+            for range in ranges {
+                let _ = write!(text, " {}-{}", range.start(), range.end());
+            }
+            text.push('\n');
+            text.extend(replicas.iter().map(|it| it.in_nodes(me, Some(master)) + "\n"));
+        }
+        Value::bulk(text)
+    }
+
+    /// The state is `ok` even while a group is down, or clients would stop using the others too.
+    pub fn info(&self) -> Value {
+        let masters = self.0.iter().filter(|it| !it.ranges.is_empty()).count();
+        let nodes = self.0.iter().map(|it| 1 + it.replicas.len()).sum::<usize>();
+        let (state, slots) = if masters > 0 { ("ok", SLOTS) } else { ("fail", 0) };
+        Value::bulk(format!(
+            "cluster_state:{state}\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\n\
+             cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{nodes}\r\n\
+             cluster_size:{masters}\r\ncluster_current_epoch:1\r\ncluster_my_epoch:1\r\n"
+        ))
+    }
+}
