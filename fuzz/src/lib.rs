@@ -5,12 +5,14 @@ mod forge;
 mod input;
 mod outsiders;
 mod peers;
+mod restore;
 mod text;
 mod world;
 
 pub use client::client;
 pub use outsiders::outsiders;
 pub use peers::{frames, nonsense};
+pub use restore::restore;
 pub use text::{config, resp};
 
 /// Far more than any target's budgets add up to, and far less than a forged length can ask for.

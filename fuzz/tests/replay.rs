@@ -44,3 +44,8 @@ fn outsiders() {
 fn resp() {
     check("resp", viewsync_fuzz::resp);
 }
+
+#[test]
+fn restore() {
+    check("restore", viewsync_fuzz::restore);
+}

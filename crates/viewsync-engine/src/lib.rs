@@ -8,6 +8,7 @@ mod error;
 mod format;
 mod host;
 mod limits;
+mod rdb;
 mod reply;
 mod script;
 mod slot;

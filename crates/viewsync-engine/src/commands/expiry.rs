@@ -70,7 +70,7 @@ pub fn takes_the_time(words: &[&[u8]]) -> bool {
             options.iter().any(|it| is_any(it, &["ex", "px", "exat", "pxat"]))
         }
         [name, ..] => {
-            is_any(name, &["setex", "psetex", "msetex", "getex", "time"])
+            is_any(name, &["setex", "psetex", "msetex", "getex", "restore", "time"])
                 || is_any(name, &["expire", "pexpire", "expireat", "pexpireat"])
                 || is_any(name, &["eval", "evalsha", "eval_ro", "evalsha_ro"])
         }

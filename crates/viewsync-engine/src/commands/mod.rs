@@ -4,6 +4,7 @@ mod algebra;
 mod arguments;
 mod bits;
 mod counters;
+mod dump;
 mod expiry;
 mod hashes;
 mod keys;
@@ -119,7 +120,9 @@ impl Command {
         match words.iter().map(|word| word.as_ref().len()).max().unwrap_or(0) {
             ..=MAX_KEY_BYTES => Ok(()),
             _ if self.keys(words).any(|key| key.len() > MAX_KEY_BYTES) => Err(KEY_TOO_LARGE),
-            longest if longest > MAX_VALUE_BYTES && !self.is_scripting => Err(VALUE_TOO_LARGE),
+            // A payload holds a whole collection, whose members are measured as it is read.
+            _ if self.is_scripting || self.name == "restore" => Ok(()),
+            longest if longest > MAX_VALUE_BYTES => Err(VALUE_TOO_LARGE),
             _ => Ok(()),
         }
     }

@@ -6,8 +6,8 @@ use super::arguments::End::{Back, Front};
 use super::expiry::{MILLISECONDS, SECONDS, UNIX_MILLISECONDS, UNIX_SECONDS};
 use super::ranges::By::{Name, Rank, Score};
 use super::{
-    Command, Handler, algebra, bits, counters, expiry, hashes, keys, lists, pops, ranges, sampling,
-    scan, scripts, server, sets, sorted, strings,
+    Command, Handler, algebra, bits, counters, dump, expiry, hashes, keys, lists, pops, ranges,
+    sampling, scan, scripts, server, sets, sorted, strings,
 };
 use crate::data::Kind::{Hash, List, Set, Sorted};
 use crate::data::Member;
@@ -89,6 +89,10 @@ pub static COMMANDS: &[Command] = &[
         .help("key newkey", "Renames a key unless the new one exists"),
     writes("copy", -3, keys::copy).keys_at(1, 2, 1)
         .help("source destination [REPLACE]", "Copies a key"),
+    reads("dump", 2, dump::dump)
+        .help("key", "Returns a key's value in Redis's RDB format"),
+    writes("restore", -4, dump::restore)
+        .help("key ttl payload [REPLACE] [ABSTTL] [IDLETIME s] [FREQ n]", "Makes a key from what DUMP gave"),
     reads("ttl", 2, |call, words| expiry::ttl(call, words, SECONDS))
         .help("key", "Returns the seconds until a key expires"),
     reads("pttl", 2, |call, words| expiry::ttl(call, words, MILLISECONDS))

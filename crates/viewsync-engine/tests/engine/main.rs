@@ -1,6 +1,7 @@
 //! The engine, through its public interface.
 
 mod beside_redis;
+mod dumps;
 mod expiry;
 mod formats;
 mod limits;

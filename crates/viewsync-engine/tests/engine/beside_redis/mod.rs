@@ -1,6 +1,7 @@
 //! Random commands get the same replies as from a real Redis. `tests/engine-beside-redis.sh` runs this
 //! on the engine, and `tests/cache-beside-redis.sh` on a running cache.
 
+mod dumps;
 mod events;
 mod subjects;
 
@@ -70,7 +71,9 @@ fn settled(command: &Words, mut reply: Resp) -> Resp {
         _ if reply.kind == b'-' => reply,
         "keys" | "hkeys" | "hvals" | "smembers" | "sinter" | "sunion" | "sdiff" => reply.sorted(1),
         "hgetall" => reply.sorted(2),
-        "randomkey" | "hrandfield" | "srandmember" | "zrandmember" | "spop" => shape(reply),
+        "randomkey" | "hrandfield" | "srandmember" | "zrandmember" | "spop" | "dump" => {
+            shape(reply)
+        }
         name @ ("scan" | "sscan" | "hscan" | "zscan") => {
             let in_pairs =
                 matches!(name, "hscan" | "zscan") && !command.contains(&b"NOVALUES".into());
@@ -272,6 +275,7 @@ impl<S: Subject> Pair<S> {
                 let sent = [self.generator.make("relayed"), command.clone()].concat();
                 self.check(&sent, &command);
             }
+            380..385 => self.check_dump(),
             _ => self.check_rule("command"),
         }
     }

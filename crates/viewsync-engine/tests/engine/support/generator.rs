@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crc::{CRC_64_REDIS, Crc};
+
 pub type Words = Vec<Vec<u8>>;
 
 pub struct Generator {
@@ -54,6 +56,9 @@ impl Generator {
             return vec![match token {
                 "''" => Vec::new(),
                 "<binary>" => b"\0\xff\r\n \"/\x7f".into(),
+                "<dumped-string>" => signed(b"\0\xc0\x07"),
+                "<dumped-list>" => signed(b"\x01\x03\x01a\x01b\x01a"),
+                "<dumped-hash>" => signed(b"\x04\x02\x01b\x011\x01a\0"),
                 word => word.replace("<newline>", "\n").into(),
             }];
         };
@@ -84,6 +89,13 @@ impl Generator {
         }
         words
     }
+}
+
+/// The payload of `DUMP` for a value in RDB's format.
+pub fn signed(value: &[u8]) -> Vec<u8> {
+    let checked = [value, &[9, 0]].concat();
+    let sum = Crc::<u64>::new(&CRC_64_REDIS).checksum(&checked);
+    [checked, sum.to_le_bytes().into()].concat()
 }
 
 pub fn show(words: &[Vec<u8>]) -> String {

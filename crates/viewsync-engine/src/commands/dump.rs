@@ -1,0 +1,68 @@
+//! `DUMP` and `RESTORE`, with which clients copy a key to another slot, or from Redis.
+
+use super::Words;
+use super::arguments::{take, take_option};
+use super::expiry::{MILLISECONDS, UNIX_MILLISECONDS, set_deadline};
+use crate::call::Call;
+use crate::data::Kind;
+use crate::error::{Result, SYNTAX, fail};
+use crate::format::edit::Edit;
+use crate::rdb::{self, Restored};
+use crate::text::number::integer;
+
+pub fn dump(call: &mut Call, words: &Words) -> Result {
+    let payload = call.keys.get(words[1]).map(|it| rdb::write(it.value(), &mut call.budget));
+    call.reply.bulk_or_null(payload.transpose()?.as_deref());
+    Ok(())
+}
+
+pub fn restore(call: &mut Call, words: &Words) -> Result {
+    let (key, mut rest) = (words[1], &words[4..]);
+    let (mut replaces, mut unit, mut usage) = (false, MILLISECONDS, None);
+    while let Some(option) = take_option(&mut rest) {
+        match &option[..] {
+            b"replace" => replaces = true,
+            b"absttl" => unit = UNIX_MILLISECONDS,
+            // Nothing is evicted, so these two are only checked. They exclude each other.
+            b"idletime" | b"freq" if *usage.get_or_insert(option[0]) == option[0] => {
+                match (&option[..], integer(take(&mut rest)?)?) {
+                    (b"freq", 0..=255) | (b"idletime", 0..) => {}
+                    (b"freq", _) => return fail("ERR Invalid FREQ value, must be >= 0 and <= 255"),
+                    _ => return fail("ERR Invalid IDLETIME value, must be >= 0"),
+                }
+            }
+            _ => return Err(SYNTAX),
+        }
+    }
+    if !replaces && call.keys.get(key).is_some() {
+        return fail("BUSYKEY Target key name already exists.");
+    }
+    let deadline = match integer(words[2])? {
+        ..0 => return fail("ERR Invalid TTL value, must be >= 0"),
+        0 => None,
+        _ => Some(unit.positive_deadline(call, words, words[2])?),
+    };
+    let restored = rdb::read(words[3], &mut call.budget)?;
+    call.reply.ok();
+    if deadline.is_some_and(|it| it.has_passed) {
+        return call.delete(key).map(drop);
+    }
+    call.announce("restore");
+    call.delete(key)?;
+    match restored {
+        Restored::String(value) => {
+            call.edit(Edit::Set { key, value: &value, deadline_ms: None })?
+        }
+        Restored::Collection(kind, members) => {
+            for (rank, it) in members.iter().enumerate() {
+                call.edit(match kind {
+                    Kind::Hash => Edit::PutField { key, field: it.name(), value: it.value() },
+                    Kind::Set => Edit::PutMember { key, member: it.name() },
+                    Kind::Sorted => Edit::PutScore { key, member: it.name(), score: it.score() },
+                    Kind::List => Edit::Insert { key, rank, element: it.name() },
+                })?;
+            }
+        }
+    }
+    deadline.map_or(Ok(()), |deadline| set_deadline(call, key, deadline))
+}

@@ -1,0 +1,103 @@
+//! Redis's compact encodings: LZF, and the three that pack a small collection into one string.
+
+use super::{BAD_DATA, Input, digits, require};
+use crate::error::Result;
+
+const END: u8 = 0xff;
+
+/// Is given each element of a packed string in turn.
+pub type Sink<'a> = &'a mut dyn FnMut(Vec<u8>) -> Result;
+
+/// LZF is a series of literals, and of copies from earlier output.
+pub fn decompress(compressed: &[u8], length: usize) -> Result<Vec<u8>> {
+    let (mut input, mut out) = (Input(compressed), Vec::new());
+    while !input.0.is_empty() {
+        let control = usize::from(input.byte()?);
+        if control < 32 {
+            out.extend_from_slice(input.take(control + 1)?);
+        } else {
+            let more = if control >> 5 == 7 { input.byte()? } else { 0 };
+            let distance = ((control & 31) << 8 | usize::from(input.byte()?)) + 1;
+            let from = out.len().checked_sub(distance).ok_or(BAD_DATA)?;
+            // The copy may overlap what it adds.
+            (from..from + (control >> 5) + usize::from(more) + 2).for_each(|at| out.push(out[at]));
+        }
+        require(out.len() <= length)?;
+    }
+    require(out.len() == length).map(|()| out)
+}
+
+pub fn intset(packed: &[u8], sink: Sink) -> Result {
+    let mut input = Input(packed);
+    let width = u32::from_le_bytes(input.array()?) as usize;
+    require(matches!(width, 2 | 4 | 8))?;
+    (0..u32::from_le_bytes(input.array()?)).try_for_each(|_| sink(input.digits(width)?))?;
+    input.end()
+}
+
+/// Since Redis 7.
+pub fn listpack(packed: &[u8], sink: Sink) -> Result {
+    entries(packed, 0, sink, |input| {
+        let (before, tag) = (input.0.len(), input.byte()?);
+        let low = |bits: u32| usize::from(tag) & ((1 << bits) - 1);
+        let element = match tag {
+            ..0x80 => digits(tag.into()),
+            0x80..0xc0 => input.take(low(6))?.into(),
+            0xc0..0xe0 => digits((i16::from_be_bytes([tag, input.byte()?]) << 3 >> 3).into()),
+            0xe0..0xf0 => {
+                input.byte().and_then(|it| input.take(low(4) << 8 | usize::from(it)))?.into()
+            }
+            0xf0 => {
+                input.array().and_then(|it| input.take(u32::from_le_bytes(it) as usize))?.into()
+            }
+            0xf1..0xf5 => input.digits([2, 3, 4, 8][low(4) - 1])?,
+            _ => return Err(BAD_DATA),
+        };
+        // Its own length follows, for reading backwards.
+        let length = before - input.0.len();
+        input.take(1 + [128, 16_383, 2_097_151].iter().filter(|it| length >= **it).count())?;
+        Ok(element)
+    })
+}
+
+/// Until Redis 6.
+pub fn ziplist(packed: &[u8], sink: Sink) -> Result {
+    entries(packed, 4, sink, |input| {
+        // The length of the entry before.
+        if input.byte()? == 0xfe {
+            input.take(4)?;
+        }
+        let tag = input.byte()?;
+        let length = match tag {
+            ..0x40 => tag.into(),
+            0x40..0x80 => u16::from_be_bytes([tag & 0x3f, input.byte()?]).into(),
+            0x80 => u32::from_be_bytes(input.array()?) as usize,
+            0xfe => return input.digits(1),
+            0xc0 => return input.digits(2),
+            0xf0 => return input.digits(3),
+            0xd0 => return input.digits(4),
+            0xe0 => return input.digits(8),
+            0xf1..0xfe => return Ok(digits((tag - 0xf1).into())),
+            _ => return Err(BAD_DATA),
+        };
+        input.take(length).map(Vec::from)
+    })
+}
+
+/// Both begin with their size and, after so many more bytes, their count, which saturates.
+fn entries(
+    packed: &[u8],
+    skipped_bytes: usize,
+    sink: Sink,
+    entry: impl Fn(&mut Input) -> Result<Vec<u8>>,
+) -> Result {
+    let mut input = Input(packed);
+    require(u32::from_le_bytes(input.array()?) as usize == packed.len())?;
+    input.take(skipped_bytes)?;
+    let (stated, mut count) = (u16::from_le_bytes(input.array()?), 0);
+    while input.0 != [END] {
+        sink(entry(&mut input)?)?;
+        count += 1;
+    }
+    require(stated == u16::MAX || usize::from(stated) == count)
+}
