@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Stock locks, sessions, rate limiters and near caches work on the cache, and Sentinel clients follow its owner.
+# Stock locks, sessions, rate limiters and near caches work on the cache, and Sentinel and cluster clients follow its owners.
 # Each part is one language. Node 20 or later must be on the PATH, since Debian's is older.
 # needs: default-jdk-headless iproute2 maven python3 python3-venv redis-tools util-linux
 # parts: 4
@@ -19,6 +19,9 @@ test_python() {
   run "$deps/venv/bin/python" -B "$here/sentinel.py"
   for kind in command transaction; do run_once "$deps/venv/bin/python" -B "$here/once.py" $kind; done
 }
+cluster_python() {
+  follow "$deps/venv/bin/python" -B "$here/cluster.py"
+}
 
 install_node() {
   cp "$here"/* "$deps"
@@ -29,30 +32,47 @@ test_node() {
   for client in ioredis node-redis; do run node "$deps/sentinel.mjs" $client; done
   for client in ioredis ioredis-5 node-redis; do run_once node "$deps/once.mjs" $client; done
 }
+cluster_node() {
+  for client in ioredis node-redis; do follow node "$deps/cluster.mjs" $client; done
+}
 
 install_go() {
   . tests/lib/go.sh "$deps/venv"
   go test -C "$here" -buildvcs=false -c -o "$deps/tests"
+  go build -C "$here" -buildvcs=false -o "$deps/cluster" ./cluster
 }
 test_go() {
   run "$deps/tests" -test.v -test.skip TestOnce
   run_once "$deps/tests" -test.v -test.run TestOnce -signal
+}
+cluster_go() {
+  follow "$deps/cluster"
 }
 
 install_java() {
   mvn -q -B -f "$here" -Dmaven.repo.local="$deps/maven" dependency:copy-dependencies -DoutputDirectory="$deps/jars"
   javac -proc:none -nowarn -cp "$deps/jars/*" -d "$deps/classes" "$here"/*.java
 }
+java=(java -ea -XX:TieredStopAtLevel=1 -cp "$deps/classes:$deps/jars/*")
 test_java() {
-  local java=(java -ea -XX:TieredStopAtLevel=1 -cp "$deps/classes:$deps/jars/*")
   run "${java[@]}" Libraries
   for client in jedis lettuce redisson; do run "${java[@]}" Sentinel $client; done
   for client in jedis lettuce; do run_once "${java[@]}" Once $client; done
+}
+cluster_java() {
+  for client in jedis lettuce; do follow "${java[@]}" Cluster $client; done
+  ONCE=1 follow "${java[@]}" Cluster frameworks
+}
+
+# Runs a cluster client on ten groups, in a network of its own.
+follow() {
+  CLIENT="${*@Q}" PYTHONPATH=tests python3 -B tests/cache-cluster/follow.py "${BIN:-target/release}"
 }
 
 if [ "${2:-}" != --prepared ]; then
   mkdir -p "$deps"
   "install_$language"
+  "cluster_$language"
   exec tests/lib/private-network "$0" "$1" --prepared
 fi
 

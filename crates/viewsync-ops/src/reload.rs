@@ -65,7 +65,8 @@ fn fingerprint(fleet: &Fleet) -> u32 {
 
 fn client_fingerprint(fleet: &Fleet) -> u32 {
     hash(fleet.servers().iter().map(|it| {
-        let [client, cluster] = [&it.client, &it.cluster].map(|it| it.as_deref().unwrap_or_default());
+        let [client, cluster] =
+            [&it.client, &it.cluster].map(|it| it.as_deref().unwrap_or_default());
         format!("{client};{cluster}")
     }))
 }

@@ -125,7 +125,7 @@ impl Connection {
         let (unanswered_writes, last_slot, last_group) = Default::default();
         let (transaction, listening, counted, is_woken, has_unread) = Default::default();
         Connection {
-            redirects: handshake.is_cluster.then(|| Redirects::new(now)),
+            redirects: handshake.is_cluster.then(Redirects::default),
             handshake,
             stage,
             input,

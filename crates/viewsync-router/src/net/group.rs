@@ -52,8 +52,6 @@ pub struct Group {
     /// The owner that was last heard of, and since when.
     last_owner: Option<Name>,
     pub owner_since: Time,
-    /// When this server last heard that another had taken over from it.
-    pub owned_until: Option<Time>,
     pub era: KnownEra,
     /// While an answer is being handed out: the changes that its requests are known to have seen.
     pub answer_is_after: Option<Position>,
@@ -86,7 +84,6 @@ impl Group {
             lost_owner_at: None,
             last_owner: None,
             owner_since: Time::default(),
-            owned_until: None,
             era,
             answer_is_after: None,
             referrals: Referrals::default(),
@@ -98,11 +95,9 @@ impl Group {
         if let Reach::Owner(placement) = &self.reach { Some(placement) } else { None }
     }
 
-    pub(super) fn note_owner(&mut self, owner: &Name, me: &Name, now: Time) {
-        let old = self.last_owner.replace(owner.clone());
-        if old.as_ref() != Some(owner) {
-            self.owner_since = now;
-            self.owned_until = old.filter(|it| it == me).map(|_| now).or(self.owned_until);
+    pub(super) fn note_owner(&mut self, owner: &Name, now: Time) {
+        if self.last_owner.as_ref() != Some(owner) {
+            (self.last_owner, self.owner_since) = (Some(owner.clone()), now);
         }
     }
 

@@ -164,7 +164,7 @@ impl Net {
             }
             let group = &mut self.groups[id];
             if let Reach::Owner(placement) = &reach {
-                group.note_owner(placement.owner(), &self.config.server, self.clock.now);
+                group.note_owner(placement.owner(), self.clock.now);
             }
             group.lost_owner_at = group.placement().map(|_| self.clock.running);
             (group.reach, group.approach, self.has_news) = (reach, Default::default(), true);

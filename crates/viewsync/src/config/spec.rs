@@ -102,7 +102,8 @@ impl ServerSpec {
 
     /// The hosts in its `address`, `client`, `cluster` and `http`, without ports, brackets or a final dot.
     pub fn hosts(&self) -> impl Iterator<Item = &str> {
-        let addresses = [Some(&self.address), self.client.as_ref(), self.cluster.as_ref(), self.http.as_ref()];
+        let addresses =
+            [Some(&self.address), self.client.as_ref(), self.cluster.as_ref(), self.http.as_ref()];
         addresses.into_iter().flatten().filter_map(|address| host_of(address))
     }
 }

@@ -3,7 +3,6 @@
 //! Every server can forward, so `MOVED` is only advice, and is given before a request is sent anywhere.
 
 use viewsync_engine::{Command, slot};
-use viewsync_proto::Time;
 use viewsync_resp::Value;
 
 use super::topology::{Node, Topology, node_id};
@@ -12,21 +11,16 @@ use crate::net::{GroupId, Net};
 use crate::timing::OWNER_IS_STEADY_AFTER;
 
 /// What a connection to the cluster port remembers.
+#[derive(Default)]
 pub struct Redirects {
     /// The ranges that the present pipeline has used, and whether it was redirected for each. The first choice
     /// stands, since a request that is forwarded would overtake an earlier one that its client has to send again.
     pipeline: Vec<(GroupId, bool)>,
     /// It has sent `READONLY`, so it means to read at replicas.
     pub reads_anywhere: bool,
-    /// When it connected, or was last told to fetch the map.
-    map_is_from: Time,
 }
 
 impl Redirects {
-    pub fn new(connected_at: Time) -> Redirects {
-        Redirects { pipeline: Vec::new(), reads_anywhere: false, map_is_from: connected_at }
-    }
-
     pub fn end_pipeline(&mut self) {
         self.pipeline.clear();
     }
@@ -46,7 +40,12 @@ fn has_steady_owner_elsewhere(net: &Net, id: GroupId) -> bool {
 
 impl Connection {
     /// Fails with `MOVED` if the client should send this command to another server.
-    pub(super) fn check_not_moved(&mut self, net: &Net, command: &Command, words: &Words) -> Outcome {
+    pub(super) fn check_not_moved(
+        &mut self,
+        net: &Net,
+        command: &Command,
+        words: &Words,
+    ) -> Outcome {
         let Some(Redirects { pipeline, reads_anywhere, .. }) = &mut self.redirects else {
             return Ok(());
         };
@@ -70,10 +69,10 @@ impl Connection {
         }
     }
 
-    /// Clients add up what every master lists. So the shard of slot 0 answers for the fleet, and the others have
-    /// this empty answer. A client whose map is seen to be old might miss that shard, and is refused.
+    /// Clients add up what every master lists. So one shard answers for the fleet, and the others have this
+    /// empty answer. A client that asks a server which is no master has an old map, and might miss that shard.
     pub(super) fn empty_listing(
-        &mut self,
+        &self,
         cx: &mut Context,
         command: &Command,
         words: &Words,
@@ -89,22 +88,15 @@ impl Connection {
             }
             _ => return Ok(None),
         };
-        let role = self.topology(cx)?.role_of(&cx.net.config.server);
-        let first = cx.net.groups.slots().group_of(0);
-        let master = first.and_then(|id| Node::master_of(cx.net, id));
-        let (Some(redirects), Some(first), Some(master)) = (&mut self.redirects, first, master)
-        else {
+        // Then every map, however old, has one master.
+        if cx.net.groups.slots().ranges().nth(1).is_none() {
             return Ok(None);
-        };
-        let map_is_from = std::mem::replace(&mut redirects.map_is_from, cx.net.clock.now);
-        let has_lost_slot_0 = cx.net.groups[first].owned_until.is_some_and(|at| at > map_is_from);
-        match role.filter(|(_, is_master)| *is_master || redirects.reads_anywhere) {
-            Some((0, _)) => Ok(None),
-            Some(_) if !has_lost_slot_0 => Ok(Some(empty)),
-            _ => fail(format!(
-                "CLUSTERDOWN keys are listed by the master of slot 0, which is {}: fetch the map of slots again",
-                master.address()
-            )),
+        }
+        let topology = self.topology(cx)?;
+        let reads_anywhere = self.redirects.as_ref().is_some_and(|it| it.reads_anywhere);
+        match topology.role_of(&cx.net.config.server).filter(|it| it.is_master || reads_anywhere) {
+            Some(role) => Ok((!role.lists).then_some(empty)),
+            None => fail("CLUSTERDOWN only masters list keys: fetch the map of slots again"),
         }
     }
 

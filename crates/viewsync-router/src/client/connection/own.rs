@@ -175,7 +175,11 @@ impl Connection {
 fn keys_of(words: &Words) -> Outcome<Value> {
     let command = Command::resolve(words).or_else(|error| fail(error.text()))?;
     let keys = Vec::from_iter(command.keys(words).map(|key| Value::bulk(key.to_vec())));
-    if keys.is_empty() { fail("ERR The command has no key arguments") } else { Ok(Value::array(keys)) }
+    if keys.is_empty() {
+        fail("ERR The command has no key arguments")
+    } else {
+        Ok(Value::array(keys))
+    }
 }
 
 /// How many members other than the owner have each write that this group has answered.
@@ -217,7 +221,8 @@ fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {
 }
 
 fn info(cx: &Context, handshake: &Handshake) -> String {
-    let (net, clients, last_clusterdown) = (&cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown);
+    let (net, clients, last_clusterdown) =
+        (&cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown);
     let (mode, is_cluster) = (handshake.mode(), u8::from(handshake.is_cluster));
     let (mut groups, mut loading, mut used) = (String::new(), 0, 0);
     for group in net.groups.all() {

@@ -27,8 +27,16 @@ struct Shard {
     ranges: Vec<RangeInclusive<u16>>,
 }
 
-/// The shard of slot 0 comes first.
-pub struct Topology(Vec<Shard>);
+pub struct Topology {
+    shards: Vec<Shard>,
+    /// The shard that answers listings for the fleet.
+    lister: usize,
+}
+
+pub struct Role {
+    pub is_master: bool,
+    pub lists: bool,
+}
 
 /// It is the same on every server, and after a restart.
 pub fn node_id(server: &Name) -> String {
@@ -102,6 +110,10 @@ impl Topology {
             shards[index].ranges.push(range);
             groups.push((id, index));
         }
+        // Clients keep old maps for long. The owner of slot 0 changes when a server comes back, and a map from while
+        // it was away lacks it. But the group's oldest member among the masters is in those maps too.
+        let oldest_first = groups.first().into_iter().flat_map(|(id, _)| members(net, *id));
+        let lister = oldest_first.filter_map(|it| by_master.get(it)).next().map_or(0, |it| *it);
         let mut listed = BTreeSet::from_iter(by_master.keys());
         for (id, index) in groups {
             let unlisted = members(net, id).filter(|it| listed.insert(*it));
@@ -110,18 +122,23 @@ impl Topology {
         // Clients look for the server that they asked.
         let me = Node::of(net, &net.config.server).filter(|it| !listed.contains(&it.server));
         shards.extend(me.map(|master| Shard { master, replicas: Vec::new(), ranges: Vec::new() }));
-        Topology(shards)
+        Topology { shards, lister }
     }
 
-    /// The number of this server's shard, and whether it is the master. `None` if it has no slots either way.
-    pub fn role_of(&self, server: &Name) -> Option<(usize, bool)> {
-        let has = |it: &Shard| it.replicas.iter().chain([&it.master]).any(|it| it.server == *server);
-        let index = self.0.iter().position(|it| !it.ranges.is_empty() && has(it))?;
-        Some((index, self.0[index].master.server == *server))
+    /// `None` if it is in no shard that has slots.
+    pub fn role_of(&self, server: &Name) -> Option<Role> {
+        let has =
+            |it: &Shard| it.replicas.iter().chain([&it.master]).any(|it| it.server == *server);
+        let index = self.shards.iter().position(|it| !it.ranges.is_empty() && has(it))?;
+        Some(Role {
+            is_master: self.shards[index].master.server == *server,
+            lists: index == self.lister,
+        })
     }
 
     pub fn slots(&self) -> Value {
-        let ranges = self.0.iter().flat_map(|shard| shard.ranges.iter().map(move |it| (it, shard)));
+        let ranges =
+            self.shards.iter().flat_map(|shard| shard.ranges.iter().map(move |it| (it, shard)));
         let mut ranges = Vec::from_iter(ranges);
         ranges.sort_by_key(|(range, _)| range.start());
         Value::array(ranges.into_iter().map(|(range, shard)| {
@@ -131,7 +148,7 @@ impl Topology {
     }
 
     pub fn shards(&self) -> Value {
-        Value::array(self.0.iter().map(|Shard { master, replicas, ranges }| {
+        Value::array(self.shards.iter().map(|Shard { master, replicas, ranges }| {
             let replicas = replicas.iter().map(|it| it.in_shards("replica"));
             Value::map([
                 ("slots", Value::array(ranges.iter().flat_map(ends))),
@@ -142,7 +159,7 @@ impl Topology {
 
     pub fn nodes(&self, me: &Name) -> Value {
         let mut text = String::new();
-        for Shard { master, replicas, ranges } in &self.0 {
+        for Shard { master, replicas, ranges } in &self.shards {
             text += &master.in_nodes(me, None);
             for range in ranges {
                 let _ = write!(text, " {}-{}", range.start(), range.end());
@@ -155,8 +172,8 @@ impl Topology {
 
     /// The state is `ok` even while a group is down, or clients would stop using the others too.
     pub fn info(&self) -> Value {
-        let masters = self.0.iter().filter(|it| !it.ranges.is_empty()).count();
-        let nodes = self.0.iter().map(|it| 1 + it.replicas.len()).sum::<usize>();
+        let masters = self.shards.iter().filter(|it| !it.ranges.is_empty()).count();
+        let nodes = self.shards.iter().map(|it| 1 + it.replicas.len()).sum::<usize>();
         let (state, slots) = if masters > 0 { ("ok", SLOTS) } else { ("fail", 0) };
         Value::bulk(format!(
             "cluster_state:{state}\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\n\

@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# The cluster port shows owners, redirects and lists keys as documented. cache-libraries.sh tries stock clients on it.
+# needs: iproute2 python3 redis-tools util-linux
+set -euo pipefail
+
+PYTHONPATH=tests python3 -B tests/cache-cluster/port.py "${BIN:-target/release}"

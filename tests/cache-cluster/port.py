@@ -1,0 +1,104 @@
+"""What the cluster port says, with TLS and a token, beside a second prefix."""
+
+import subprocess
+
+from clustered import SLOTS, Clustered, slot
+from rig import Err, encode, main, sleep, wait_for
+
+GROUPS = {f"seats-{n}": (roster, "app.prefix = 'seat:'") for n, roster in enumerate(["abc", "bcd", "cda"])}
+SEATS = [next(key for n in range(99) if slot(key := f"seat:{n}") * 3 // SLOTS == group) for group in range(3)]
+
+
+def every_server_shows_the_same_whole_map(cache, owners):
+    for name in cache.names:
+        client = cache.cluster_client(name)
+        ranges = [(first, last, master[1]) for first, last, master, *_ in client("CLUSTER", "SLOTS")]
+        ports = list(map(cache.cluster_port, owners))
+        assert ranges == list(zip([0, 5462, 10923], [5461, 10922, 16383], ports, strict=True)), ranges
+        nodes = [it.split() for it in client("CLUSTER", "NODES").splitlines()]
+        assert [it[0] for it in nodes if "myself" in it[2]] == [client("CLUSTER", "MYID")]
+        assert len({it[1] for it in nodes}) == len(nodes) == (5 if name == "e" else 4), nodes
+        assert sum(len(it[3]) for it in client("CLUSTER", "SHARDS")) == len(nodes)
+        assert "cluster_state:ok" in client("CLUSTER", "INFO") and "cluster_enabled:1" in client("INFO")
+        assert client("CLUSTER", "KEYSLOT", "x{gala}y") == slot("gala")
+        assert isinstance(client("CLUSTER", "MEET", "x", 1), Err)
+    assert cache.ask("a", "CLUSTER", "SLOTS") == "ERR This instance has cluster support disabled"
+    assert cache.cluster_client("a", log_in=False)("CLUSTER", "SLOTS").startswith("NOAUTH")
+
+
+def only_a_request_that_has_not_run_is_redirected(cache, owners):
+    seat, other = SEATS[0], next(it for it in "abc" if it != owners[0])
+    moved = f"MOVED {slot(seat)} 127.0.0.1:{cache.cluster_port(owners[0])}"
+    for name in other, "e":
+        client = cache.cluster_client(name)
+        wait_for(lambda: client("GET", seat) == moved, 10, "no MOVED")  # noqa: B023
+        assert client("INCR", seat) == moved and cache.ask(name, "GET", seat) is None
+    client = cache.cluster_client(other)
+    assert client.pipe([["WATCH", seat], ["MULTI"], ["INCR", seat], ["EXEC"]]) == ["OK", "OK", "QUEUED", [1]]
+    # Neither a transaction nor a key of another prefix may overtake a command that was redirected.
+    replies = client.pipe([["INCR", seat], ["MULTI"], ["INCR", seat], ["EXEC"], ["INCR", f"user:{{{seat}}}"]])
+    assert [it.split()[0] for it in replies] == ["MOVED", "OK", "MOVED", "EXECABORT", "MOVED"], replies
+    assert client("INCR", f"user:{{{seat}}}") == 1
+    assert client("READONLY") == "OK" and client("GET", seat) == "1" and client("INCR", seat) == moved
+    assert client("COMMAND", "GETKEYS", "ZUNIONSTORE", "to", 1, "from") == ["to", "from"]
+
+
+def the_masters_together_list_each_key_once(cache, owners):
+    cache.many("a", [["SET", it, "x"] for it in SEATS])
+    masters = [cache.cluster_client(it) for it in dict.fromkeys(owners)]
+    masters.sort(key=lambda it: -it("DBSIZE"))
+    assert len(masters) > 1 and [it("DBSIZE") for it in masters] == [4] + [0] * (len(masters) - 1)
+    assert sorted(key for it in masters for key in it("KEYS", "seat:*")) == sorted(SEATS)
+    assert masters[1]("SCAN", 0) == ["0", []]
+    cursor, keys = masters[0]("SCAN", 0)
+    while cursor != "0":
+        cursor, more = masters[1]("SCAN", cursor)
+        keys += more
+    assert len(keys) == 4, keys
+    assert cache.cluster_client("e")("DBSIZE") == "CLUSTERDOWN"
+
+
+def a_pipeline_is_redirected_to_its_end_and_a_new_owner_only_once_steady(cache, owners):
+    seat, rest = SEATS[0], [it for it in "abc" if it != owners[0]]
+    begun, second = {it: cache.cluster_client(it) for it in rest}, encode("SET", seat, "second")
+    for client in begun.values():
+        client.sock.sendall(encode("SET", seat, "first") + second[:-1])
+        assert client.read().startswith("MOVED")
+    cache.kill(owners[0])
+    heir = cache.owners()[0]
+    for client in begun.values():
+        client.sock.sendall(second[-1:])
+        assert client.read().startswith("MOVED")
+    # A server outside the group hears of the heir only when it is asked.
+    outsider = cache.cluster_client("e")
+    wait_for(lambda: outsider("GET", seat) == "x", 10, "no forwarding while the owner is new")
+    wait_for(lambda: outsider("GET", seat).endswith(f":{cache.cluster_port(heir)}"), 10, "no MOVED to the heir")
+
+    # A client that keeps this map after the first owner is back counts every key, or is refused.
+    masters = [cache.cluster_client(it) for it in set(cache.owners()[:3])]
+    cache.start(owners[0])
+    wait_for(lambda: cache.owners()[:3] == owners and cache.info(heir, "seats-0")["members"] == "3", 30, "no handover")
+    sleep(1)  # How long a server outside a group trusts what it heard.
+    counts = [it("DBSIZE") for it in masters]
+    assert "CLUSTERDOWN" in counts or sum(counts) == 4, counts
+
+
+def redis_benchmark_runs(cache, _):
+    words = ["--cluster", "-p", str(cache.cluster_port("e")), "-a", cache.token, "-q", "-n", "5000", "-t", "set,get"]
+    cache.well()
+    report = subprocess.run(["redis-benchmark", *words], capture_output=True, text=True, check=True)
+    assert report.stdout.count("requests per second") == 2 and "Error" not in report.stderr, report
+
+
+def test():
+    cache = Clustered("abcde", GROUPS | {"the-rest": ("abd", "")}, secure=True).up()
+    owners = cache.owners()[:3]
+    every_server_shows_the_same_whole_map(cache, owners)
+    only_a_request_that_has_not_run_is_redirected(cache, owners)
+    the_masters_together_list_each_key_once(cache, owners)
+    a_pipeline_is_redirected_to_its_end_and_a_new_owner_only_once_steady(cache, owners)
+    redis_benchmark_runs(cache, owners)
+    return False, "the cluster port answers as documented"
+
+
+main(test)
