@@ -48,4 +48,14 @@ fn resp() {
 #[test]
 fn restore() {
     check("restore", viewsync_fuzz::restore);
+    // Random bytes are refused at once, so also damage each kept input in every way that one byte can.
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/inputs/restore")).unwrap() {
+        let whole = std::fs::read(file.unwrap().path()).unwrap();
+        for at in 0..whole.len() {
+            viewsync_fuzz::restore(&whole[..at]);
+            for byte in 0..=u8::MAX {
+                viewsync_fuzz::restore(&[&whole[..at], &[byte], &whole[at + 1..]].concat());
+            }
+        }
+    }
 }
