@@ -1,0 +1,248 @@
+//! Starting a directory, or replacing one (D3).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use viewsync_proto::Name;
+
+use crate::description::{Description, GroupEntry, Item};
+use crate::edit::{Refusal, check_size};
+use crate::entry::{Change, Entry};
+use crate::message::{Answer, Offer};
+use crate::record::Record;
+use crate::version::{Generation, Version};
+
+const MOST_REPLICAS: usize = 5;
+const GROUP_SETTINGS: &str = "durable = true\norder = \"total\"\n";
+
+/// What `adopt` has been told, by the servers and by the operator.
+///
+/// Plan twice. First ask without a promise, and show the operator that plan, since a promise stops a healthy
+/// directory. Then have each server [promise](crate::LocalCopy::promise), and plan again from those answers.
+#[derive(Debug, Clone, Default)]
+pub struct Adoption {
+    /// The servers that answered.
+    pub answers: BTreeMap<Name, Answer>,
+    /// Those that the operator says are stopped for now.
+    pub absent: BTreeSet<Name>,
+    /// Those that the operator says are stopped for good. They are parked.
+    pub gone: BTreeSet<Name>,
+    /// The server whose branch the operator has picked.
+    pub pick: Option<Name>,
+}
+
+/// How sure it is that no published edit is lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Assurance {
+    /// No server that answered has a copy, as at the first adoption.
+    FromFiles,
+    /// The copies are no majority. The named servers must stay stopped until they have been erased.
+    Minority,
+    /// They are a bare majority, so one old disk could hide an edit.
+    BareMajority,
+    /// They meet every majority in two servers.
+    Quorum,
+}
+
+/// Why there is no plan.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CannotAdopt {
+    /// These servers did not answer, and were not named.
+    #[error("{} did not answer: start them, or name them with --absent or --gone", some_of(.0))]
+    Silent(Vec<Name>),
+    /// This one answered, and was named.
+    #[error("{0} is running: do not name it")]
+    NotStopped(Name),
+    /// This one was named, and is not in the record.
+    #[error("there is no server {0}")]
+    Unknown(Name),
+    /// The copies of these two have branched.
+    #[error("{0} and {1} have different edits: look at both, and choose one with --pick")]
+    Branched(Name, Name),
+    /// The operator picked this server, which has no copy of the newest generation.
+    #[error("{0} has no copy from the latest directory: pick another server")]
+    BadPick(Name),
+    /// This server has promised a later generation.
+    #[error("{0} has answered another `adopt`: let that finish, or run this again")]
+    Outbid(Name),
+    /// The record that was fetched is not the one that the answers lead to.
+    #[error("the copies changed meanwhile: run this again")]
+    WrongBase,
+    /// No server of the record has answered.
+    #[error("no server of the fleet answered")]
+    Nobody,
+    /// The fleet file cannot be a record.
+    #[error(transparent)]
+    BadFile(#[from] Refusal),
+}
+
+fn some_of(servers: &[Name]) -> String {
+    let shown = Vec::from_iter(servers.iter().take(5).map(|it| &**it)).join(", ");
+    match servers.len().saturating_sub(5) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
+
+/// The first version of a new generation.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    /// That version. Its [group](Record::directory_group) is to be started once its roster has it.
+    pub record: Arc<Record>,
+    /// What the operator is to be told.
+    pub assurance: Assurance,
+    entry: Entry,
+}
+
+impl Plan {
+    /// What to send a server that gave this answer. An empty disk only borrows it, until the new directory runs.
+    pub fn offer(&self, answer: &Answer) -> Offer {
+        if answer.version == Some(self.entry.parent) {
+            Offer { entries: vec![self.entry.clone()], ..Offer::default() }
+        } else {
+            Offer { whole: Some(self.record.clone()), ..Offer::default() }
+        }
+    }
+}
+
+impl Adoption {
+    /// The generation to ask promises for. The tiebreak must be random.
+    pub fn next_generation(&self, tiebreak: u64) -> Generation {
+        let highest = self.answers.values().map(|it| it.promise.number).max();
+        Generation { number: highest.unwrap_or(0).saturating_add(1), tiebreak }
+    }
+
+    /// The server to fetch the record from, and its version. With none, plan from the files.
+    pub fn source(&self) -> Result<Option<(&Name, Version)>, CannotAdopt> {
+        let newest = self.copies().max_by_key(|(_, version)| *version);
+        let Some(pick) = &self.pick else { return Ok(newest) };
+        let is_latest = |it: Version| newest.is_some_and(|new| new.1.generation == it.generation);
+        let picked = self.copies().find(|(server, version)| *server == pick && is_latest(*version));
+        picked.map(Some).ok_or_else(|| CannotAdopt::BadPick(pick.clone()))
+    }
+
+    fn copies(&self) -> impl Iterator<Item = (&Name, Version)> {
+        self.answers.iter().filter_map(|(server, answer)| Some((server, answer.version?)))
+    }
+
+    /// Plans from the record of [`Adoption::source`].
+    pub fn plan(&self, generation: Generation, base: &Record) -> Result<Plan, CannotAdopt> {
+        let source = self.source()?.filter(|(_, version)| *version == base.version());
+        let (source, _) = source.ok_or(CannotAdopt::WrongBase)?;
+        let rival = self.copies().find(|(_, version)| !base.history.supersedes(*version));
+        if let Some((rival, _)) = rival.filter(|_| self.pick.is_none()) {
+            return Err(CannotAdopt::Branched(source.clone(), rival.clone()));
+        }
+        let has_vote = |it: &Name| self.answers.get(it).is_some_and(|it| it.vote().is_some());
+        let assurance = if base.voters.are_met(2, has_vote) {
+            Assurance::Quorum
+        } else if base.voters.are_met(1, has_vote) {
+            Assurance::BareMajority
+        } else {
+            Assurance::Minority
+        };
+        // The operator's pick may drop a published branch.
+        let is_in_doubt = base.is_in_doubt() || assurance < Assurance::Quorum || rival.is_some();
+        let changes = vec![Change::SetDoubt(is_in_doubt)];
+        self.finish(generation, base, base.description(), changes, assurance)
+    }
+
+    /// Plans from the description that the servers' files share. `rosters` has, for each group, the other
+    /// servers that any of them remembers on its roster.
+    pub fn plan_from_files(
+        &self,
+        generation: Generation,
+        cluster: Name,
+        files: &Description,
+        rosters: &BTreeMap<Name, BTreeSet<Name>>,
+    ) -> Result<Plan, CannotAdopt> {
+        if self.source()?.is_some() {
+            return Err(CannotAdopt::WrongBase);
+        }
+        check_size(files)?;
+        let (base, mut changes) = (Record::empty(cluster), vec![Change::SetDoubt(true)]);
+        for item in files.beyond(base.description()) {
+            base.check_item(&item, files).map_err(|it| Refusal::BadItem(item.key(), it))?;
+            changes.push(Change::Set(item));
+        }
+        for (group, servers) in rosters.iter().filter(|(it, _)| files.groups.contains_key(*it)) {
+            let arrive = |it: &Name| Change::Arrive { group: group.clone(), server: it.clone() };
+            changes.extend(servers.iter().map(arrive));
+        }
+        self.finish(generation, &base, files, changes, Assurance::FromFiles)
+    }
+
+    fn finish(
+        &self,
+        generation: Generation,
+        base: &Record,
+        fleet: &Description,
+        mut changes: Vec<Change>,
+        assurance: Assurance,
+    ) -> Result<Plan, CannotAdopt> {
+        self.check_names(generation, base, fleet)?;
+        let has_answered = |it: &Name| self.answers.contains_key(it);
+        let running = fleet.servers.keys().filter(|it| has_answered(it));
+        let running = Vec::from_iter(running.cloned());
+        if running.is_empty() {
+            return Err(CannotAdopt::Nobody);
+        }
+        changes.extend(self.absent.union(&self.gone).cloned().map(Change::Name));
+        changes.extend(self.gone.iter().cloned().map(Change::Park));
+        changes.extend(running.iter().filter(|it| base.is_parked(it)).cloned().map(Change::Unpark));
+        let group =
+            GroupEntry { roster: replicas(&running, fleet), settings: GROUP_SETTINGS.into() };
+        changes.push(Change::Set(Item::Group(generation.group(), group)));
+        // While the voters can still publish, the gone leave them by an ordinary change. Dropping them here
+        // would let a later adoption miss every server that has an edit.
+        if assurance == Assurance::FromFiles || !base.voters.are_met(1, has_answered) {
+            let remove = base.voters.present.iter().filter(|it| running.binary_search(it).is_err());
+            let remove = remove.cloned().collect();
+            changes
+                .extend([Change::ChangeVoters { add: running, remove }, Change::DropFormerVoters]);
+        }
+        let (entry, mut record) = (Entry { generation, ..base.entry(changes) }, base.clone());
+        record.apply(&entry);
+        Ok(Plan { record: record.into(), assurance, entry })
+    }
+
+    fn check_names(
+        &self,
+        generation: Generation,
+        base: &Record,
+        fleet: &Description,
+    ) -> Result<(), CannotAdopt> {
+        if let Some((server, _)) = self.answers.iter().find(|(_, it)| it.promise > generation) {
+            return Err(CannotAdopt::Outbid(server.clone()));
+        }
+        for server in self.absent.union(&self.gone) {
+            if self.answers.contains_key(server) {
+                return Err(CannotAdopt::NotStopped(server.clone()));
+            } else if !fleet.servers.contains_key(server) {
+                return Err(CannotAdopt::Unknown(server.clone()));
+            }
+        }
+        let is_accounted_for = |it: &Name| {
+            let is_excused = base.is_parked(it) && !base.is_voter(it);
+            is_excused
+                || self.answers.contains_key(it)
+                || self.absent.contains(it)
+                || self.gone.contains(it)
+        };
+        let silent =
+            Vec::from_iter(fleet.servers.keys().filter(|it| !is_accounted_for(it)).cloned());
+        if silent.is_empty() { Ok(()) } else { Err(CannotAdopt::Silent(silent)) }
+    }
+}
+
+/// One server from each rack in turn.
+fn replicas(running: &[Name], fleet: &Description) -> Vec<Name> {
+    let mut taken = BTreeMap::<_, usize>::new();
+    let mut turns = Vec::from_iter(running.iter().map(|server| {
+        let turn = taken.entry(&fleet.servers[server].rack).or_default();
+        *turn += 1;
+        (*turn, server)
+    }));
+    turns.sort_unstable();
+    turns.into_iter().take(MOST_REPLICAS).map(|(_, server)| server.clone()).collect()
+}

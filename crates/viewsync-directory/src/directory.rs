@@ -1,0 +1,73 @@
+//! The state of the directory's group, which is the same at each member.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use minicbor::{Decode, Encode};
+use viewsync_proto::tagged;
+
+use crate::entry::Entry;
+use crate::message::Offer;
+use crate::record::Record;
+use crate::version::Version;
+
+/// A server that is further behind than this many changes gets the whole record.
+const RECENT_CHANGES: usize = 8192;
+
+/// The record, as the group's messages have made it. Its bytes are the group's snapshot.
+#[derive(Debug, Clone, Encode, Decode)]
+pub struct Directory {
+    #[n(0)]
+    #[cbor(with = "tagged::arc")]
+    record: Arc<Record>,
+    #[n(1)]
+    pub(crate) may_have_lost: bool,
+    #[cbor(skip)]
+    recent: VecDeque<Entry>,
+}
+
+impl Directory {
+    /// The state that a new group starts with, from the record that its adoption made.
+    pub fn new(record: Arc<Record>) -> Directory {
+        Directory { record, may_have_lost: false, recent: VecDeque::new() }
+    }
+
+    /// The newest version.
+    pub fn record(&self) -> &Arc<Record> {
+        &self.record
+    }
+
+    /// Takes one message of the group, in total order. Returns false, and does nothing, if another entry got there first.
+    pub fn handle_entry(&mut self, entry: Entry) -> bool {
+        if self.may_have_lost || !Arc::make_mut(&mut self.record).apply(&entry) {
+            return false;
+        }
+        self.recent.push_back(entry);
+        let mut changes = 0;
+        let kept = self.recent.iter().rev().take_while(|it| {
+            changes += it.changes.len();
+            changes <= RECENT_CHANGES
+        });
+        self.recent.drain(..self.recent.len() - kept.count());
+        true
+    }
+
+    /// Call when the group begins an epoch that may have lost messages. The directory then stops for good (D3).
+    pub fn handle_possible_loss(&mut self) {
+        self.may_have_lost = true;
+    }
+
+    /// It is empty if the copy is up to date, or cannot go there.
+    pub(crate) fn offer(&self, copy: Option<Version>) -> Offer {
+        let history = &self.record.history;
+        if copy.is_some_and(|it| it == history.newest || !history.supersedes(it)) {
+            return Offer::default();
+        }
+        match self.recent.iter().rposition(|it| Some(it.parent) == copy) {
+            Some(at) => {
+                Offer { entries: self.recent.range(at..).cloned().collect(), ..Offer::default() }
+            }
+            None => Offer { whole: Some(self.record.clone()), ..Offer::default() },
+        }
+    }
+}

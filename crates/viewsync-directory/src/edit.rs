@@ -1,0 +1,133 @@
+//! An operator's edit, and the reasons to refuse one.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use viewsync_proto::{MAX_MEMBERS, MAX_MESSAGE_BYTES, Name};
+
+use crate::codec::encode;
+use crate::description::{Description, Item, Key};
+use crate::entry::{Change, Entry};
+use crate::record::{FIRST_COUNT, Record, Site};
+use crate::version::{GROUP_PREFIX, Version};
+
+/// The most servers in a record, parked ones included.
+pub const MAX_SERVERS: usize = 20_000;
+/// The most groups in a record.
+pub const MAX_GROUPS: usize = 20_000;
+
+/// What `apply` asks for: a whole fleet file, or a part. Whatever it omits stays as it is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Edit {
+    /// The version that the file was printed from. A file with none is taken to be from before the first adoption.
+    #[n(0)]
+    pub based_on: Option<Version>,
+    /// The items that it sets.
+    #[n(1)]
+    pub items: Description,
+}
+
+/// Why a directory makes no edits. Only a new adoption cures it.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// Its group began an epoch that may lack some of the entries before.
+    #[error("the directory may have lost edits: run `adopt` again")]
+    MayHaveLost,
+    /// This server has answered a later adoption, which may have been interrupted.
+    #[error("server {0} has promised to follow a later directory: run `adopt` again")]
+    Superseded(Name),
+    /// This server's copy is of the directory's generation, and not of its history.
+    #[error("server {0} has edits that the directory lacks: run `adopt` again")]
+    Branched(Name),
+}
+
+/// Why an edit was refused. No part of it was made.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The directory makes none.
+    #[error(transparent)]
+    Trouble(#[from] Trouble),
+    /// It would undo a change that its author has not seen.
+    #[error(
+        "{0} has changed since this file's version: run `show`, and make your change in what it prints"
+    )]
+    Stale(Key),
+    /// Its version may be from a branch that an adoption dropped.
+    #[error(
+        "the record does not come from this file's version: run `show`, and make your change in what it prints"
+    )]
+    UnknownVersion,
+    /// One item is wrong.
+    #[error("{0}: {1}")]
+    BadItem(Key, String),
+    /// The record would pass [`MAX_SERVERS`] or [`MAX_GROUPS`].
+    #[error("a fleet can have at most {MAX_SERVERS} servers and {MAX_GROUPS} groups")]
+    FleetTooLarge,
+    /// It would not fit in one message.
+    #[error("the changes take over {MAX_MESSAGE_BYTES} bytes: apply the file in parts")]
+    EditTooLarge,
+    /// The library or the application objects to the result.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Record {
+    /// The entry that makes this edit, or `None` if it changes nothing.
+    pub(crate) fn prepare(
+        &self,
+        edit: &Edit,
+        check: impl FnOnce(&Description) -> Result<(), String>,
+    ) -> Result<Option<Entry>, Refusal> {
+        let changes = Vec::from_iter(edit.items.beyond(self.description()).map(Change::Set));
+        if changes.is_empty() {
+            return Ok(None);
+        }
+        if edit.based_on.is_some_and(|it| !self.extends(it)) {
+            return Err(Refusal::UnknownVersion);
+        }
+        let (entry, mut result) = (self.entry(changes), self.description().clone());
+        entry.items().for_each(|it| result.set(it.clone()));
+        check_size(&result)?;
+        let seen = edit.based_on.map_or(FIRST_COUNT, |it| it.count);
+        for item in entry.items() {
+            if self.changed_at(&item.key()) > seen {
+                return Err(Refusal::Stale(item.key()));
+            }
+            self.check_item(item, &result).map_err(|it| Refusal::BadItem(item.key(), it))?;
+        }
+        if encode(&entry).len() > MAX_MESSAGE_BYTES {
+            return Err(Refusal::EditTooLarge);
+        }
+        check(&result).map_err(Refusal::Invalid)?;
+        Ok(Some(entry))
+    }
+
+    /// Only what the record's own rules rest on.
+    pub(crate) fn check_item(&self, item: &Item, result: &Description) -> Result<(), String> {
+        let Item::Group(name, group) = item else { return Ok(()) };
+        let old = self.description().groups.get(name);
+        if name.starts_with(GROUP_PREFIX) && old.is_none_or(|it| it.settings != group.settings) {
+            return Err(format!(
+                "names that begin with {GROUP_PREFIX:?} are the directory's, and only its roster can be changed"
+            ));
+        }
+        if let Some(server) = group.roster.iter().find(|it| !result.servers.contains_key(*it)) {
+            return Err(format!(
+                "there is no server {server}: add [servers.{server}], or take it off the roster"
+            ));
+        }
+        let sites = self.sites.get(name).into_iter().flatten();
+        let agreed = sites.filter(|(_, site)| **site == Site::Present).map(|(server, _)| server);
+        if BTreeSet::from_iter(agreed.chain(&group.roster)).len() > MAX_MEMBERS {
+            return Err(format!(
+                "the old and new rosters together have over {MAX_MEMBERS} servers: move in steps"
+            ));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn check_size(fleet: &Description) -> Result<(), Refusal> {
+    let fits = fleet.servers.len() <= MAX_SERVERS && fleet.groups.len() <= MAX_GROUPS;
+    fits.then_some(()).ok_or(Refusal::FleetTooLarge)
+}

@@ -1,0 +1,77 @@
+//! One step from a version of the record to the next.
+
+use minicbor::{Decode, Encode};
+use viewsync_proto::{Name, tagged};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::description::Item;
+use crate::version::{Generation, Version};
+
+/// Changes that have been checked against one version, and apply to no other. Nobody checks them again, so
+/// builds with different checks still have one record.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Entry {
+    #[n(0)]
+    pub(crate) parent: Version,
+    #[n(1)]
+    pub(crate) generation: Generation,
+    #[n(2)]
+    pub(crate) changes: Vec<Change>,
+}
+
+/// A new kind, or a new field of an [`Item`], needs a new format: a build that dropped it would get another hash.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub(crate) enum Change {
+    #[n(0)]
+    Set(#[n(0)] Item),
+    #[n(1)]
+    Park(#[n(0)] Name),
+    #[n(2)]
+    Unpark(#[n(0)] Name),
+    /// The server is on the group's agreed roster, or may be.
+    #[n(3)]
+    Arrive {
+        #[n(0)]
+        group: Name,
+        #[n(1)]
+        server: Name,
+    },
+    #[n(4)]
+    Leave {
+        #[n(0)]
+        group: Name,
+        #[n(1)]
+        server: Name,
+    },
+    /// The present voters become the former ones too.
+    #[n(5)]
+    ChangeVoters {
+        #[n(0)]
+        add: Vec<Name>,
+        #[n(1)]
+        remove: Vec<Name>,
+    },
+    #[n(6)]
+    DropFormerVoters,
+    /// An adoption did not hear this server, which may therefore have been on any roster.
+    #[n(7)]
+    Name(#[n(0)] Name),
+    #[n(8)]
+    SetDoubt(#[n(0)] bool),
+    /// The version of this count has been published.
+    #[n(9)]
+    ForgetBefore(#[n(0)] u64),
+}
+
+impl Entry {
+    /// The version that it makes.
+    pub fn version(&self) -> Version {
+        let hash = xxh3_64(&tagged::append(Vec::new(), self));
+        Version { generation: self.generation, count: self.parent.count.saturating_add(1), hash }
+    }
+
+    /// What it adds to the description, or replaces there.
+    pub fn items(&self) -> impl Iterator<Item = &Item> {
+        self.changes.iter().filter_map(|it| if let Change::Set(it) = it { Some(it) } else { None })
+    }
+}

@@ -1,0 +1,30 @@
+//! The fleet directory, as state machines with no I/O and no clock. `README.md` has the rules and the driver's duties.
+//!
+//! A [`Record`] describes a fleet. One group orders the [`Entry`]s that change it, and each of its members keeps a
+//! [`Directory`]. Its owner runs the [`Controller`]. Every server keeps a [`LocalCopy`], sends [`Report`]s, and gets
+//! [`Offer`]s back. An [`Adoption`] starts a directory, or replaces one.
+
+mod adoption;
+mod codec;
+mod controller;
+mod copy;
+mod description;
+mod directory;
+mod edit;
+mod entry;
+mod message;
+mod record;
+mod version;
+mod voters;
+
+pub use adoption::{Adoption, Assurance, CannotAdopt, Plan};
+pub use codec::{BadBytes, decode, encode};
+pub use controller::{Barrier, Controller, PARK_AFTER, REPORT_EVERY};
+pub use copy::{LocalCopy, Rejection, Unsynced};
+pub use description::{Description, GroupEntry, Item, Key, ServerEntry};
+pub use directory::Directory;
+pub use edit::{Edit, MAX_GROUPS, MAX_SERVERS, Refusal, Trouble};
+pub use entry::Entry;
+pub use message::{Answer, GroupReport, Offer, Report};
+pub use record::{Record, Site};
+pub use version::{Generation, Version};

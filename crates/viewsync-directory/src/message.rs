@@ -1,0 +1,77 @@
+//! What servers, the controller and `adopt` tell each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use minicbor::{Decode, Encode};
+use viewsync_proto::{Name, tagged};
+
+use crate::entry::Entry;
+use crate::record::Record;
+use crate::version::{Generation, Version};
+
+/// What a server's disk holds. It goes in each report, and is the answer to an adoption.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Answer {
+    /// It takes nothing from an earlier generation than this.
+    #[n(0)]
+    pub promise: Generation,
+    /// Its copy's version.
+    #[n(1)]
+    pub version: Option<Version>,
+    /// Whether that copy came from a peer, to an empty disk. It may then lack what the server once acknowledged.
+    #[n(2)]
+    pub is_borrowed: bool,
+}
+
+impl Answer {
+    /// The version that counts in a quorum.
+    pub(crate) fn vote(&self) -> Option<Version> {
+        self.version.filter(|_| !self.is_borrowed)
+    }
+}
+
+/// What a server tells the controller, every [`REPORT_EVERY`](crate::REPORT_EVERY) and on any change.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Report {
+    /// Drawn at random as the server's process starts.
+    #[n(0)]
+    pub process: u64,
+    /// What it has synced.
+    #[n(1)]
+    pub disk: Answer,
+    /// Whether it has been told to stop.
+    #[n(2)]
+    pub is_stopping: bool,
+    /// The groups in whose primary view it is.
+    #[n(3)]
+    pub groups: BTreeMap<Name, GroupReport>,
+}
+
+/// One member's word on its group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct GroupReport {
+    /// The roster in its view.
+    #[n(0)]
+    pub agreed: Vec<Name>,
+    /// Whether it has put its copy's entry for the group into effect, and so asks for no other roster.
+    #[n(1)]
+    pub is_following: bool,
+}
+
+/// The way from one server's copy to a later version.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Offer {
+    /// The whole record, if the sender has no entries that lead from the copy.
+    #[n(0)]
+    #[cbor(with = "tagged::optional_arc")]
+    pub(crate) whole: Option<Arc<Record>>,
+    #[n(1)]
+    pub(crate) entries: Vec<Entry>,
+    /// The process that may count the result as a copy of its own, although it began with an empty disk.
+    #[n(2)]
+    pub(crate) given_to: Option<u64>,
+    /// Whether the server has nothing more to wait for, if it is stopping.
+    #[n(3)]
+    pub may_stop: bool,
+}

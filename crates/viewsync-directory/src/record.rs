@@ -1,0 +1,196 @@
+//! The record: a fleet's description, and what the directory has noted about it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use minicbor::{Decode, Encode};
+use viewsync_proto::Name;
+
+use crate::description::{Description, Item, Key};
+use crate::entry::{Change, Entry};
+use crate::version::{History, Version};
+use crate::voters::Voters;
+
+/// A server that has been on a group's roster. It never ceases to be one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Site {
+    /// It is on the wanted roster, or may be on the agreed one.
+    #[n(0)]
+    Present,
+    /// The group has agreed on a roster without it.
+    #[n(1)]
+    Left,
+}
+
+/// One version of all that the directory holds. It has no views, so a crash or a rejoin changes nothing here.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Record {
+    #[n(0)]
+    cluster: Name,
+    #[n(1)]
+    pub(crate) history: History,
+    #[n(2)]
+    description: Description,
+    /// The count at which each item last changed, if that was after the first adoption.
+    #[n(3)]
+    changed: BTreeMap<Key, u64>,
+    #[n(4)]
+    parked: BTreeSet<Name>,
+    #[n(5)]
+    pub(crate) voters: Voters,
+    #[n(6)]
+    pub(crate) sites: BTreeMap<Name, BTreeMap<Name, Site>>,
+    /// The servers that an adoption did not hear, and which are therefore sites of every group.
+    #[n(7)]
+    named: BTreeSet<Name>,
+    #[n(8)]
+    is_in_doubt: bool,
+}
+
+/// The count that the first adoption makes.
+pub(crate) const FIRST_COUNT: u64 = 1;
+
+impl Record {
+    /// What the first adoption starts from.
+    pub(crate) fn empty(cluster: Name) -> Record {
+        Record {
+            cluster,
+            history: History::beginning_with(Version::default()),
+            description: Description::default(),
+            changed: BTreeMap::new(),
+            parked: BTreeSet::new(),
+            voters: Voters::default(),
+            sites: BTreeMap::new(),
+            named: BTreeSet::new(),
+            is_in_doubt: false,
+        }
+    }
+
+    /// The cluster's name.
+    pub fn cluster(&self) -> &Name {
+        &self.cluster
+    }
+
+    /// Its version.
+    pub fn version(&self) -> Version {
+        self.history.newest
+    }
+
+    /// Whether it is that version, or came from it.
+    pub fn extends(&self, version: Version) -> bool {
+        self.history.covers(version)
+    }
+
+    /// Every item, parked servers and the directory's own group included.
+    pub fn description(&self) -> &Description {
+        &self.description
+    }
+
+    /// The name of the directory's group.
+    pub fn directory_group(&self) -> Name {
+        self.version().generation.group()
+    }
+
+    /// Whether a server is to stop counting, because it has stopped with no group or was called gone.
+    pub fn is_parked(&self, server: &Name) -> bool {
+        self.parked.contains(server)
+    }
+
+    /// Whether a server's copy counts towards publishing.
+    pub fn is_voter(&self, server: &Name) -> bool {
+        self.voters.contains(server)
+    }
+
+    /// Whether an adoption may have missed a published edit, and some group has yet to report since.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// What a server is to a group, if it may ever have been on its roster.
+    pub fn site(&self, group: &Name, server: &Name) -> Option<Site> {
+        let known = self.sites.get(group)?.get(server).copied();
+        known.or(self.named.contains(server).then_some(Site::Left))
+    }
+
+    /// The fleet that this server should run, which is also the one that its groups' restarts count.
+    ///
+    /// A parked server is left out only once it is no voter, which shows that its parking was published. Otherwise a
+    /// directory that is cut off could shrink the fleet to its own side, where nobody has heard of a `force`.
+    pub fn fleet_for(&self, me: &Name) -> Description {
+        let (mut fleet, busy) = (self.description.clone(), self.on_rosters());
+        for server in &self.parked {
+            if server != me && !self.is_voter(server) && !busy.contains(server) {
+                fleet.servers.remove(server);
+            }
+        }
+        fleet
+    }
+
+    /// The servers that are on some wanted roster, or may be on an agreed one.
+    pub(crate) fn on_rosters(&self) -> BTreeSet<&Name> {
+        let sites = self.sites.values().flatten();
+        sites.filter(|(_, site)| **site == Site::Present).map(|(server, _)| server).collect()
+    }
+
+    pub(crate) fn is_on_a_roster(&self, server: &Name) -> bool {
+        self.sites.values().any(|it| it.get(server) == Some(&Site::Present))
+    }
+
+    pub(crate) fn changed_at(&self, key: &Key) -> u64 {
+        self.changed.get(key).copied().unwrap_or(FIRST_COUNT)
+    }
+
+    pub(crate) fn entry(&self, changes: Vec<Change>) -> Entry {
+        Entry { parent: self.version(), generation: self.version().generation, changes }
+    }
+
+    /// Does nothing, and returns false, if the entry was made for another version.
+    pub(crate) fn apply(&mut self, entry: &Entry) -> bool {
+        if entry.parent != self.version() {
+            return false;
+        }
+        let version = entry.version();
+        if version.generation != entry.parent.generation {
+            let replaced = self.directory_group();
+            self.description.groups.remove(&replaced);
+            self.sites.remove(&replaced);
+            self.changed.remove(&Key::Group(replaced));
+            self.voters.since = version.count;
+        }
+        self.history.push(version);
+        entry.changes.iter().for_each(|change| self.make(change.clone(), version.count));
+        true
+    }
+
+    fn make(&mut self, change: Change, count: u64) {
+        match change {
+            Change::Set(item) => {
+                if let Item::Group(group, wanted) = &item {
+                    wanted.roster.iter().for_each(|it| self.note(group, it, Site::Present));
+                }
+                if count > FIRST_COUNT {
+                    self.changed.insert(item.key(), count);
+                }
+                self.description.set(item);
+            }
+            Change::Park(server) => _ = self.parked.insert(server),
+            Change::Unpark(server) => _ = self.parked.remove(&server),
+            Change::Arrive { group, server } => self.note(&group, &server, Site::Present),
+            Change::Leave { group, server } => self.note(&group, &server, Site::Left),
+            Change::ChangeVoters { add, remove } => {
+                self.voters.former = Some(self.voters.present.clone());
+                self.voters.present.extend(add);
+                remove.iter().for_each(|it| _ = self.voters.present.remove(it));
+                self.voters.since = count;
+            }
+            Change::DropFormerVoters => (self.voters.former, self.voters.since) = (None, count),
+            Change::Name(server) => _ = self.named.insert(server),
+            Change::SetDoubt(is_in_doubt) => self.is_in_doubt = is_in_doubt,
+            Change::ForgetBefore(count) => self.history.forget_before(count),
+        }
+    }
+
+    fn note(&mut self, group: &Name, server: &Name, site: Site) {
+        self.sites.entry(group.clone()).or_default().insert(server.clone(), site);
+    }
+}

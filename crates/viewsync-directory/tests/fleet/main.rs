@@ -1,0 +1,8 @@
+//! The crate's own code in a simulated fleet: stories, random faults, and its stored forms.
+
+mod bytes;
+mod edits;
+mod oracle;
+mod seeds;
+mod stories;
+mod world;
