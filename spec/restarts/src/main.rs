@@ -1,8 +1,9 @@
 //! An exhaustive model of groups that restart from their disks. spec/README.md lists its rules.
 //!
 //! `state` is what there is, `steps` is what can happen, and `safety` and `healing` judge each state.
-//! `records` is a second model, of the fleet's consent alone.
+//! `records` is a second model, of the fleet's consent alone, and `directory` a third, of the fleet directory.
 
+mod directory;
 mod healing;
 mod mistake;
 mod options;
@@ -26,11 +27,12 @@ use crate::safety::Violation;
 
 const CHECKS: &str = include_str!("../checks.txt");
 const RECORD_CHECKS: &str = include_str!("../record-checks.txt");
+const DIRECTORY_CHECKS: &str = include_str!("../directory-checks.txt");
 
 /// Searches every order of a few restarts, bad disks, view changes and recoveries.
 #[derive(Parser)]
 enum Command {
-    /// Run the quick searches of checks.txt and record-checks.txt.
+    /// Run the quick searches of checks.txt, record-checks.txt and directory-checks.txt.
     Quick,
     /// Run all their searches.
     Full,
@@ -38,6 +40,8 @@ enum Command {
     One(Check),
     /// The same, for the model of the fleet's records of orders.
     Records(records::Search),
+    /// The same, for the model of the fleet directory.
+    Directory(directory::Search),
 }
 
 #[derive(Parser)]
@@ -100,6 +104,18 @@ impl Run for records::Search {
     }
 }
 
+impl Run for directory::Search {
+    type Finding = directory::Flaw;
+
+    fn must_find(&self) -> Option<directory::Flaw> {
+        self.finds
+    }
+
+    fn search(&self) -> (Option<directory::Flaw>, usize, Vec<String>) {
+        self.find_flaw()
+    }
+}
+
 /// The lines that begin with one of these words.
 fn listed<T: Run>(
     list: &'static str,
@@ -114,7 +130,10 @@ fn failures<T: Run>(list: &'static str, sets: &[&str]) -> usize {
 }
 
 fn run_listed(sets: &[&str]) -> bool {
-    failures::<records::Search>(RECORD_CHECKS, sets) + failures::<Check>(CHECKS, sets) == 0
+    failures::<directory::Search>(DIRECTORY_CHECKS, sets)
+        + failures::<records::Search>(RECORD_CHECKS, sets)
+        + failures::<Check>(CHECKS, sets)
+        == 0
 }
 
 fn main() -> ExitCode {
@@ -123,6 +142,7 @@ fn main() -> ExitCode {
         Command::Full => run_listed(&["quick", "full"]),
         Command::One(check) => check.run("", true),
         Command::Records(search) => search.run("", true),
+        Command::Directory(search) => search.run("", true),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -145,6 +165,13 @@ mod tests {
         }
         for &mistake in records::Mistake::value_variants() {
             let mut searches = listed::<records::Search>(RECORD_CHECKS, &["quick", "full"]);
+            assert!(
+                searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
+                "{mistake:?}"
+            );
+        }
+        for &mistake in directory::Mistake::value_variants() {
+            let mut searches = listed::<directory::Search>(DIRECTORY_CHECKS, &["quick", "full"]);
             assert!(
                 searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
                 "{mistake:?}"
