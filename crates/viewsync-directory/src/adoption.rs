@@ -198,8 +198,7 @@ impl Adoption {
         if assurance == Assurance::FromFiles || !base.voters.are_met(1, has_answered) {
             let remove = base.voters.present.iter().filter(|it| running.binary_search(it).is_err());
             let remove = remove.cloned().collect();
-            changes
-                .extend([Change::ChangeVoters { add: running, remove }, Change::DropFormerVoters]);
+            changes.extend([Change::SetVoters { add: running, remove }, Change::DropFormerVoters]);
         }
         let (entry, mut record) = (Entry { generation, ..base.entry(changes) }, base.clone());
         record.apply(&entry);

@@ -45,7 +45,7 @@ pub(crate) enum Change {
     },
     /// The present voters become the former ones too.
     #[n(5)]
-    ChangeVoters {
+    SetVoters {
         #[n(0)]
         add: Vec<Name>,
         #[n(1)]

@@ -177,7 +177,7 @@ impl Record {
             Change::Unpark(server) => _ = self.parked.remove(&server),
             Change::Arrive { group, server } => self.note(&group, &server, Site::Present),
             Change::Leave { group, server } => self.note(&group, &server, Site::Left),
-            Change::ChangeVoters { add, remove } => {
+            Change::SetVoters { add, remove } => {
                 self.voters.former = Some(self.voters.present.clone());
                 self.voters.present.extend(add);
                 remove.iter().for_each(|it| _ = self.voters.present.remove(it));

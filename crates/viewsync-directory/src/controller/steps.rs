@@ -90,7 +90,7 @@ impl Controller {
         let kept = voters.present.iter().filter(|it| remove.binary_search(it).is_err());
         let running = kept.filter(|it| self.fresh(now, it).is_some()).count() + add.len();
         let is_viable = 2 * running > voters.present.len() + add.len() - remove.len();
-        (is_viable && add.len() + remove.len() > 0).then_some(Change::ChangeVoters { add, remove })
+        (is_viable && add.len() + remove.len() > 0).then_some(Change::SetVoters { add, remove })
     }
 }
 
