@@ -25,6 +25,15 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// Call with the latest generation whose order any group at this server has obeyed, which then counts as promised.
+    ///
+    /// The survivors of a disaster may have missed a whole generation, so their adoption can pick an earlier one. Its
+    /// serials would be below those that the groups have. This stops it before its doubt ends.
+    #[must_use]
+    pub fn having_obeyed(self, generation: Generation) -> Answer {
+        Answer { promise: self.promise.max(generation), ..self }
+    }
+
     /// The version that counts in a quorum.
     pub(crate) fn vote(&self) -> Option<Version> {
         self.version.filter(|_| !self.is_borrowed)

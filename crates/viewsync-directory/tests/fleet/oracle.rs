@@ -8,7 +8,7 @@ use viewsync_directory::Version;
 pub struct Oracle {
     parents: HashMap<Version, Version>,
     last_act: Option<Version>,
-    /// The version from which the next act may start, if the operator was told that edits may be lost.
+    /// The adoptions at which the operator was told that edits may be lost.
     excused: Vec<Version>,
     pub acts: usize,
 }
@@ -37,7 +37,7 @@ impl Oracle {
             if self.extends(last, version) {
                 return;
             }
-            let is_excused = |it: &Version| *it > last && self.extends(version, *it);
+            let is_excused = |it: &Version| !self.extends(last, *it) && self.extends(version, *it);
             let is_kept = self.extends(version, last) || self.excused.iter().any(is_excused);
             assert!(is_kept, "{version} was acted on, and lacks {last}");
             assert!(version > last, "the serial {version} is below {last}");

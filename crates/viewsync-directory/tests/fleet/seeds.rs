@@ -251,7 +251,8 @@ impl Run {
         }
     }
 
-    /// With every living server running, at most one `adopt` must lead to an edit that all of them have.
+    /// With every living server running, `adopt` must lead to an edit that all of them have. It takes a second only if a group
+    /// turns out to remember a generation that the survivors missed.
     fn heal(mut self) -> usize {
         let world = &mut self.world;
         let living = Vec::from_iter((0..world.hosts.len()).filter(|it| !self.dead.contains(it)));
@@ -275,12 +276,16 @@ impl Run {
                 outcome => _ = outcome.unwrap(),
             }
         }
-        // An operator forces `seats` onto the living, if need be.
         world.apply([Item::Group(name("seats"), group(&living)), setting("x", "last")]).unwrap();
+        // An operator forces `seats` onto the living.
         world.agreed.insert(name("seats"), group(&living).roster);
         let own = world.record().directory_group();
         world.agreed.insert(own, group(&living).roster);
         world.settle();
+        if !self.dead.is_empty() && matches!(world.trouble(), Some(Trouble::Superseded(_))) {
+            world.adopt(&[], &self.dead).unwrap();
+            world.settle();
+        }
         assert!(world.may_act(), "the last version is not published");
         for host in living {
             assert_eq!(world.copy(host).record(), Some(&world.record()));

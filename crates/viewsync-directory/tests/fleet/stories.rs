@@ -380,3 +380,25 @@ fn a_parked_server_can_be_the_last_survivor() {
     world.settle();
     assert!(world.can_publish());
 }
+
+#[test]
+fn a_survivor_that_missed_a_generation_uses_no_lower_serial() {
+    let mut world = World::new(5, &[0, 1, 4]);
+    world.crash(&[4]);
+    for _ in 0..2 {
+        world.adopt(&[4], &[]).unwrap();
+        world.settle();
+    }
+    let last = world.record().version();
+    world.crash(&[0, 1, 2, 3]);
+    world.start(4);
+    world.stuck.insert(name("seats"));
+    assert!(world.adopt(&[], &[0, 1, 2, 3]).unwrap().record.version() < last);
+
+    world.stuck.clear();
+    world.settle();
+    assert_eq!((world.may_act(), world.trouble()), (false, Some(Trouble::Superseded(server(4)))));
+    world.adopt(&[0, 1, 2, 3], &[]).unwrap();
+    world.settle();
+    assert!(world.may_act() && world.record().version() > last);
+}

@@ -75,6 +75,8 @@ pub struct World {
     /// Groups that have no primary, and so neither move nor report.
     pub stuck: BTreeSet<Name>,
     pub oracle: Oracle,
+    /// The latest generation that `seats` has obeyed.
+    obeyed: Generation,
     draws: u64,
 }
 
@@ -102,6 +104,7 @@ impl World {
             files,
             stuck: BTreeSet::new(),
             oracle: Oracle::default(),
+            obeyed: Generation::default(),
             draws: 0,
         };
         (0..world.hosts.len()).for_each(|it| world.start(it));
@@ -163,11 +166,21 @@ impl World {
         if let Some(Ok(next)) = promise.map(|it| copy.promise(it)) {
             self.sync(host, next);
         }
-        Some(self.copy(host).answer())
+        Some(self.answer(host))
+    }
+
+    fn answer(&self, host: usize) -> Answer {
+        let seats = self.agreed.get("seats").filter(|_| !self.stuck.contains("seats"));
+        let is_member = seats.is_some_and(|it| it.contains(&server(host)));
+        self.copy(host).answer().having_obeyed(if is_member {
+            self.obeyed
+        } else {
+            Generation::default()
+        })
     }
 
     pub fn report(&self, host: usize) -> Option<Report> {
-        let Process { id, copy, is_stopping } = self.hosts[host].process.as_ref()?;
+        let Process { id, is_stopping, .. } = self.hosts[host].process.as_ref()?;
         let groups = (self.agreed.iter())
             .filter(|(group, roster)| {
                 roster.contains(&server(host)) && !self.stuck.contains(*group)
@@ -175,7 +188,7 @@ impl World {
             .map(|(it, roster)| {
                 (it.clone(), GroupReport { agreed: roster.clone(), is_following: true })
             });
-        let (disk, groups) = (copy.answer(), groups.collect());
+        let (disk, groups) = (self.answer(host), groups.collect());
         let report = Report { process: *id, disk, is_stopping: *is_stopping, groups };
         Some(decode(&encode(&report)).unwrap())
     }
@@ -219,6 +232,7 @@ impl World {
     pub fn poll(&mut self, owner: usize) {
         let Owner { directory, controller, is_deposed, .. } = &mut self.owners[owner];
         if controller.may_act_on(directory) {
+            self.obeyed = self.obeyed.max(directory.record().version().generation);
             self.oracle.acted_on(directory.record().version());
         }
         if let Some(barrier) = controller.poll_barrier().filter(|_| !*is_deposed) {

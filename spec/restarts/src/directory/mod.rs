@@ -66,8 +66,8 @@ pub struct Search {
 pub enum Flaw {
     /// A version is acted on that knows nothing of an earlier act.
     EditLost,
-    /// Two acts have one serial.
-    SerialReused,
+    /// An act's serial is not above those before it.
+    SerialFalls,
     /// Copies of one generation have branched, although no directory went back.
     Branched,
     /// The directory runs, and can never publish again.
@@ -110,6 +110,8 @@ pub enum Mistake {
     DoubtIsForgotten,
     /// A serial has no generation.
     SerialIsCount,
+    /// The doubt ends although a group has obeyed a later generation.
+    TrustLowGeneration,
 }
 
 impl Search {

@@ -84,7 +84,9 @@ impl Fleet {
             (self.is_published(directory), self.version(head).is_in_doubt);
         if self.has_room(search) {
             out.push(Step::Edit { directory });
-            out.extend(is_in_doubt.then_some(Step::HearGroups { directory }));
+            let is_latest = self.generation(head) >= self.generation(self.last_act)
+                || search.makes(TrustLowGeneration);
+            out.extend((is_in_doubt && is_latest).then_some(Step::HearGroups { directory }));
             if self.is_changing_voters(head) {
                 let may_drop = is_published || search.makes(DropFormerEarly);
                 out.extend(may_drop.then_some(Step::DropFormerVoters { directory }));
@@ -268,8 +270,8 @@ impl Fleet {
     fn act(&mut self, search: &Search, id: Id) {
         let mut others = self.ids().filter(|it| *it != id && has(self.acts, *it));
         if has(self.version(id).knows, self.last_act) {
-            if others.any(|it| self.serial(search, it) == self.serial(search, id)) {
-                self.broken = Some(Flaw::SerialReused);
+            if others.any(|it| self.serial(search, it) >= self.serial(search, id)) {
+                self.broken = Some(Flaw::SerialFalls);
             }
             self.last_act = id;
             self.acts = 1 << id | if search.deaths > 0 { self.acts } else { 0 };
