@@ -70,7 +70,7 @@ pub enum Flaw {
     SerialFalls,
     /// Copies of one generation have branched, although no directory went back.
     Branched,
-    /// The directory runs, and can never publish again.
+    /// The directory runs, and can never publish again, although no server has a later promise to report.
     Stuck,
 }
 

@@ -33,7 +33,10 @@ impl Fleet {
         let has_branched = search.rollbacks == 0
             && !search.makes(CarryOnAfterLoss)
             && copies().any(|a| copies().any(|b| are_rivals(a, b)));
-        let is_stuck = |&head: &Id| !self.meets(head, 1, |it| self.takes(search, it, head));
+        let is_stuck = |&head: &Id| {
+            let is_superseded = self.servers.iter().any(|it| it.promise > self.generation(head));
+            !is_superseded && !self.meets(head, 1, |it| self.takes(search, it, head))
+        };
         self.broken
             .or(has_branched.then_some(Flaw::Branched))
             .or((search.heals && self.heads.iter().flatten().any(is_stuck)).then_some(Flaw::Stuck))
