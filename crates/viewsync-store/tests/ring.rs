@@ -475,3 +475,40 @@ fn it_works_on_a_real_disk_where_a_mark_that_is_a_copy_is_noticed() {
         assert_eq!(are_whole(dir, &server.promised), [!is_copied || born.is_none(); 3]);
     }
 }
+
+#[test]
+fn nothing_is_written_over_until_the_tail_that_frees_it_is_synced() {
+    for seed in 0..20 {
+        let dir = MemoryDir::default();
+        let mut server = Server::with_undrained(Arc::new(dir.clone()));
+        let ring = server.ring.clone().unwrap();
+        let write_until_full = |server: &mut Server| {
+            while server.offer(0, 0, false)
+                && let Some(write) = ring.begin_write()
+            {
+                write.finish().unwrap();
+            }
+        };
+        write_until_full(&mut server);
+        server.free().unwrap();
+        write_until_full(&mut server);
+        dir.cut_power(seed);
+        assert_eq!(are_whole(Arc::new(dir), &server.promised), [true; 3], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_mark_that_is_put_back_beside_one_that_differs_only_in_its_ring_is_noticed() {
+    let dir = MemoryDir::default();
+    let mut server = Server::first(Arc::new(dir.clone()), 0);
+    let [copy, _] = [2, 1].map(|id| {
+        server.retire_ring().unwrap();
+        server.ring = Some(server.rings.create(id, RING_BYTES, 2).unwrap());
+        (0..3).for_each(|group| server.append(group, 0, false, false).unwrap());
+        dir.image()
+    });
+    server.confirm_more();
+    let mut image = dir.image();
+    image.extend(copy);
+    assert_eq!(are_whole(on(image), &server.promised), [false; 3]);
+}
