@@ -268,8 +268,9 @@ impl World {
             let mut fences = self.servers[it].passed_over.iter();
             fences.any(|&(of, mark, server)| of == group && is_against(mark, server))
         };
-        let consents = |it| it == founder || self.is_running(it) && !has_a_fence(it);
-        let counts = |it| it == founder || consents(it) && !self.servers[it].fences.has_gap();
+        // A founder heeds its own record too.
+        let consents = |it| (it == founder || self.is_running(it)) && !has_a_fence(it);
+        let counts = |it| consents(it) && (it == founder || !self.servers[it].fences.has_gap());
         let is_garbled =
             |it| !plan.configuration.durable && *self.note(it, group) == SavedNote::Illegible;
         self.servers()
