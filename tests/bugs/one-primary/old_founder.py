@@ -32,6 +32,7 @@ def return_beside_a_rolled_back_founder(roster: str) -> tuple[bool, str]:
     if roster == "a":
         sleep(4)
     f.kill("a")
+    need('"returned"' in record.read_text(), "a's record has no order to edit")
     if not CONTROL:
         # What release 0.3.0 kept for an order that its founder had yet to begin, and took for a failed one.
         record.write_text(record.read_text().replace('"returned"', '"part": "to_found", "returned"'))
