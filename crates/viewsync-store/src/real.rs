@@ -138,7 +138,9 @@ impl File for fs::File {
     }
 
     fn allocate(&mut self, size: u64) -> io::Result<()> {
-        match fallocate(&*self, FallocateFlags::empty(), 0, size) {
+        // To ask again for what it has would cost as much as the whole file on some file systems.
+        let had = self.size()?.min(size.saturating_sub(1));
+        match fallocate(&*self, FallocateFlags::empty(), had, size - had) {
             // As on ext3, and on NFS before 4.2.
             Err(Errno::OPNOTSUPP | Errno::NOSYS) => lengthen_with_zeros(self, size),
             allocated => Ok(allocated?),

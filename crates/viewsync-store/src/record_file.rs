@@ -26,6 +26,8 @@ pub(crate) struct Draft {
     run: Option<Run>,
     /// What goes at the end of the next record.
     stamp: Option<Vec<u8>>,
+    slice_bytes: u64,
+    synced_bytes: u64,
 }
 
 impl Draft {
@@ -38,25 +40,36 @@ impl Draft {
     /// Writes over the file of that kind, so as to use the room that it has.
     pub fn over(file: Box<dyn File>, files: &Files, kind: &'static str) -> io::Result<Draft> {
         let writer = BufWriter::with_capacity(BUFFER_BYTES, Cursor::new(file));
-        let mut draft =
-            Draft { files: files.clone(), kind, writer, run: Some(Run::new(SALT)), stamp: None };
+        let mut draft = Draft {
+            files: files.clone(),
+            kind,
+            writer,
+            run: Some(Run::new(SALT)),
+            stamp: None,
+            slice_bytes: SYNC_EVERY_BYTES,
+            synced_bytes: 0,
+        };
         draft.append(format!("viewsync {VERSION} {}", files.group).as_bytes())?;
         Ok(draft)
     }
 
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
         let mut run = self.take_run()?;
-        let before = self.writer.get_ref().offset;
         match self.stamp.take() {
             Some(stamp) => run.write(&mut self.writer, &[record, &stamp].concat())?,
             None => run.write(&mut self.writer, record)?,
         }
         let Cursor { file, offset } = self.writer.get_mut();
-        if *offset / SYNC_EVERY_BYTES > before / SYNC_EVERY_BYTES {
+        if *offset - self.synced_bytes >= self.slice_bytes {
             file.sync()?;
+            self.synced_bytes = *offset;
         }
         self.run = Some(run);
         Ok(())
+    }
+
+    pub fn sync_every(&mut self, bytes: u64) {
+        self.slice_bytes = bytes.min(SYNC_EVERY_BYTES);
     }
 
     pub fn written_bytes(&self) -> u64 {

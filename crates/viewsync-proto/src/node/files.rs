@@ -140,6 +140,11 @@ impl Node {
         self.groups.get(&group).map_or(Duration::ZERO, |slot| slot.group.disk_lag(now))
     }
 
+    /// Whether a restart could go on from the group's log as it is, so that nobody waits for its next checkpoint.
+    pub fn is_log_whole(&self, group: &Name) -> bool {
+        self.host.files.get(&wire::digest([&**group])).is_some_and(SavedFile::is_log_whole)
+    }
+
     /// Says that the log has grown long. That stands until the next checkpoint is written.
     pub fn want_checkpoint(&mut self, group: &Name) {
         self.file(group).want_checkpoint();

@@ -185,6 +185,11 @@ impl Upkeep {
         Ok(())
     }
 
+    /// Has the unfinished checkpoint synced at least this often, so that commits wait behind no more of it.
+    pub fn sync_checkpoint_every(&mut self, bytes: u64) {
+        self.checkpoint.iter_mut().for_each(|(_, draft)| draft.sync_every(bytes));
+    }
+
     /// Drops any unfinished checkpoint.
     pub fn cancel_checkpoint(&mut self) {
         self.checkpoint = None;

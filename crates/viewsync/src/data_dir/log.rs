@@ -4,6 +4,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tracing::{error, info};
@@ -15,7 +16,9 @@ use viewsync_store::{Dir, is_full};
 use super::lock;
 use super::meter::Meter;
 use super::reading::Reading;
-use super::sizes::{SEGMENT_BYTES, Sizes, new_log_bytes};
+use super::sizes::{
+    CHECKPOINTS_APART, SEGMENT_BYTES, Sizes, first_long_log_percent, new_log_bytes,
+};
 use crate::state::Store;
 
 /// Its locks are taken in the order of their fields. Only the first two are held while the disk works.
@@ -48,6 +51,8 @@ struct Accounting {
     mark: Option<(Option<Position>, u64)>,
     intake: Option<Intake>,
     checkpoint: Option<Checkpoint>,
+    /// When the last was finished, and how long the log [may grow](Sizes::long_log_percent) soon after it.
+    checkpointed: Option<(Instant, u64)>,
     /// It has the room that it needs, but could not get all that it would like.
     is_tight: bool,
     /// It takes nothing more. The node learns that from its next append, and then starts the log afresh.
@@ -286,6 +291,10 @@ impl GroupLog {
         let checkpoint_room_bytes = free_bytes.saturating_add(upkeep.reserved_bytes());
         let mut accounting = lock(&self.accounting);
         (accounting.is_tight, accounting.checkpoint_room_bytes) = (is_tight, checkpoint_room_bytes);
+        let has_room_to_spare = free_bytes >= 2 * accounting.sizes.logged_bytes();
+        accounting.sizes.long_log_percent = (accounting.checkpointed)
+            .filter(|(at, _)| has_room_to_spare && at.elapsed() < CHECKPOINTS_APART)
+            .map_or(0, |(_, percent)| percent);
         drop(accounting);
         self.set_shortage(shortage.as_ref());
         let totals = &mut lock(&self.meter).totals;
@@ -300,6 +309,11 @@ impl GroupLog {
             (Some(_), None) => info!(%group, "the disk has room for the log again"),
             _ => {}
         }
+    }
+
+    /// Whether the disk could not give it all the room that it would like.
+    pub fn is_tight(&self) -> bool {
+        lock(&self.accounting).is_tight
     }
 
     pub fn has_room(&self) -> bool {
@@ -336,7 +350,13 @@ impl GroupLog {
                 || *is_tight && sizes.has_slack())
     }
 
-    pub fn write(&self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {
+    pub fn write(
+        &self,
+        is_first: bool,
+        records: &[Bytes],
+        is_last: bool,
+        slice_bytes: u64,
+    ) -> io::Result<()> {
         let mark = is_first.then(|| self.take_mark());
         let written = self.with_upkeep(|upkeep| {
             if let Some(mark) = mark {
@@ -348,6 +368,7 @@ impl GroupLog {
             if let Some(checkpoint) = &mut lock(&self.accounting).checkpoint {
                 checkpoint.written_bytes += bytes_in(records);
             }
+            upkeep.sync_checkpoint_every(slice_bytes);
             records.iter().try_for_each(|it| upkeep.add_to_checkpoint(it))?;
             if is_last { self.finish_checkpoint(upkeep) } else { Ok(()) }
         });
@@ -372,8 +393,10 @@ impl GroupLog {
 
     fn finish_checkpoint(&self, upkeep: &mut Upkeep) -> io::Result<()> {
         upkeep.finish_checkpoint()?;
-        let Accounting { sizes, mark, checkpoint, is_length_outdated, .. } =
+        let Accounting { sizes, mark, checkpoint, checkpointed, is_length_outdated, .. } =
             &mut *lock(&self.accounting);
+        let percent = checkpointed.map_or_else(first_long_log_percent, |_| 100);
+        *checkpointed = Some((Instant::now(), percent));
         let Checkpoint { covered_bytes, written_bytes } = checkpoint.take().expect("it was begun");
         (sizes.checkpoint_bytes, sizes.overflow_bytes) = (written_bytes, 0);
         if std::mem::take(is_length_outdated) {
@@ -439,15 +462,29 @@ mod tests {
 
     use super::*;
 
+    fn log_on(disk: &MemoryDir) -> GroupLog {
+        let dir = Arc::new(disk.clone());
+        GroupLog::new(dir.clone(), Rings::new(dir), &"g".parse().unwrap())
+    }
+
+    #[test]
+    fn a_checkpoint_is_synced_slice_by_slice() {
+        let steps_with = |slice_bytes| {
+            let disk = MemoryDir::default();
+            let log = log_on(&disk);
+            log.append(&[Bytes::new()], true, None).unwrap();
+            let before = disk.steps();
+            log.write(true, &vec![Bytes::from(vec![1; 64 << 10]); 17], false, slice_bytes).unwrap();
+            disk.steps() - before
+        };
+        assert_eq!(steps_with(128 << 10) - steps_with(u64::MAX), 8);
+    }
+
     /// Reads wait behind such records, and so does the checkpoint that the room was for.
     #[test]
     fn records_that_were_on_their_way_as_the_disk_filled_take_the_next_checkpoints_room() {
         let disk = MemoryDir::default();
-        let log = GroupLog::new(
-            Arc::new(disk.clone()),
-            Rings::new(Arc::new(disk.clone())),
-            &"g".parse().unwrap(),
-        );
+        let log = log_on(&disk);
         let records = vec![Bytes::from(vec![1; 100_000]); 200];
         assert_eq!(log.append(&records, false, None).unwrap().only, None);
         log.tend();

@@ -6,7 +6,7 @@
 mod appends;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -103,20 +103,33 @@ impl Lines {
             };
             let is_retried = store == Store::Saved
                 && matches!(request, FileRequest::Write { .. } | FileRequest::Spend);
-            let outcome;
-            (outcome, worker) =
-                self.threads.upkeep.run(move || (worker.carry_out(store, request), worker)).await?;
+            let is_unfinished =
+                store == Store::Log && matches!(request, FileRequest::Write { is_last: false, .. });
+            let (pace, began, outcome);
+            (pace, began) = (self.ring.pace(), Instant::now());
+            (outcome, worker) = self
+                .threads
+                .upkeep
+                .run(move || (worker.carry_out(store, request, pace), worker))
+                .await?;
             if let Some(waiter) = waiter {
                 drop(waiter.send(outcome));
                 continue;
             }
-            let outcome = outcome.map_err(FileError::from);
+            let (outcome, mut can_wait) = (outcome.map_err(FileError::from), false);
             self.tell_node(|state| {
                 if is_retried {
                     state.set_save_problem(&self.group, outcome.as_ref().err());
                 }
                 state.node.handle_file(self.shared.now(), &self.group, outcome);
+                can_wait = is_unfinished && state.node.is_log_whole(&self.group);
             });
+            if let Some(rest) = pace.rest_after(began.elapsed())
+                && can_wait
+                && !self.log.is_tight()
+            {
+                sleep(rest).await;
+            }
         }
     }
 

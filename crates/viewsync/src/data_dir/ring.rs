@@ -18,6 +18,7 @@ use viewsync_store::ring::{Ring, Rings};
 
 use super::lock;
 use super::log::GroupLog;
+use super::pace::Pace;
 
 /// It is freed each time that a quarter has been written. The tests of every disk call keep hundreds in memory.
 const RING_BYTES: u64 = if cfg!(test) { 256 << 10 } else { 8 << 20 };
@@ -126,6 +127,13 @@ impl RingDriver {
         } else {
             0
         }
+    }
+
+    /// For other work on the same disk.
+    pub fn pace(&self) -> Pace {
+        let writers = lock(&self.writers);
+        let is_busy = writers.last_began.is_some_and(|it| it.elapsed() < FREE_EVERY);
+        if is_busy { Pace::Beside(writers.usual_write) } else { Pace::FlatOut }
     }
 
     pub fn wake_drain(&self) {

@@ -1,5 +1,7 @@
 //! How much room a log takes before it needs it, and when it is due for a checkpoint.
 
+use std::time::Duration;
+
 use viewsync_store::log::Room;
 
 /// Room for the largest record. An idle log has three.
@@ -8,6 +10,14 @@ const LEAST_AHEAD_BYTES: u64 = SEGMENT_BYTES as u64 / 2;
 const MOST_AHEAD_BYTES: u64 = 16 << 20;
 /// A small state's log may be eight times its size, within these bounds, so that checkpoints cost little.
 const SMALL_LOG_BYTES: [u64; 2] = [4 << 20, 32 << 20];
+/// For this long after a checkpoint, a log may grow as large as the state. Otherwise a busy group's checkpoints would
+/// write over three times as much as its sends do.
+pub(super) const CHECKPOINTS_APART: Duration = Duration::from_secs(30);
+
+/// That of a log's first turn. Members begin their logs together, and would otherwise always checkpoint together.
+pub(super) fn first_long_log_percent() -> u64 {
+    30 + getrandom::u64().expect("the operating system has randomness") % 71
+}
 
 /// Its first checkpoint, the room for the next, and its first segments.
 pub(super) fn new_log_bytes(state_bytes: u64) -> u64 {
@@ -26,6 +36,9 @@ pub(super) struct Sizes {
     pub overflow_bytes: u64,
     /// The largest size that the application has given since the last checkpoint was begun.
     pub peak_snapshot_bytes: u64,
+    /// How long the log may grow beyond the usual bound, as a share of the state. It is 0 unless the last checkpoint
+    /// is [recent](CHECKPOINTS_APART), and the disk has room to spare.
+    pub long_log_percent: u64,
 }
 
 impl Sizes {
@@ -86,7 +99,8 @@ impl Sizes {
     /// What the disk may hold beyond two copies of the state.
     fn most_waste_bytes(self, state_bytes: u64) -> u64 {
         let [least, most] = SMALL_LOG_BYTES;
-        (8 * self.checkpoint_bytes).clamp(least, most).max(state_bytes / 5 * 3)
+        let of_large = (state_bytes / 5 * 3).max(2 * state_bytes * self.long_log_percent / 100);
+        (8 * self.checkpoint_bytes).clamp(least, most).max(of_large)
     }
 }
 
@@ -109,6 +123,17 @@ mod tests {
             }
         }
         written >> 20
+    }
+
+    #[test]
+    fn a_log_that_may_grow_long_is_due_once_it_is_as_large_as_the_state() {
+        let is_due = |long_log_percent, log_mib: u64| {
+            let (checkpoint_bytes, appended_bytes) = (100 << 20, log_mib << 20);
+            Sizes { checkpoint_bytes, appended_bytes, long_log_percent, ..Sizes::default() }
+                .is_checkpoint_due(0)
+        };
+        assert_eq!([29, 30].map(|it| is_due(0, it)), [false, true]);
+        assert_eq!([99, 100].map(|it| is_due(100, it)), [false, true]);
     }
 
     #[test]

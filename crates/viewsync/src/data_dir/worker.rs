@@ -11,6 +11,7 @@ use viewsync_store::{SavedFile, Saving};
 use super::lock;
 use super::log::GroupLog;
 use super::notes::Notes;
+use super::pace::Pace;
 use super::reading::Reading;
 use crate::state::Store;
 
@@ -32,7 +33,7 @@ impl Worker {
     }
 
     /// After a failure, the rest of that file's writes or reads fail too.
-    pub fn carry_out(&mut self, store: Store, request: FileRequest) -> Outcome {
+    pub fn carry_out(&mut self, store: Store, request: FileRequest, pace: Pace) -> Outcome {
         let reading = self.reading.take();
         let outcome = match request {
             FileRequest::Read { is_first, bytes } => {
@@ -44,7 +45,7 @@ impl Worker {
             }
             request => {
                 self.reading = reading.filter(|it| !it.is_ended_by(store, &request));
-                self.change(store, request).map(|()| Vec::new())
+                self.change(store, request, pace).map(|()| Vec::new())
             }
         };
         lock(&self.log.meter).totals.load = self.reading.as_ref().and_then(|it| it.load);
@@ -59,7 +60,7 @@ impl Worker {
         records.file_bytes().map(|bytes| Reading::new(store, records, bytes))
     }
 
-    fn change(&mut self, store: Store, request: FileRequest) -> io::Result<()> {
+    fn change(&mut self, store: Store, request: FileRequest, pace: Pace) -> io::Result<()> {
         let mut kept_as = None;
         if matches!(request, FileRequest::Write { is_last: true, .. }) {
             self.notes.secure(&self.group)?;
@@ -82,7 +83,7 @@ impl Worker {
                 kept_as = self.file.set_aside()?;
             }
             (Store::Log, FileRequest::Write { is_first, records, is_last }) => {
-                self.log.write(is_first, &records, is_last)?
+                self.log.write(is_first, &records, is_last, pace.slice_bytes())?
             }
             (Store::Log, FileRequest::Cancel) => self.log.cancel(),
             (Store::Log, FileRequest::Delete) => _ = self.log.discard(false)?,

@@ -104,6 +104,10 @@ impl SavedFile {
         self.head().is_some_and(|it| it.is_outdated)
     }
 
+    pub fn is_log_whole(&self) -> bool {
+        self.logged_head().is_some_and(|it| !it.is_broken_off)
+    }
+
     pub fn want_checkpoint(&mut self) {
         self.log.wants_checkpoint |= !self.is_in_doubt();
     }

@@ -119,13 +119,13 @@ impl Log {
             match entry {
                 Entry::Record(record) => {
                     self.unsent_bytes -= record.cost();
-                    records.push(record.to_bytes());
+                    records.push(record);
                 }
                 Entry::Mark => is_marked = true,
             }
         }
         self.appending.push_back((self.sent(), before - self.unsent_bytes));
-        Some(Append { records, is_marked, is_shared, overlaps })
+        Some(Append { records: Record::all_to_bytes(&records), is_marked, is_shared, overlaps })
     }
 
     pub fn handle_success(&mut self) {

@@ -243,6 +243,18 @@ impl Record {
         bytes.into()
     }
 
+    /// The same for many, which share one buffer. A busy group logs tens of thousands a second.
+    pub fn all_to_bytes(records: &[Record]) -> Vec<Bytes> {
+        let mut bytes = Vec::with_capacity(records.iter().map(Record::cost).sum());
+        let mut ends = Vec::with_capacity(records.len());
+        for record in records {
+            minicbor::encode(record, &mut bytes).expect("a vector takes any write");
+            ends.push(bytes.len());
+        }
+        let (bytes, mut start) = (Bytes::from(bytes), 0);
+        ends.into_iter().map(|end| bytes.slice(std::mem::replace(&mut start, end)..end)).collect()
+    }
+
     /// The bytes have passed a checksum, so if they do not decode, that is not damage.
     pub fn parse(bytes: &[u8]) -> Result<Record, BadRecord> {
         let record: Record = minicbor::decode(bytes).map_err(|error| {
