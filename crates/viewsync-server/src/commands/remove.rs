@@ -57,6 +57,9 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
     if !removed.is_empty() {
         say(format_args!("removed {name} at {}", few(removed, 8)));
     }
+    if holders.is_empty() && missed.is_empty() {
+        say(format_args!("no server has {name} any longer"));
+    }
     say_problems("refused by", refused.iter().map(|(server, why)| (server, why)));
     if !missed.is_empty() {
         let servers = few(&missed, 8);
@@ -71,12 +74,12 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
     })
 }
 
-/// A group that no answer knows may yet be at the silent servers.
+/// A group that no answer knows may yet be at the silent servers. If an earlier file had it, it has been removed already.
 async fn look(client: &Client, name: &Name) -> anyhow::Result<(GroupOverview, Survey)> {
     let (fleet, survey) = (client.fleet(), client.survey_with(name).await);
     let any_is_silent = fleet.servers().iter().any(|it| !survey.answers.contains_key(&it.name));
     ensure!(
-        any_is_silent || is_known(fleet, &survey, name),
+        any_is_silent || is_known(fleet, &survey, name) || survey.past_servers.contains_key(name),
         "the fleet file has no group {name}, and no server knows it"
     );
     Ok((GroupOverview::merge(name, fleet, &survey), survey))

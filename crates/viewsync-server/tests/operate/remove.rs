@@ -38,6 +38,8 @@ fn a_group_that_the_file_omits_keeps_running_until_it_is_removed() {
     cluster.run("remove h --yes").expect(0, &["removed h at c"]);
     cluster.wait_until_whole();
     cluster.run("status h").expect(1, &["no group h"]);
+    cluster.run("remove h --yes").expect(0, &["no server has h any longer"]);
+    cluster.run("remove typo --yes").expect(1, &["no server knows it"]);
     for server in "abc".chars() {
         assert!(cluster.send(server, "h").contains("NOGROUP"));
         assert!(!cluster.path(&format!("data-{server}/h.note")).exists());
