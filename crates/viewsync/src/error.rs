@@ -40,6 +40,12 @@ pub enum Error {
     /// A reload would change this key, which is fixed while a server runs.
     #[error("{0} cannot change while a server runs: restart the server, or put it back")]
     NeedsRestart(String),
+    /// A reload would change this server's address and that one's. Restarted one at a time, neither could find the other.
+    #[error(
+        "the addresses of this server and of {0} change at once, so neither could find the other \
+         during a rolling restart: change one in each edit, reload the others, and restart that server"
+    )]
+    AddressesChangeTogether(Name),
     /// A reload would turn TLS on, and a plain restart would part this server from its peers.
     #[error("a reload cannot add [tls]: {}", crate::tls::HOW_TO_TURN_ON)]
     TlsNeedsRestarts,

@@ -67,6 +67,9 @@ impl Server {
         if self.credentials().is_none() && new.tls_dir().is_some() {
             return Err(Error::TlsNeedsRestarts);
         }
+        if let Some(other) = moves_along(&self.fleet(), new, self.name()) {
+            return Err(Error::AddressesChangeTogether(other));
+        }
         if let Some(key) = fixed_key_that_differs(&self.fleet(), new, self.name()) {
             return Err(Error::NeedsRestart(key));
         }
@@ -110,6 +113,17 @@ impl Server {
             Ok(())
         }
     }
+}
+
+/// Another server whose address changes, if this one would have to be restarted for its own.
+fn moves_along(old: &Fleet, new: &Fleet, me: &str) -> Option<Name> {
+    let (was, will_be) = (old.server(me)?, new.server(me)?);
+    let restarts =
+        was.address != will_be.address && was.listen_address() != will_be.listen_address();
+    let moves = |it: &&ServerSpec| {
+        &*it.name != me && old.server(&it.name).is_some_and(|was| was.address != it.address)
+    };
+    new.servers().iter().find(moves).filter(|_| restarts).map(|it| it.name.clone())
 }
 
 fn fixed_key_that_differs(old: &Fleet, new: &Fleet, me: &str) -> Option<String> {
