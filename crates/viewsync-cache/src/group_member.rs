@@ -3,6 +3,8 @@
 
 mod health;
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -13,12 +15,12 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::watch;
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::{spawn_blocking, unconstrained, yield_now};
 use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
 use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
 use viewsync_owners::Input;
-use viewsync_replica::{Config, Moment, Replica, SharedLongRequests, Surroundings, Trouble};
+use viewsync_replica::{Batch, Config, Moment, Replica, SharedLongRequests, Surroundings, Trouble};
 
 use crate::fleet_clocks::FleetClocks;
 use crate::metrics::GroupGauges;
@@ -26,6 +28,10 @@ use crate::usage::Meter;
 use crate::{clock, layout};
 
 const PARTS_AT_ONCE: usize = 8;
+/// How long a member counts as busy after a request or an event.
+const BUSY_FOR_US: i64 = 1_000_000;
+/// How long a member takes events before others run, the protocol among them.
+const EVENTS_TURN_US: i64 = 250;
 const MEASURE_EVERY_US: i64 = 100_000;
 
 /// What `PUBLISH` answers for a channel, which may be sharded.
@@ -42,6 +48,7 @@ pub struct GroupMember {
     clocks: FleetClocks,
     asking: FuturesUnordered<BoxFuture<'static, ClockAnswer>>,
     measure_at_us: i64,
+    busy_until_us: i64,
     common: Arc<Common>,
     /// What operators were last told in this view, and why.
     reported: Option<(AppState, Option<Trouble>)>,
@@ -115,6 +122,7 @@ impl GroupMember {
             clocks,
             asking: FuturesUnordered::new(),
             measure_at_us: 0,
+            busy_until_us: 0,
             common,
             reported: Default::default(),
         }))
@@ -129,6 +137,16 @@ impl GroupMember {
         &mut self.gauges.meter
     }
 
+    pub fn submit(&mut self, token: u64, batch: Batch) {
+        self.busy_until_us = clock::steady_us() + BUSY_FOR_US;
+        self.meter().note_batch(token);
+        self.replica().submit(token, batch);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        clock::steady_us() < self.busy_until_us
+    }
+
     pub fn begin_backup(&mut self) -> Option<Decision> {
         let (port, replica) = self.parts();
         replica.begin_backup(port.network(), clock::read())
@@ -139,15 +157,26 @@ impl GroupMember {
     }
 
     /// One turn of work, after which the replica may have outputs. Ready once the group has been left.
+    ///
+    /// tokio's budget is for the whole task. The first few members would spend it, and the rest be found lagging.
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        pin!(unconstrained(poll_fn(|cx| self.take_turn(cx)))).poll(cx)
+    }
+
+    fn take_turn(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let mut ends_at_us = None;
         loop {
             let (port, replica) = self.parts();
             match port.poll_event(cx) {
                 Poll::Ready(Some(Heard::Input(event, network))) => {
                     let (now, is_view) = (clock::read(), matches!(event, Input::View { .. }));
                     replica.handle_event(network, now, event);
+                    self.busy_until_us = now.steady_us + BUSY_FOR_US;
                     self.reported.take_if(|_| is_view);
                     self.report(now);
+                    if now.steady_us > *ends_at_us.get_or_insert(now.steady_us + EVENTS_TURN_US) {
+                        break wake_after_others(cx);
+                    }
                 }
                 Poll::Ready(Some(Heard::SnapshotWanted(writer))) => {
                     tokio::spawn(write_snapshot(writer, replica.snapshot(clock::read())));
@@ -217,7 +246,7 @@ impl Drop for GroupMember {
 
 /// Unlike a plain wake, this lets the runtime look at its sockets first.
 pub fn wake_after_others(cx: &mut Context<'_>) {
-    let _ = std::pin::pin!(yield_now()).poll(cx);
+    let _ = pin!(yield_now()).poll(cx);
 }
 
 /// Freeing a large store on this thread would silence the server for long enough to be evicted.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use viewsync::{Configuration, Fleet, Name};
+use viewsync::{Configuration, Fleet, Name, Scope};
 
 use crate::census::Census;
 
@@ -51,6 +51,13 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
+    /// A bound on the group's keys, so that it need not be compared with every other. Two groups are not
+    /// [rivals](Application::are_rivals) if their scopes are [apart](Scope::is_apart_from), or either has none.
+    fn scope(&self, group: &Configuration) -> Option<Scope> {
+        let _ = group;
+        Some(Scope::default())
+    }
+
     /// The indices of each pair that [are rivals](Application::are_rivals). There may be hundreds on each
     /// side, so an application whose settings are slow to read should read each only once.
     fn rival_pairs(&self, new: &[&Configuration], others: &[Configuration]) -> Vec<(usize, usize)> {
@@ -67,7 +74,11 @@ pub trait Application: Send + Sync + 'static {
 }
 
 /// An application that takes every file as it is.
-impl Application for () {}
+impl Application for () {
+    fn scope(&self, _: &Configuration) -> Option<Scope> {
+        None
+    }
+}
 
 impl fmt::Debug for dyn Application {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

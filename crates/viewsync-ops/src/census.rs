@@ -73,6 +73,11 @@ impl Census {
         Census { started: started.collect(), ..Census::default() }
     }
 
+    /// Each group that [has started](Census::has_started).
+    pub fn started_groups(&self) -> BTreeSet<&Name> {
+        self.started.iter().map(|(group, _)| group).collect()
+    }
+
     /// Whether some server has a view or a legible note of this group.
     pub fn has_started(&self, group: &Name) -> bool {
         self.started.iter().any(|(started, _)| started == group)

@@ -24,8 +24,9 @@ pub(crate) struct Waited(BTreeMap<(Name, Name, String), Duration>);
 impl Waited {
     /// Counts whoever is being waited for now as having been waited for throughout `period`.
     pub(crate) fn sample(&mut self, groups: &[GroupStatus], period: Duration) {
+        let by_name = BTreeMap::from_iter(groups.iter().map(|it| (&it.group, it)));
         self.0.retain(|(group, server, _), _| {
-            groups.iter().any(|status| status.group == *group && status.roster().contains(server))
+            by_name.get(group).is_some_and(|status| status.roster().contains(server))
         });
         for status in groups {
             for wait in &status.waiting_for {

@@ -26,7 +26,7 @@ impl Part {
         let joined = status.groups.iter().map(|joined| joined.group.clone());
         let groups: BTreeSet<Name> = server.groups().into_iter().chain(joined).collect();
         let part = |group: Name| {
-            let joined = status.groups.iter().find(|joined| joined.group == group);
+            let joined = status.group(&group);
             let phase = joined.map(|joined| joined.phase);
             let noted = || Some(&status.notes.get(&group)?.legible()?.configuration);
             let agreed = joined.and_then(|joined| joined.configuration.as_ref()).or_else(noted);
@@ -53,7 +53,7 @@ impl Part {
     ///
     /// A server that has restarted with an empty disk is blank too, and must not be ready before it
     /// is back in the groups that it started with. So for those it takes the whole roster's word.
-    pub fn is_new(&self, groups_at_start: &[Name]) -> bool {
+    pub fn is_new(&self, groups_at_start: &BTreeSet<Name>) -> bool {
         self.is_blank && (self.awaits_init || !groups_at_start.contains(&self.group))
     }
 }

@@ -1,6 +1,6 @@
 //! Whether a server is ready: whether it serves, and whether a rolling restart may go on to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -26,7 +26,7 @@ const SHUTTING_DOWN: &str = "shutting down";
 #[derive(Debug)]
 pub(crate) struct Readiness {
     server: Server,
-    groups_at_start: Vec<Name>,
+    groups_at_start: BTreeSet<Name>,
     started_at: Instant,
     leaving: AtomicBool,
     has_been_ready: AtomicBool,
@@ -38,7 +38,7 @@ impl Readiness {
     pub fn new(server: &Server) -> Readiness {
         Readiness {
             server: server.clone(),
-            groups_at_start: server.groups(),
+            groups_at_start: server.groups().into_iter().collect(),
             started_at: Instant::now(),
             leaving: AtomicBool::new(false),
             has_been_ready: AtomicBool::new(false),
@@ -104,8 +104,10 @@ impl Readiness {
             tokio::time::sleep(rest).await;
             let status = self.server.status();
             let parts = Part::all(&self.server, &status);
-            may_have_run
-                .retain(|it| !parts.iter().any(|part| part.group == *it && part.awaits_init));
+            parts
+                .iter()
+                .filter(|it| it.awaits_init)
+                .for_each(|it| _ = may_have_run.remove(&it.group));
             if self.duties(&status).iter().any(|part| !part.in_primary) {
                 rest = WATCH_EVERY;
             } else if may_have_run.is_empty() && self.is_in_first_starts(&status) {
@@ -127,7 +129,7 @@ impl Readiness {
         let those = |test: &dyn Fn(&GroupOverview) -> bool| {
             few(overview.groups.iter().filter(|it| test(it)).map(|it| &it.group), 8)
         };
-        let (me, own) = (self.server.name(), self.server.groups());
+        let (me, own) = (self.server.name(), BTreeSet::from_iter(self.server.groups()));
         let missing =
             those(&|it| it.agreed.iter().any(|it| it.lists(me)) && !own.contains(&it.group));
         if !missing.is_empty() {

@@ -193,10 +193,10 @@ impl Reloader {
     /// The fleet that this server would run if it took the file now.
     fn admit(&self, file: &Fleet, elsewhere: &Census) -> Result<Fleet, Error> {
         let own = self.own_census();
-        let mut known = own.clone();
+        let (mut known, started) = (own.clone(), own.started_groups());
         known
             .started
-            .extend(elsewhere.started.iter().filter(|it| !own.has_started(&it.0)).cloned());
+            .extend(elsewhere.started.iter().filter(|it| !started.contains(&it.0)).cloned());
         let wanted = self.accept(file, &known, &own)?;
         self.check(&wanted)?;
         Ok(wanted)

@@ -14,6 +14,7 @@ use crate::logging::{LogFormat, init_logging};
 use crate::open_files;
 use crate::operations::Operations;
 use crate::output::flush_output;
+use crate::rivalries::Rivalries;
 use crate::signals::{Termination, catch_hangups, end_on_panic, end_with_parent};
 
 /// The exit status of a stop that was as bad as a crash.
@@ -72,7 +73,7 @@ impl ServeArgs {
         drop(file);
         let mut server = Server::builder(fleet.clone(), &self.name);
         let secrets = files::read(Secrets::FILES, move || Secrets::load(&fleet)).await?;
-        server = server.rivals(crate::rivalries::remembered(application.clone()));
+        server = Rivalries::new(application.clone()).teach(server);
         if let Some(dir) = &self.data_dir {
             server = server.data_dir(dir);
         }

@@ -48,14 +48,14 @@ impl Survey {
 
     /// A group as one server sees it, if that server answered and has joined the group.
     pub fn status(&self, server: &Name, group: &Name) -> Option<&GroupStatus> {
-        self.answers.get(server)?.groups.iter().find(|status| status.group == *group)
+        self.answers.get(server)?.group(group)
     }
 
     /// A group as it is seen by each server that has joined it.
     pub fn statuses(&self, group: &Name) -> impl Iterator<Item = (&Name, &GroupStatus)> {
-        self.answers.about(group).filter_map(move |(server, status)| {
-            Some((server, status.groups.iter().find(|it| it.group == *group)?))
-        })
+        self.answers
+            .about(group)
+            .filter_map(move |(server, status)| Some((server, status.group(group)?)))
     }
 
     /// Its peers see only that a server takes no part. Its own status may say why.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
+use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, Scope, ScopeIndex, toml};
 use viewsync_ops::{Application, Census};
 use viewsync_replica::{GroupSettings, Share};
 
@@ -45,6 +45,10 @@ impl Application for Planner {
         may_overlap(&share_of(new), &share_of(other))
     }
 
+    fn scope(&self, group: &Configuration) -> Option<Scope> {
+        Some(share_of(group).map(|it| it.scope()).unwrap_or_default())
+    }
+
     fn rival_pairs(&self, new: &[&Configuration], others: &[Configuration]) -> Vec<(usize, usize)> {
         let others: Vec<_> = others.iter().map(share_of).collect();
         let shares = new.iter().filter(|_| !others.is_empty()).map(|it| share_of(it));
@@ -57,16 +61,17 @@ impl Application for Planner {
 
     fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
         let shares = census.started.iter().map(|(it, agreed)| (it, settings::agreed(agreed)));
-        let shares: Vec<_> = shares.filter_map(|(it, read)| Some((it, read.ok()?.share))).collect();
+        let shares =
+            Shares::new(shares.filter_map(|(it, read)| Some((it, read.ok()?.share))).collect());
         let conflict = |(group, share): &(&Name, Share)| {
-            let other = overlapping(&shares, group, share)?;
+            let other = shares.overlapping(group, share)?;
             let advice = format!(
                 "It holds some of the same keys as {other}, so a seat may be sold in both. Remove one \
                  of the two, and check its sales against your system of record."
             );
             Some(((*group).clone(), advice))
         };
-        shares.iter().filter_map(conflict).collect()
+        shares.all.iter().filter_map(conflict).collect()
     }
 }
 
@@ -79,9 +84,27 @@ fn may_overlap(one: &Option<Share>, other: &Option<Share>) -> bool {
     one.as_ref().zip(other.as_ref()).is_none_or(|(one, other)| one.overlaps(other))
 }
 
-/// The first of these groups, other than this one, that has some key of this share.
-fn overlapping<'a>(shares: &[(&'a Name, Share)], group: &Name, share: &Share) -> Option<&'a Name> {
-    shares.iter().find(|(other, theirs)| *other != group && theirs.overlaps(share)).map(|it| it.0)
+/// Some groups with their shares.
+struct Shares<'a> {
+    all: Vec<(&'a Name, Share)>,
+    index: ScopeIndex<usize>,
+}
+
+impl<'a> Shares<'a> {
+    fn new(all: Vec<(&'a Name, Share)>) -> Shares<'a> {
+        let index = all.iter().map(|(_, share)| share.scope()).zip(0..).collect();
+        Shares { all, index }
+    }
+
+    fn near(&self, share: &Share) -> impl Iterator<Item = &(&'a Name, Share)> {
+        self.index.near(&share.scope()).into_iter().map(|&it| &self.all[it])
+    }
+
+    /// The first of them, other than this one, that has some key of this share.
+    fn overlapping(&self, group: &Name, share: &Share) -> Option<&'a Name> {
+        let mut near = self.near(share);
+        near.find(|(other, theirs)| *other != group && theirs.overlaps(share)).map(|it| it.0)
+    }
 }
 
 fn in_words<T>(outcome: anyhow::Result<T>) -> Result<T, String> {
@@ -91,12 +114,13 @@ fn in_words<T>(outcome: anyhow::Result<T>) -> Result<T, String> {
 struct Plan<'a> {
     file: &'a Fleet,
     census: &'a Census,
+    started: BTreeSet<&'a Name>,
     /// As the file has them.
     prefixes: BTreeMap<Name, String>,
     /// The shares of the groups that have started, in the file or not.
-    held: Vec<(&'a Name, Share)>,
+    held: Shares<'a>,
     /// The shares that an order would start groups with.
-    planned: Vec<(&'a Name, Share)>,
+    planned: Shares<'a>,
     /// What each group holds or, if it has not started, would hold.
     shares: BTreeMap<Name, Share>,
     /// Over half of the file's servers did not answer.
@@ -123,7 +147,9 @@ impl<'a> Plan<'a> {
         }
         let silent = census.silent.iter().filter(|it| file.server(it).is_some());
         let is_mostly_silent = 2 * silent.count() > file.servers().len();
-        Ok(Plan { file, census, prefixes, held, planned, shares, is_mostly_silent })
+        let (held, planned) = (Shares::new(held), Shares::new(planned));
+        let started = census.started_groups();
+        Ok(Plan { file, census, started, prefixes, held, planned, shares, is_mostly_silent })
     }
 
     /// The file, with each group's share in its `app` table, and `answer_at` spelt out so that every build
@@ -171,12 +197,12 @@ impl<'a> Plan<'a> {
     fn start_vetoes(&self, running: &'a Fleet) -> anyhow::Result<BTreeMap<Name, String>> {
         let (silent, rivals) = (self.silent_groups(running)?, self.rivals(running)?);
         let mut shares: BTreeMap<&Name, &Share> = self.shares.iter().collect();
-        shares.extend(self.planned.iter().map(|(group, share)| (*group, share)));
+        shares.extend(self.planned.all.iter().map(|(group, share)| (*group, share)));
         let veto = |group: &Name, share: &Share| {
-            let holder = overlapping(&self.held, group, share);
-            if let Some(holder) = holder.or_else(|| overlapping(&self.planned, group, share)) {
+            let holder = self.held.overlapping(group, share);
+            if let Some(holder) = holder.or_else(|| self.planned.overlapping(group, share)) {
                 return Some(format!("group {group} would take keys that {holder} holds"));
-            } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
+            } else if self.held.near(share).any(|(it, held)| *it == group && held == share) {
                 // It takes no key that it did not have, and the order vouches for the silent servers.
                 return None;
             }
@@ -196,7 +222,7 @@ impl<'a> Plan<'a> {
         };
         let may_be_older = |spec: &GroupSpec| {
             !starting.contains(&spec.name)
-                && (self.census.has_started(&spec.name)
+                && (self.started.contains(&spec.name)
                     || spec.roster.iter().any(|server| silent.contains(server)))
         };
         (self.is_mostly_silent && self.file.groups().iter().any(may_be_older)).then(|| {
@@ -213,7 +239,7 @@ impl<'a> Plan<'a> {
         // A `force` is for one group, so several that `status` asks about do not vouch for each other.
         let is_force = matches!(self.census.order, Some(Order::Force { .. }));
         let is_silent = |spec: &&GroupSpec| {
-            !self.census.has_started(&spec.name)
+            !self.started.contains(&spec.name)
                 && (is_force || !self.census.starting.contains(&spec.name))
                 && spec.roster.iter().any(|server| self.census.silent.contains(server))
         };
@@ -226,18 +252,18 @@ impl<'a> Plan<'a> {
 
     /// The groups of this server's own file that another operator may be starting just now. Each of
     /// two such orders asks the other's servers, so at least the later one is refused.
-    fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, Share)>> {
-        let specs = running.groups().iter().filter(|spec| !self.census.has_started(&spec.name));
-        specs.map(|spec| Ok((&spec.name, settings::wanted(running, spec)?.share))).collect()
+    fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Shares<'a>> {
+        let specs = running.groups().iter().filter(|spec| !self.started.contains(&spec.name));
+        let shares = specs.map(|spec| Ok((&spec.name, settings::wanted(running, spec)?.share)));
+        shares.collect::<anyhow::Result<_>>().map(Shares::new)
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {
-        let started = BTreeSet::from_iter(self.census.started.iter().map(|(group, _)| group));
-        self.prefixes.keys().filter(move |group| !started.contains(group))
+        self.prefixes.keys().filter(|group| !self.started.contains(group))
     }
 
     fn overlap(&self, group: &Name) -> Option<String> {
-        let holder = overlapping(&self.held, group, &self.shares[group])?;
+        let holder = self.held.overlapping(group, &self.shares[group])?;
         Some(format!("group {group} would take keys that {holder} holds"))
     }
 }
@@ -253,8 +279,8 @@ fn doubt(silent: &[(&Name, String)], group: &Name, share: &Share) -> Option<Stri
     ))
 }
 
-fn rivalry(rivals: &[(&Name, Share)], group: &Name, share: &Share) -> Option<String> {
-    let other = overlapping(rivals, group, share)?;
+fn rivalry(rivals: &Shares, group: &Name, share: &Share) -> Option<String> {
+    let other = rivals.overlapping(group, share)?;
     Some(format!(
         "its file gives some keys of {group} to {other}, which somebody may be starting: give every \
          server the same file, and reload"

@@ -9,7 +9,7 @@ use std::ops::Range;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use viewsync_engine::{SLOTS, hash_tag, slot};
-use viewsync_proto::Name;
+use viewsync_proto::{Name, Scope};
 
 /// Far more groups than any fleet has. It keeps the sums of a share that came from a peer in range.
 const MOST_PARTS: usize = 1 << 24;
@@ -108,6 +108,12 @@ impl Share {
         }
     }
 
+    /// Shares whose scopes are apart do not [overlap](Share::overlaps).
+    pub fn scope(&self) -> Scope {
+        let (parts, part) = (self.parts() as u32, self.before as u32);
+        Scope { prefix: self.prefix.clone().into(), parts, part }
+    }
+
     /// Whether the two might hold a key in common, whatever other groups there were when they started.
     pub fn is_related_to(&self, prefix: &str) -> bool {
         self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix)
@@ -137,6 +143,14 @@ mod tests {
 
     fn keys() -> Vec<String> {
         PREFIXES.iter().flat_map(|prefix| (0..40).map(move |it| format!("{prefix}{it}"))).collect()
+    }
+
+    #[test]
+    fn shares_that_overlap_have_scopes_that_are_not_apart() {
+        let shares = Vec::from_iter(layouts().flatten());
+        for (one, other) in shares.iter().flat_map(|one| shares.iter().map(move |it| (one, it))) {
+            assert!(!(one.overlaps(other) && one.scope().is_apart_from(&other.scope())));
+        }
     }
 
     #[test]

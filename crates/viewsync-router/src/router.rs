@@ -32,6 +32,8 @@ pub struct Router {
     lanes: BTreeMap<GroupId, Lane>,
     busy_lanes: BTreeSet<GroupId>,
     sources: BTreeMap<GroupId, Source>,
+    /// Those of them that have followers.
+    followed: BTreeSet<GroupId>,
     /// The owner that each group's Sentinel clients were last told of.
     announced: BTreeMap<GroupId, Name>,
     in_hand: BTreeMap<u64, InHand>,
@@ -60,6 +62,7 @@ impl Router {
             lanes,
             busy_lanes,
             sources,
+            followed: BTreeSet::new(),
             announced,
             in_hand,
             in_hand_bytes,
@@ -307,6 +310,7 @@ impl Router {
             },
             Question::Follow(group, server, follow) => match joined(&group) {
                 Some(id) => {
+                    self.followed.insert(id);
                     let source = self.sources.entry(id).or_default();
                     return source.handle_follow(&mut self.net, id, server, asker, follow);
                 }
@@ -461,8 +465,8 @@ impl Router {
         while let Some((ticket, reply)) = self.net.own_replies.pop_front() {
             self.take_reply(ticket, Ok(reply));
         }
-        let Router { net, feeds, clients, lanes, busy_lanes, sources, .. } = self;
-        sources.iter_mut().for_each(|(id, source)| source.poll(net, *id));
+        let Router { net, feeds, clients, lanes, busy_lanes, sources, followed, .. } = self;
+        followed.retain(|id| sources.get_mut(id).is_some_and(|source| source.poll(net, *id)));
         clients.poll(net, feeds);
         for (id, client) in clients.ready.drain(..) {
             lanes.entry(id).or_insert_with(|| Lane::new(id, net)).enlist(client);

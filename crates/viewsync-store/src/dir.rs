@@ -18,6 +18,12 @@ pub trait Dir: Debug + Send + Sync {
     /// The names of its files, in order.
     fn list(&self) -> io::Result<Vec<String>>;
 
+    /// Those of them that begin so. It should not take longer for the others, since each group asks for its own.
+    /// It may lack a file that another program has made since the last [`Dir::list`].
+    fn list_starting_with(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.list()?.into_iter().filter(|it| it.starts_with(prefix)).collect())
+    }
+
     /// Makes an empty file, in place of any that has the name.
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
 

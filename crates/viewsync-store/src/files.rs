@@ -46,7 +46,7 @@ impl Files {
 
     /// The kinds of file that the group has.
     pub fn kinds(&self) -> io::Result<Vec<String>> {
-        let names = self.dir.list()?;
+        let names = self.dir.list_starting_with(&self.name(""))?;
         let parts = names.iter().filter_map(|name| name.rsplit_once('.'));
         Ok(parts.filter(|(group, _)| **group == *self.group).map(|(_, it)| it.into()).collect())
     }

@@ -52,7 +52,7 @@ fn replace_with(
 
 /// Likewise. It syncs even if there is no such file, since an earlier attempt may have failed at the sync.
 pub fn delete(dir: &dyn Dir, name: &str) -> io::Result<()> {
-    if dir.list()?.iter().any(|it| it == name) {
+    if dir.list_starting_with(name)?.iter().any(|it| it == name) {
         dir.remove(name)?;
     }
     dir.sync()

@@ -146,7 +146,7 @@ impl Port {
 
     /// Takes the present moment to stand for the `period` since the last call.
     pub(crate) fn sample(&self, period: Duration, is_stalled: bool) {
-        let groups = self.server.status().groups;
+        let groups = self.server.sample_groups();
         // After a pause of its own, a server seems for a moment to have been waiting for all the others.
         lock(&self.waited).sample(&groups, period.min(LONGEST_WAIT_SAMPLED));
         self.monitor.sample(&groups, if is_stalled { period } else { Duration::ZERO });

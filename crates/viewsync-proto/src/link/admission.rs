@@ -51,7 +51,7 @@ impl Links {
             || self.peers.get(server).is_some_and(|peer| was_dialled || !peer.is_guest)
     }
 
-    /// Follow it with [`Links::set_peers`].
+    /// Follow it with [`Links::set_counted_peers`].
     pub fn set_fleet(&mut self, now: Uptime, fleet: BTreeSet<Name>) {
         let admission = &mut self.admission;
         admission.dropped.append(&mut admission.fleet);
@@ -63,14 +63,15 @@ impl Links {
         });
     }
 
-    /// Follow it with [`Links::set_peers`].
+    /// Follow it with [`Links::set_counted_peers`].
     pub fn set_rosters(&mut self, on_rosters: BTreeSet<Name>) {
         self.admission.on_rosters = on_rosters;
     }
 
     /// Keeps connections to these servers. Others of the fleet have to call, and are only guests.
-    pub fn set_peers(&mut self, now: Uptime, groups: Vec<BTreeSet<Name>>) {
-        let mut wanted: BTreeSet<Name> = groups.iter().flatten().cloned().collect();
+    /// Each set comes with the number of groups that have it.
+    pub fn set_counted_peers(&mut self, now: Uptime, groups: Vec<(BTreeSet<Name>, usize)>) {
+        let mut wanted: BTreeSet<Name> = groups.iter().flat_map(|it| &it.0).cloned().collect();
         self.relaying.groups = groups;
         wanted.retain(|server| *server != self.me.server && !self.is_barred(server));
         self.keep_peers(now, |admission, server, peer| {
@@ -83,6 +84,11 @@ impl Links {
             self.peers.insert(server, Peer::new(now, false));
             self.deadline = now;
         }
+    }
+
+    #[cfg(test)]
+    pub fn set_peers(&mut self, now: Uptime, groups: Vec<BTreeSet<Name>>) {
+        self.set_counted_peers(now, groups.into_iter().map(|it| (it, 1)).collect());
     }
 
     /// Forgets the other peers, and closes their connections.

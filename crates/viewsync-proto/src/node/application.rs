@@ -21,7 +21,8 @@ impl Node {
         let sent = slot.group.send(payload, tie);
         // A send that shares the last one's ticket goes whenever that does, so it needs no poll.
         if sent.is_err() || std::mem::replace(&mut slot.ticket, sent.ok()) != sent.ok() {
-            (slot.touched, self.touched) = (true, true);
+            self.agenda.touch(&mut slot.entry);
+            self.touched = true;
         }
         sent
     }

@@ -9,7 +9,7 @@ use super::Node;
 use crate::action::GroupId;
 use crate::group::{Head, LogSummary, SavedFile};
 use crate::name::Name;
-use crate::rivals::AreRivals;
+use crate::rivals::{AreRivals, GroupScopes, ScopeOf};
 use crate::storage::{BadRecord, FileError, ResumeQuestion, Unsaved};
 use crate::time::Time;
 use crate::wire::{self};
@@ -22,8 +22,10 @@ impl Node {
     }
 
     /// No group resumes from its files alone while a server of the fleet knows of a rival. By default there are none.
-    pub fn set_rivals(&mut self, are_rivals: AreRivals) {
+    /// Call it before the node is told of any group.
+    pub fn set_rivals(&mut self, are_rivals: AreRivals, scope_of: ScopeOf) {
         self.host.are_rivals = are_rivals;
+        self.scopes = GroupScopes::new(scope_of);
     }
 
     /// Whether the group's member waits for a roll call, or is pending if it yet may. The driver should ask the
@@ -65,7 +67,7 @@ impl Node {
         let key = wire::digest([&**group]);
         self.by_key.get(&key).copied().and_then(|id| self.touch(id));
         self.touched = true;
-        self.host.files.entry(key).or_insert_with(|| SavedFile::none(group.clone()))
+        self.host.files.get_or_add(key, group)
     }
 
     /// Whether the group has a saved file or a log. It can then be joined even if no roster lists this server.

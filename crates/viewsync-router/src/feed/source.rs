@@ -189,7 +189,8 @@ impl Source {
             .insert(server, Follower { version, interest, asked_at: net.clock.running, waiting });
     }
 
-    pub fn poll(&mut self, net: &mut Net, id: GroupId) {
+    /// Returns whether it still has followers.
+    pub fn poll(&mut self, net: &mut Net, id: GroupId) -> bool {
         self.audience.followers().retain(|_, follower| {
             let Some((asker, from)) = follower.waiting.take() else {
                 return !net.clock.has_reached(follower.asked_at + FEED_LOST);
@@ -209,6 +210,7 @@ impl Source {
             }
             true
         });
+        !self.audience.followers().is_empty()
     }
 
     fn position(&self, net: &Net, id: GroupId) -> Position {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
 use viewsync_engine::slot;
-use viewsync_proto::Name;
+use viewsync_proto::{Name, ScopeIndex};
 use viewsync_replica::Share;
 
 use super::group::Group;
@@ -36,6 +36,7 @@ pub struct Directory {
     holders: Vec<GroupId>,
     unfiled: Vec<GroupId>,
     revision: u64,
+    has_file: bool,
 }
 
 impl Directory {
@@ -113,7 +114,10 @@ impl Directory {
     /// The error for a key that has no place.
     pub fn homeless(&self, key: &[u8]) -> &'static str {
         match self.with_prefix_of(key).next() {
-            Some(_) => "CLUSTERDOWN this key's group is not in the fleet file, and cannot be found",
+            Some(_) => {
+                "CLUSTERDOWN this key's group is not in the fleet file, and cannot be found. If it has \
+                 been removed, add a group with its prefix"
+            }
             None => "ERR no group has a prefix that this key starts with",
         }
     }
@@ -126,6 +130,7 @@ impl Directory {
     }
 
     pub fn file(&mut self, filed: BTreeMap<Name, FiledGroup>) {
+        self.has_file = true;
         for group in &mut self.groups {
             if let Some(old) = group.filed.take().filter(|_| group.agreed.is_none()) {
                 group.heard_on = old.roster;
@@ -153,7 +158,8 @@ impl Directory {
     /// Call it when a group's share has been learnt. Nearly always the file was right, which is quick to note.
     pub fn note_share(&mut self, id: GroupId) {
         self[id].heard_on.clear();
-        let Some((share, place)) = self.claim_of(id) else { return };
+        // The notes of a start come before its file, which sorts them all at once.
+        let Some((share, place)) = self.claim_of(id).filter(|_| self.has_file) else { return };
         let mut alike = self.by_prefix.get_mut(share.prefix.as_bytes()).into_iter().flatten();
         match alike.find(|(old, its)| its.group == id && *old == share) {
             Some((_, old)) if self.holders.contains(&id) => *old = place,
@@ -163,10 +169,12 @@ impl Directory {
 
     fn sort_keys(&mut self) {
         let claims = Vec::from_iter(self.by_name.values().filter_map(|id| self.claim_of(*id)));
+        let scopes = ScopeIndex::from_iter(claims.iter().map(|it| it.0.scope()).zip(0..));
         let is_overruled = |(share, place): &&(Share, Place)| {
+            let mut near = scopes.near(&share.scope()).into_iter().map(|&it: &usize| &claims[it]);
             // The file's share is only a guess, so an overlap does not show that its group holds nothing.
             self[place.group].agreed_share().is_some()
-                && claims.iter().any(|(other, its)| its.rank < place.rank && other.overlaps(share))
+                && near.any(|(other, its)| its.rank < place.rank && other.overlaps(share))
         };
         let overruled = Vec::from_iter(claims.iter().filter(is_overruled).map(|it| it.1.group));
         self.holders =

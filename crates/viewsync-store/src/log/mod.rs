@@ -163,6 +163,11 @@ impl Log {
         Ok(groups.into_iter().filter(|it| !Rings::owns(it)).collect())
     }
 
+    /// Whether this is among [those](Log::groups).
+    pub fn has_files(&self) -> io::Result<bool> {
+        Ok(self.0.kinds()?.iter().any(|kind| kind == VOID || is_ours(kind)))
+    }
+
     /// Makes a log with an empty checkpoint, in place of any other. It has no [room](Upkeep::make_room) yet.
     ///
     /// The salt must be random, so that no user's bytes can pass for a batch. A segment's size is rounded

@@ -12,6 +12,7 @@ use viewsync_store::{Dir, File, RealDir};
 
 use super::lock;
 use super::lock::{Inode, Lock};
+use super::names::Names;
 
 /// A process that has just been killed has the lock until its last disk call returns.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -21,6 +22,7 @@ const LOCK_RETRY: Duration = Duration::from_millis(10);
 pub(super) struct HeldDir {
     path: Arc<Path>,
     real: RealDir,
+    names: Names,
     tenure: Mutex<Tenure>,
     /// Held while the directory is being taken, so that two threads do not shut each other out.
     taking: Mutex<()>,
@@ -36,7 +38,7 @@ enum Tenure {
 impl HeldDir {
     pub fn new(path: Arc<Path>) -> HeldDir {
         let (real, tenure) = (RealDir::new(&*path), Mutex::new(Tenure::Running(None)));
-        HeldDir { path, real, tenure, taking: Mutex::default() }
+        HeldDir { names: Names::new(path.clone()), path, real, tenure, taking: Mutex::default() }
     }
 
     /// Call it before anything is read. Fails with [`ErrorKind::WouldBlock`] if another server has the directory.
@@ -134,11 +136,25 @@ fn stopped() -> io::Error {
 
 impl Dir for HeldDir {
     fn list(&self) -> io::Result<Vec<String>> {
-        if self.is_unmade()? { Ok(Vec::new()) } else { self.call(|_| self.real.list()) }
+        if self.is_unmade()? {
+            return Ok(Vec::new());
+        }
+        self.call(|_| self.real.list()).inspect(|it| self.names.add_listing(it))
+    }
+
+    fn list_starting_with(&self, prefix: &str) -> io::Result<Vec<String>> {
+        if self.is_unmade()? {
+            return Ok(Vec::new());
+        } else if !self.names.has_had_listing() {
+            self.list()?;
+        }
+        self.call(|_| self.names.starting_with(prefix))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.file(name, RealDir::create)
+        let file = self.file(name, RealDir::create);
+        self.names.add(name);
+        file
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -158,7 +174,9 @@ impl Dir for HeldDir {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.call(|_| self.real.rename(from, to))
+        let renamed = self.call(|_| self.real.rename(from, to));
+        self.names.add(to);
+        renamed
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

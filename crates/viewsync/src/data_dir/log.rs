@@ -437,7 +437,7 @@ impl GroupLog {
         }
         self.close(&mut writer);
         (*lock(&self.drain_failure), *lock(&self.meter)) = Default::default();
-        if !Log::groups(&*self.dir)?.contains(&*self.group) {
+        if !self.log.has_files()? {
             return self.dir.sync().map(|()| None);
         }
         let kept_as = if keeps { self.log.set_aside()? } else { Vec::new() };

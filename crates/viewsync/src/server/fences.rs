@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use viewsync_proto::{AreRivals, Fence, Fences, Name, Node};
+use viewsync_proto::{AreRivals, Fence, Fences, Name, Node, ScopeOf};
 use viewsync_store::{Dir, small_file};
 
 use super::kept::Kept;
@@ -127,6 +127,7 @@ impl FenceFile {
         hold: Hold,
         me: Name,
         fleet: watch::Receiver<Arc<Fleet>>,
+        scope_of: ScopeOf,
     ) -> Option<()> {
         while self.kept.is_unread() {
             tokio::time::sleep(LOOK_FOR_DELETION_EVERY).await;
@@ -135,7 +136,7 @@ impl FenceFile {
         self.brief(&mut hold.lock()?.node);
         tokio::select! {
             () = catch_up::run(&self, &hold, &me, fleet.clone()) => None,
-            end = sightings::watch(&self, &hold, &me, fleet) => end,
+            end = sightings::watch(&self, &hold, &me, fleet, &scope_of) => end,
         }
     }
 }

@@ -31,20 +31,21 @@ struct Size {
 impl FirstLogs {
     /// Runs until the server stops.
     pub async fn run(mut self) -> Option<()> {
-        let (mut noted, mut sizes) = (self.hold.lock()?.noted.subscribe(), BTreeMap::new());
+        let (mut noted, mut sizes) = (self.hold.lock()?.noted.signal.subscribe(), BTreeMap::new());
+        let mut cursor = None;
         loop {
-            self.list(&mut sizes)?;
+            self.list(&mut sizes, &mut cursor)?;
             self.review(&mut sizes).await?;
             tokio::select! {
                 news = noted.changed() => news.ok()?,
-                Ok(()) = self.fleet.changed() => {}
+                Ok(()) = self.fleet.changed() => cursor = None,
                 () = tokio::time::sleep(LOOK_AGAIN_AFTER), if !sizes.is_empty() => {}
             }
         }
     }
 
     /// A group that has become durable still counts, until its first checkpoint has taken its room.
-    fn list(&self, sizes: &mut BTreeMap<Name, Size>) -> Option<()> {
+    fn list(&self, sizes: &mut BTreeMap<Name, Size>, cursor: &mut Option<u64>) -> Option<()> {
         let (fleet, mut state) = (self.fleet(), self.hold.lock()?);
         let is_wanted = |it: &Name| fleet.group(it).is_some_and(|it| it.durable == Some(true));
         let is_in_memory =
@@ -59,10 +60,11 @@ impl FirstLogs {
             }
             counts
         });
-        for (group, _) in
-            state.notes.iter().filter(|(it, note)| is_in_memory(note) && is_wanted(it))
+        let changed = state.changed_notes(cursor).into_iter();
+        for group in
+            changed.filter(|it| state.notes.get(it).is_some_and(is_in_memory) && is_wanted(it))
         {
-            sizes.entry(group.clone()).or_insert(Size { bytes: None, measure_at: Instant::now() });
+            sizes.entry(group).or_insert(Size { bytes: None, measure_at: Instant::now() });
         }
         Some(())
     }

@@ -120,7 +120,7 @@ impl Server {
     }
 
     async fn first_view(&self, group: &Name) {
-        while !self.status().groups.iter().any(|it| it.group == *group && it.view.is_some()) {
+        while self.status_of(group).is_none_or(|it| it.view.is_none()) {
             sleep(LOOK_EVERY / 10).await;
         }
     }

@@ -20,7 +20,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::{Notify, watch};
 use viewsync_proto::{
     Configuration, GroupConfig, GroupStatus, Name, PeerStatus, Phase, SavedNote, Unsaved,
@@ -87,7 +87,8 @@ pub struct ServerStatus {
     /// Whether it has been told to shut down.
     #[serde(default)]
     pub is_stopping: bool,
-    /// The groups that it has joined.
+    /// The groups that it has joined, by name.
+    #[serde(deserialize_with = "sorted")]
     pub groups: Vec<GroupStatus>,
     /// The servers that it shares them with.
     pub peers: Vec<PeerStatus>,
@@ -135,6 +136,21 @@ pub struct ServerStatus {
     pub past_digest: u32,
 }
 
+impl ServerStatus {
+    /// The group of this name, if the server has joined it.
+    pub fn group(&self, name: &str) -> Option<&GroupStatus> {
+        let index = self.groups.binary_search_by(|it| str::cmp(&it.group, name)).ok()?;
+        Some(&self.groups[index])
+    }
+}
+
+/// Release 0.3.0 gives them in the order in which it joined them.
+fn sorted<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<GroupStatus>, D::Error> {
+    let mut groups = Vec::<GroupStatus>::deserialize(deserializer)?;
+    groups.sort_by(|one, other| one.group.cmp(&other.group));
+    Ok(groups)
+}
+
 impl Server {
     /// The groups that this server should take part in: those whose roster lists it, in its fleet
     /// or as last agreed. So a group that a file leaves out by mistake is still here after a restart.
@@ -160,7 +176,10 @@ impl Server {
 
     /// Changes whenever this server learns of a newer answer to [`Server::agreed`], for any group.
     pub fn watch_agreed(&self) -> watch::Receiver<()> {
-        self.0.hold.lock().map_or_else(|| watch::channel(()).1, |state| state.noted.subscribe())
+        self.0
+            .hold
+            .lock()
+            .map_or_else(|| watch::channel(()).1, |state| state.noted.signal.subscribe())
     }
 
     /// The newest note of each group that this server remembers.
@@ -277,14 +296,7 @@ impl Server {
                 let unsynced =
                     state.joined().into_iter().filter(|it| state.node.is_view_unsynced(it.0));
                 unwritten.extend(unsynced.map(|(_, group)| group));
-                let mut groups = state.node.status(now);
-                // The node counts a view as taken once we have taken it, though we may be holding it.
-                for status in groups.iter_mut().filter(|it| it.phase == Phase::Primary) {
-                    if state.held_back().any(|group| *group == status.group) {
-                        status.phase = Phase::Learning;
-                    }
-                }
-                (groups, state.node.peers(now), state.app_states(), unwritten)
+                (state.statuses(now), state.node.peers(now), state.app_states(), unwritten)
             });
         for peer in peers.iter_mut().filter(|peer| !peer.connected) {
             peer.problem = self.0.network.problems.of(&peer.server).or(peer.problem.take());
@@ -308,7 +320,7 @@ impl Server {
         let server = self.0.name.clone();
         let Summary { apps_digest, past_digest, .. } = *self.0.past_files.summary();
         let mut notes = self.notes();
-        notes.retain(|group, _| !groups.iter().any(|it| it.group == *group && it.view.is_some()));
+        groups.iter().filter(|it| it.view.is_some()).for_each(|it| _ = notes.remove(&it.group));
         ServerStatus {
             cluster,
             server,
@@ -332,6 +344,17 @@ impl Server {
             apps_digest,
             past_digest,
         }
+    }
+
+    /// The groups of [`Server::status`], but not all as of one moment. So it holds up none of them for long, however
+    /// many there are.
+    pub fn sample_groups(&self) -> Vec<GroupStatus> {
+        let joined = self.0.hold.lock().map(|state| state.joined()).unwrap_or_default();
+        joined.iter().filter_map(|(_, group)| self.status_of(group)).collect()
+    }
+
+    fn status_of(&self, group: &str) -> Option<GroupStatus> {
+        self.0.hold.lock()?.status_of(self.0.hold.now(), group)
     }
 
     fn missed_by(&self) -> Vec<Name> {

@@ -118,25 +118,30 @@ struct Need {
 impl MoveWriter {
     /// Runs until the server stops.
     pub async fn run(mut self) -> Option<()> {
-        let mut noted = self.hold.lock()?.noted.subscribe();
+        let (mut noted, mut cursor) = (self.hold.lock()?.noted.signal.subscribe(), None);
         loop {
             let mut is_done = true;
-            for group in self.groups()? {
+            for group in self.groups(&mut cursor)? {
                 is_done &= self.review(&group).await?;
             }
             tokio::select! {
                 news = noted.changed() => news.ok()?,
-                Ok(()) = self.fleet.changed() => {}
+                Ok(()) = self.fleet.changed() => cursor = None,
                 () = tokio::time::sleep(LOOK_AGAIN_AFTER), if !is_done => {}
             }
         }
     }
 
     /// Those that have a file, or need one.
-    fn groups(&self) -> Option<BTreeSet<Name>> {
-        let mut notes = self.hold.lock()?.notes.clone();
-        notes.retain(|group, it| it.legible().is_some_and(|it| !self.wanted(group, it).is_empty()));
-        Some(notes.into_keys().chain(lock(&self.moves.0).keys().cloned()).collect())
+    fn groups(&self, cursor: &mut Option<u64>) -> Option<BTreeSet<Name>> {
+        let state = self.hold.lock()?;
+        let mut groups = state.changed_notes(cursor);
+        groups.retain(|group| {
+            let note = state.notes.get(group).and_then(SavedNote::legible);
+            note.is_some_and(|it| !self.wanted(group, it).is_empty())
+        });
+        groups.extend(lock(&self.moves.0).keys().cloned());
+        Some(groups)
     }
 
     fn wanted(&self, group: &Name, note: &Note) -> Servers {

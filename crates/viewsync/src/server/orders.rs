@@ -57,7 +57,7 @@ impl Server {
     /// [`Order`](crate::Order) is false and the group is running out of reach, there will be two
     /// primaries. They both stop when they meet.
     pub async fn found(&self, group: &Name, plan: Plan) -> Result<(), Error> {
-        let noted_epoch = || self.notes().get(group).and_then(|it| Some(it.legible()?.as_of.epoch));
+        let noted_epoch = || Some(self.0.hold.lock()?.notes.get(group)?.legible()?.as_of.epoch);
         let before = noted_epoch();
         // The files may move the group on at once, so that the founder is never seen in its primary.
         // But it notes an epoch only once that is live.
@@ -95,8 +95,7 @@ impl Server {
             }
             let heard = self.standings(group)?;
             unheard.retain(|server| heard.iter().all(|it| it.server() != server));
-            let status = self.status().groups.into_iter().find(|status| status.group == *group);
-            let status = status.ok_or(OrderError::NotJoined)?;
+            let status = self.status_of(group).ok_or(OrderError::NotJoined)?;
             match status.phase {
                 Phase::Primary => return Ok(()),
                 Phase::Left => return Err(OrderError::NotJoined.into()),

@@ -13,6 +13,7 @@
 
 mod roll;
 mod stamp;
+mod traces;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,11 +24,12 @@ use bytes::Bytes;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use viewsync_proto::{AreRivals, Configuration, Name, Node, SavedNote, Time};
+use viewsync_proto::{AreRivals, Configuration, Name, Node, SavedNote, ScopeOf, Time};
 
 use self::roll::{Answer, File, MOST_AT_ONCE, Message, ROLL_LASTS, Roll, Trace, encode};
 use self::stamp::{Candidate, Question};
 pub(super) use self::stamp::{Stamp, draw};
+use self::traces::Traces;
 use super::fences::FenceFile;
 use crate::channel::{Channel, Inbox};
 use crate::config::Fleet;
@@ -59,6 +61,7 @@ pub(super) struct RollCall {
     /// A group has been joined, or the fleet has changed.
     pub news: Arc<Notify>,
     pub are_rivals: AreRivals,
+    pub scope_of: ScopeOf,
     pub fences: FenceFile,
     pub stamp: Stamp,
     pub process: u64,
@@ -250,7 +253,7 @@ impl RollCall {
         ready: Vec<Candidate>,
         objections: &mut BTreeMap<Name, String>,
     ) -> bool {
-        let me = (&self.me, stamp);
+        let (me, traces) = ((&self.me, stamp), Traces::new(&roll.traces, &self.scope_of));
         let mut all_may_start = true;
         for Candidate { id, group, question } in ready {
             let (question, noted) = match question {
@@ -260,6 +263,7 @@ impl RollCall {
                         &self.me,
                         &group,
                         &asked.note.configuration,
+                        &traces,
                         &self.are_rivals,
                     );
                     self.tell_node(fleet, |it| it.pass_over(id, &asked, strangers.into_iter()));
@@ -272,7 +276,7 @@ impl RollCall {
             };
             let Some(wanted) = fleet.configuration(&group) else { continue };
             let objection =
-                roll.objection(me, (&group, &question, &noted), &wanted, &self.are_rivals);
+                roll.objection(me, (&group, &question, &noted), &wanted, &traces, &self.are_rivals);
             all_may_start &= objection.is_none();
             match objection {
                 Some(why) if objections.get(&group) == Some(&why) => {}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
-use viewsync_proto::{AreRivals, Config, Configuration};
+use viewsync_proto::{AreRivals, Config, Configuration, Scope, ScopeOf};
 
 use super::fences::FenceFile;
 use super::first_logs::FirstLogs;
@@ -34,6 +34,7 @@ pub struct ServerBuilder {
     pub(crate) data_dir: Option<DataDir>,
     listener: Option<TcpListener>,
     are_rivals: AreRivals,
+    scope_of: ScopeOf,
 }
 
 impl fmt::Debug for ServerBuilder {
@@ -56,6 +57,7 @@ impl Server {
             data_dir: None,
             listener: None,
             are_rivals: Arc::new(|_, _| false),
+            scope_of: Arc::new(|_| None),
         }
     }
 }
@@ -88,12 +90,22 @@ impl ServerBuilder {
         self,
         test: impl Fn(&Configuration, &Configuration) -> bool + Send + Sync + 'static,
     ) -> Self {
-        ServerBuilder { are_rivals: Arc::new(test), ..self }
+        self.rivals_within(|_| Some(Scope::default()), test)
+    }
+
+    /// Like [`rivals`](ServerBuilder::rivals), for hundreds of groups. Two are not rivals, and the test may be left out,
+    /// if their scopes are [apart](Scope::is_apart_from) or either has none.
+    pub fn rivals_within(
+        self,
+        scope_of: impl Fn(&Configuration) -> Option<Scope> + Send + Sync + 'static,
+        test: impl Fn(&Configuration, &Configuration) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        ServerBuilder { are_rivals: Arc::new(test), scope_of: Arc::new(scope_of), ..self }
     }
 
     /// Starts the server on the current tokio runtime. It is in no group until it [joins](Server::join).
     pub async fn start(self) -> Result<Server, Error> {
-        let ServerBuilder { fleet, name, data_dir, listener, are_rivals } = self;
+        let ServerBuilder { fleet, name, data_dir, listener, are_rivals, scope_of } = self;
         let spec = fleet.server(&name).ok_or(Error::UnknownServer(name))?;
         let (cluster, name) = (fleet.cluster().clone(), spec.name.clone());
         super::check_data_dir(&fleet, &name, data_dir.as_ref())?;
@@ -140,7 +152,7 @@ impl ServerBuilder {
         let wall_clock = UNIX_EPOCH.elapsed().unwrap_or_default();
         let config = Config { cluster, server: name.clone(), seed, wall_clock, settings };
         let shared = Arc::new(Shared::new(config));
-        shared.lock().ok_or(Error::Stopped)?.node.set_rivals(are_rivals.clone());
+        shared.lock().ok_or(Error::Stopped)?.node.set_rivals(are_rivals.clone(), scope_of.clone());
         fences.brief(&mut shared.lock().ok_or(Error::Stopped)?.node);
         if let Some(dir) = &data_dir {
             let noted = notes.keys().cloned().collect();
@@ -166,6 +178,7 @@ impl ServerBuilder {
             fleet: fleet.subscribe(),
             news: Arc::clone(&news),
             are_rivals,
+            scope_of: scope_of.clone(),
             fences: fences.clone(),
             stamp: Default::default(),
             process: roll_call::draw(),
@@ -192,6 +205,7 @@ impl ServerBuilder {
             Hold::weak(shared.clone()),
             name.clone(),
             fleet.subscribe(),
+            scope_of,
         ));
         let hold = Hold::new(shared);
         let server = Server(Arc::new(Inner {

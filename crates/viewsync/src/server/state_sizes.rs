@@ -31,8 +31,10 @@ impl StateSizes {
     }
 
     fn is_in(&self, group: &Name, phase: Phase) -> bool {
-        let statuses = self.hold.lock().map(|mut it| it.node.status(self.hold.now()));
-        statuses.iter().flatten().any(|it| it.group == *group && it.phase == phase)
+        let Some(mut state) = self.hold.lock() else { return false };
+        let id = state.find_even_if_leaving(group);
+        id.and_then(|id| state.node.status_of(self.hold.now(), id))
+            .is_some_and(|it| it.phase == phase)
     }
 
     async fn answer(&self) {

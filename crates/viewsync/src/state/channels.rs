@@ -95,7 +95,9 @@ impl Drop for Calls {
 impl State {
     pub fn open_channel(&mut self, channel: u64) -> mpsc::UnboundedReceiver<Arrival> {
         let (inbox, arrivals) = mpsc::unbounded_channel();
-        self.channels.inboxes.retain(|_, (inbox, _)| !inbox.is_closed());
+        if self.channels.inboxes.len() == self.channels.inboxes.capacity() {
+            self.channels.inboxes.retain(|_, (inbox, _)| !inbox.is_closed());
+        }
         self.channels.inboxes.insert(channel, (inbox, Arc::new(Semaphore::new(INBOX_BYTES))));
         arrivals
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use viewsync_proto::{
-    BarrierId, Event, FileError, GroupConfig, GroupId, Name, Outcome, Refusal, SavedNote,
-    SendError, Ticket, Time, Unsaved, ViewId,
+    BarrierId, Event, FileError, GroupConfig, GroupId, GroupStatus, Name, Outcome, Phase, Refusal,
+    SavedNote, SendError, Ticket, Time, Unsaved, ViewId,
 };
 
 use super::{State, Task};
@@ -43,7 +43,6 @@ pub(super) struct GroupSlot {
     in_view: bool,
     /// Whether it has reported since it was handed the first. `None` unless it has promised to.
     has_reported: Option<bool>,
-    leaving: bool,
     /// The application has dropped its `Events`.
     abandoned: bool,
     app_state: AppState,
@@ -64,6 +63,7 @@ impl State {
         let name = config.name.clone();
         let id = self.node.join(now, config)?;
         self.unsaved.remove(&name);
+        self.by_name.insert(name.clone(), id);
         let (room, unread_view) = Default::default();
         let signals = Arc::new(Signals { room, left: Answer::new(), unread_view });
         let slot = GroupSlot {
@@ -76,7 +76,6 @@ impl State {
             held_view: None,
             in_view: false,
             has_reported: None,
-            leaving: false,
             abandoned: false,
             app_state: AppState::Serving,
             snapshot_bytes: 0,
@@ -93,26 +92,22 @@ impl State {
 
     /// The group of this name, if it has been joined and is not being left.
     pub fn find(&self, group: &str) -> Option<GroupId> {
-        self.groups
-            .iter()
-            .find(|(_, slot)| &*slot.name == group && !slot.leaving)
-            .map(|(&id, _)| id)
+        self.find_even_if_leaving(group).filter(|id| !self.leaving.contains(id))
     }
 
     /// A leaver that waits for others may have the only state, so an order must still reach it.
     pub fn find_even_if_leaving(&self, group: &str) -> Option<GroupId> {
-        let leaving = || self.groups.iter().find(|(_, slot)| &*slot.name == group);
-        self.find(group).or_else(|| leaving().map(|(&id, _)| id))
+        self.by_name.get(group).copied()
     }
 
     /// Drops a group at once, as in a crash, and all memory of it.
     pub fn remove(&mut self, now: Time, group: &Name) {
-        let id = self.groups.iter().find(|(_, slot)| slot.name == *group).map(|(&id, _)| id);
+        let id = self.find_even_if_leaving(group);
         self.node.discard_saved(group);
         id.into_iter().for_each(|id| self.forget(now, id));
         self.unsaved.remove(group);
         self.notes.remove(group);
-        self.noted.send_replace(());
+        self.noted.add(group);
         self.tasks.retain(|it| !matches!(it, Task::Remember { group: name, .. } if name == group));
     }
 
@@ -128,11 +123,10 @@ impl State {
     }
 
     pub fn set_save_problem(&mut self, group: &Name, error: Option<&FileError>) {
-        for slot in self.groups.values_mut().filter(|slot| slot.name == *group) {
-            let step = if slot.leaving { "stop" } else { "go on" };
-            slot.save_problem =
-                error.map(|it| format!("cannot {step} until it can write {group}.saved: {it}"));
-        }
+        let Some(id) = self.find_even_if_leaving(group) else { return };
+        let step = if self.leaving.contains(&id) { "stop" } else { "go on" };
+        let problem = |it| format!("cannot {step} until it can write {group}.saved: {it}");
+        self.tell(id, |slot| slot.save_problem = error.map(problem));
     }
 
     pub fn set_snapshot_bytes(&mut self, id: GroupId, bytes: u64) {
@@ -163,12 +157,23 @@ impl State {
         self.notes.get(group)
     }
 
-    /// The groups whose applications do not serve yet, because their first view waits for its note, or for their report.
-    pub fn held_back(&self) -> impl Iterator<Item = &Name> {
-        let held = self.groups.values().filter(|slot| {
-            slot.held_view.is_some() && !slot.in_view || slot.has_reported == Some(false)
-        });
-        held.map(|slot| &slot.name)
+    /// The node's status of a joined group. It counts a view as taken once we have taken it, but the application does
+    /// not serve while its first view waits for its note, or for its report.
+    pub fn status_of(&mut self, now: Time, group: &str) -> Option<GroupStatus> {
+        let id = self.find_even_if_leaving(group)?;
+        let (slot, mut status) = (&self.groups[&id], self.node.status_of(now, id)?);
+        let is_held_back =
+            slot.held_view.is_some() && !slot.in_view || slot.has_reported == Some(false);
+        if is_held_back && status.phase == Phase::Primary {
+            status.phase = Phase::Learning;
+        }
+        Some(status)
+    }
+
+    /// That of each, by name.
+    pub fn statuses(&mut self, now: Time) -> Vec<GroupStatus> {
+        let names = Vec::from_iter(self.by_name.keys().cloned());
+        names.iter().filter_map(|it| self.status_of(now, it)).collect()
     }
 
     pub fn is_closing(&self) -> bool {
@@ -268,24 +273,21 @@ impl State {
     }
 
     pub fn leave(&mut self, now: Time, id: GroupId) {
-        if let Some(slot) = self.groups.get_mut(&id)
-            && !std::mem::replace(&mut slot.leaving, true)
-        {
+        if self.groups.contains_key(&id) && self.leaving.insert(id) {
             self.node.leave(now, id);
             self.wake_driver();
         }
     }
 
-    /// The next group to be dropped although its application has not read to the end, and when.
+    /// The groups to be dropped although their applications have not read to the end, and when.
     /// Until the node has left a group it has its own deadlines, and may be saving.
-    pub(super) fn next_to_drop(&self) -> Option<(Time, GroupId)> {
-        let leaving = self.groups.iter().filter(|(_, slot)| slot.leaving);
-        let due = leaving.filter_map(|(&id, slot)| {
-            let is_read = !slot.abandoned && self.node.unsaved(id) != Some(Unsaved::NoSnapshot);
+    pub(super) fn drops(&self) -> impl Iterator<Item = (Time, GroupId)> {
+        self.leaving.iter().filter_map(|&id| {
             let left_at = self.node.left_at(id)?;
+            let is_read =
+                !self.groups[&id].abandoned && self.node.unsaved(id) != Some(Unsaved::NoSnapshot);
             Some((if is_read { left_at + LAST_EVENTS_KEPT } else { left_at }, id))
-        });
-        due.min()
+        })
     }
 
     /// Leaves a group whose events nobody will take.
@@ -302,6 +304,8 @@ impl State {
         // Outcomes that the node knows are better than those that dropping the slot would give.
         self.dispatch();
         if let Some(slot) = self.groups.remove(&id) {
+            self.by_name.remove(&slot.name);
+            self.leaving.remove(&id);
             self.unsaved.extend(self.node.unsaved(id).map(|why| (slot.name.clone(), why)));
             self.node.forget(now, id);
             self.wake_driver();

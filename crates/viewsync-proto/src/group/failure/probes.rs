@@ -70,7 +70,7 @@ impl Detector {
             && !self.alarm.is_on()
             && self.time_to_vote(cx, successor) <= timing.long_wait();
         let quiet_for = cx.uptime() - self.alarm.quiet.observe(cx.uptime(), is_quiet);
-        let ring_at = cx.now.next_multiple_of(timing.ring_interval(quiet_for));
+        let ring_at = cx.next_turn(timing.ring_interval(quiet_for));
         cx.wake_at(ring_at);
         if self.alarm.ring_at.replace(ring_at).is_some_and(|at| cx.now >= at) {
             self.ask(cx, successor, cx.tick());

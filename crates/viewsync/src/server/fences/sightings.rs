@@ -2,13 +2,13 @@
 //!
 //! An epoch that it sees running is later than either, and gets a pass, unless an order said that its servers were stopped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
-use viewsync_proto::{Configuration, Name, Sighting, Standing};
+use viewsync_proto::{Configuration, Name, ScopeIndex, ScopeOf, Sighting, Standing};
 
 use super::FenceFile;
 use crate::config::Fleet;
@@ -46,6 +46,7 @@ pub(super) async fn watch(
     hold: &Hold,
     me: &Name,
     mut fleet: watch::Receiver<Arc<Fleet>>,
+    scope_of: &ScopeOf,
 ) -> Option<()> {
     let standings = Standings::new(hold.clone(), me.clone());
     let mut watch =
@@ -53,7 +54,7 @@ pub(super) async fn watch(
     let (mut rest, mut look_at) = (SHORTEST_REST, None);
     loop {
         let present = fleet.borrow_and_update().clone();
-        let subjects = watch.subjects(&present)?;
+        let subjects = watch.subjects(&present, scope_of)?;
         let pause = rest + REST_PER_SERVER * present.servers().len() as u32;
         // News must not put off a look, since it can come at every roll call.
         let due = look_at.unwrap_or(Instant::now() + pause);
@@ -72,17 +73,20 @@ pub(super) async fn watch(
 }
 
 impl Watch<'_> {
-    fn subjects(&self, fleet: &Fleet) -> Option<Vec<Subject>> {
+    fn subjects(&self, fleet: &Fleet, scope_of: &ScopeOf) -> Option<Vec<Subject>> {
         let (record, are_rivals) = (self.file.record()?, &self.file.are_rivals);
         let notes = self.hold.lock()?.notes.clone();
+        let noted =
+            notes.iter().filter_map(|(it, note)| Some((it, &note.legible()?.configuration)));
+        let noted = BTreeMap::from_iter(noted);
+        let scopes = noted.iter().filter_map(|(it, theirs)| Some((scope_of(theirs)?, *it)));
+        let scopes = ScopeIndex::from_iter(scopes);
         let subject = |group: &Name| {
             let its = fleet.configuration(group)?;
             let passed_over = record.passed_over_on(group, &its, are_rivals);
-            let rivals = notes.iter().filter(|(other, note)| {
-                *other != group
-                    && note.legible().is_some_and(|it| are_rivals(&its, &it.configuration))
-            });
-            let rivals = Vec::from_iter(rivals.map(|it| it.0.clone()));
+            let near = scope_of(&its).map(|it| scopes.near(&it)).into_iter().flatten().copied();
+            let rivals = near.filter(|other| *other != group && are_rivals(&its, noted[other]));
+            let rivals = Vec::from_iter(rivals.cloned());
             let is_doubted = !passed_over.is_empty() || !rivals.is_empty();
             let suspects = record.suspects(group, self.me).filter(|&it| {
                 fleet.server(it).is_some() && !self.idle.contains(&(group.clone(), it.clone()))

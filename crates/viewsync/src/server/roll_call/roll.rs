@@ -13,6 +13,7 @@ use viewsync_proto::{
     AreRivals, Configuration, Fence, MAX_MESSAGE_BYTES, Name, Note, StartQuestion,
 };
 
+use super::traces::Traces;
 use crate::channel::Channel;
 use crate::config::Fleet;
 
@@ -89,6 +90,9 @@ pub(super) struct Roll {
     /// Of those who have answered this server itself.
     #[cbor(skip)]
     pub processes: BTreeMap<Name, u64>,
+    /// Where each group is among the traces that this server has added.
+    #[cbor(skip)]
+    places: BTreeMap<Name, Vec<usize>>,
 }
 
 impl Roll {
@@ -110,9 +114,13 @@ impl Roll {
 
     pub fn add(&mut self, server: Name, answer: Answer) {
         for trace in answer.traces {
-            match self.traces.iter_mut().find(|(known, _)| *known == trace) {
-                Some((_, holders)) => holders.push(server.clone()),
-                None => self.traces.push((trace, vec![server.clone()])),
+            let places = self.places.entry(trace.0.clone()).or_default();
+            match places.iter().find(|&&it| self.traces[it].0 == trace) {
+                Some(&known) => self.traces[known].1.push(server.clone()),
+                None => {
+                    places.push(self.traces.len());
+                    self.traces.push((trace, vec![server.clone()]));
+                }
             }
         }
         for fence in answer.fences.into_iter().flatten() {
@@ -153,12 +161,13 @@ impl Roll {
         me: &Name,
         group: &Name,
         own: &Configuration,
+        traces: &Traces,
         are_rivals: &AreRivals,
     ) -> BTreeSet<Name> {
         let layout = self.present[me].1.layout_digest;
         let alike = self.present.iter().filter(|(_, (_, file))| file.layout_digest == layout);
         let mut strangers = BTreeSet::from_iter(alike.map(|(server, _)| server.clone()));
-        for ((other, theirs), holders) in &self.traces {
+        for ((other, theirs), holders) in traces.near(group, own) {
             if other == group || theirs.as_ref().is_none_or(|theirs| are_rivals(own, theirs)) {
                 holders.iter().for_each(|it| _ = strangers.remove(it));
             }
@@ -172,6 +181,7 @@ impl Roll {
         me: (&Name, u64),
         (group, question, noted): (&Name, &StartQuestion, &Option<Note>),
         wanted: &Configuration,
+        traces: &Traces,
         are_rivals: &AreRivals,
     ) -> Option<String> {
         let mut neighbours = question.neighbours.iter();
@@ -200,7 +210,7 @@ impl Roll {
                 "an order gave it to {server} while this server was away, and {server} has not answered"
             ));
         }
-        self.traces.iter().find_map(|((other, configuration), holders)| {
+        traces.near(group, wanted).find_map(|((other, configuration), holders)| {
             if other == group {
                 // Whoever has noted the roster in this server's note or file tells of no other place.
                 let both = configuration.as_ref().zip(noted.as_ref());
