@@ -567,9 +567,9 @@ impl Timing {
     pub const SLOWER_BEFORE_ROLL: u32 = 5;
 
     /// The same under load (1 to 20). Each of a roster's answers names the whole roster, so the cost of an
-    /// inquiry grows with the square of its size.
-    pub fn inquiries_slower(roster: usize, lateness: Duration) -> u32 {
-        let cost = (roster as f64 / 40.0).powi(2);
+    /// inquiry grows with the square of its size. Fifty small groups that are `waiting` cost as much as a large one.
+    pub fn inquiries_slower(roster: usize, waiting: usize, lateness: Duration) -> u32 {
+        let cost = (roster as f64 / 40.0).powi(2).max(waiting as f64 / 50.0);
         (cost * lateness.div_duration_f64(BORNE_LATENESS).min(2.0)).clamp(1.0, 20.0) as u32
     }
 

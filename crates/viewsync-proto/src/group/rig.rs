@@ -88,6 +88,7 @@ impl Rig {
             keeps_files: false,
             files: Default::default(),
             awaiting_room: Default::default(),
+            without_primary: Default::default(),
         };
         let label = Label { id: GroupId(1), name: name(A), key: 1 };
         Rig { now, view: Arc::new(view), deadline: Time::NEVER, label, host, links, connections }
