@@ -14,7 +14,10 @@ const LAST_WRITES: Duration = Duration::from_secs(1);
 ///
 /// If the runtime cannot be started.
 pub fn run_to_exit<T>(main: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    // The disk's threads wake their tasks through that queue. At tokio's 31, a connection that always has
+    // more to read lets in a few dozen of their answers a second.
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().global_queue_interval(2).enable_all().build();
     let runtime = runtime.expect("the process can start a runtime");
     let outcome = runtime.block_on(main);
     runtime.shutdown_timeout(LAST_WRITES);

@@ -11,7 +11,7 @@ use crate::view::{Epoch, Member, View, ViewId};
 use crate::wire::{HeldState, Place, Reach, Stage, Standing, StateMark, Testimony};
 
 impl Group {
-    pub(super) fn has_primary(&self) -> bool {
+    pub fn has_primary(&self) -> bool {
         matches!(self.role, Role::Member(_) | Role::Installer(_)) && !self.app.is_minority()
     }
 
