@@ -24,8 +24,13 @@ impl Names {
         Names { dir, known: Mutex::default(), has_had_listing: false.into() }
     }
 
+    /// They are in order. A mark gets a new name at each commit, and this is where the old ones are forgotten.
     pub fn add_listing(&self, names: &[String]) {
         names.iter().for_each(|it| self.add(it));
+        let mut listed = names.iter().peekable();
+        let is_unlisted = |name: &&String| listed.next_if_eq(name).is_none();
+        let unlisted = Vec::from_iter(lock(&self.known).iter().filter(is_unlisted).cloned());
+        unlisted.iter().for_each(|it| _ = self.check(it));
         self.has_had_listing.store(true, SeqCst);
     }
 
@@ -94,5 +99,15 @@ mod tests {
         assert_eq!(of_g(), "g.new");
         dir.list().unwrap();
         assert_eq!(of_g(), "g.foreign g.new");
+    }
+
+    #[test]
+    fn a_listing_forgets_the_names_that_no_file_has() {
+        let temporary = tempfile::tempdir().unwrap();
+        let names = super::Names::new(temporary.path().into());
+        std::fs::write(temporary.path().join("c.since"), "").unwrap();
+        ["a.gone", "c.since"].iter().for_each(|it| names.add(it));
+        names.add_listing(&["b.listed".into()]);
+        assert!(super::lock(&names.known).iter().eq(["b.listed", "c.since"]));
     }
 }
