@@ -26,10 +26,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use viewsync_proto::{AreRivals, Configuration, Name, Node, SavedNote, ScopeOf, Time};
 
-use self::roll::{Answer, File, MOST_AT_ONCE, Message, ROLL_LASTS, Roll, Trace, encode};
+use self::roll::{Answer, File, MOST_AT_ONCE, Message, ROLL_LASTS, Roll, encode};
 use self::stamp::{Candidate, Question};
 pub(super) use self::stamp::{Stamp, draw};
-use self::traces::Traces;
+use self::traces::{Trace, Traces};
 use super::fences::FenceFile;
 use crate::channel::{Channel, Inbox};
 use crate::config::Fleet;

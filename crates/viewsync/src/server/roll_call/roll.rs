@@ -13,7 +13,7 @@ use viewsync_proto::{
     AreRivals, Configuration, Fence, MAX_MESSAGE_BYTES, Name, Note, StartQuestion,
 };
 
-use super::traces::Traces;
+use super::traces::{Trace, Traces};
 use crate::channel::Channel;
 use crate::config::Fleet;
 
@@ -25,9 +25,6 @@ pub(super) const ROLL_LASTS: Duration = Duration::from_secs(15);
 const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 /// How long a server that gives no answer is left before it is asked again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-
-/// A group that a server remembers or is about to join, and its configuration if that is known.
-pub(super) type Trace = (Name, Option<Configuration>);
 
 #[derive(Encode, Decode)]
 pub(super) enum Message {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync_proto::{Configuration, Name, ScopeIndex, ScopeOf};
 
-use super::roll::Trace;
+/// A group that a server remembers or is about to join, and its configuration if that is known.
+pub(super) type Trace = (Name, Option<Configuration>);
 
 /// With the servers that have it.
 type Held = (Trace, Vec<Name>);
