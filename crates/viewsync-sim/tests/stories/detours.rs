@@ -525,7 +525,10 @@ fn known_issue_a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once()
             stage.wait(MS);
         }
     };
-    heavy_for(&mut stage, 100);
+    heavy_for(&mut stage, 60);
+    let before = repairs(&stage);
+    heavy_for(&mut stage, 40);
+    assert_eq!(repairs(&stage), before, "the traffic alone causes repairs");
     stage.set_paths(&[relay], &[ranks[3]], Path::Cut);
     heavy_for(&mut stage, 20);
     let before = repairs(&stage);
