@@ -13,7 +13,8 @@ use crate::record::Record;
 use crate::version::{Generation, Version};
 
 const MOST_REPLICAS: usize = 5;
-const GROUP_SETTINGS: &str = "durable = true\norder = \"total\"\n";
+const GROUP_SETTINGS: &str =
+    "durable = true\norder = \"total\"\n\n[app]\nviewsync_directory = true\n";
 
 /// What `adopt` has been told, by the servers and by the operator.
 ///

@@ -9,7 +9,7 @@ use crate::codec::encode;
 use crate::description::{Description, Item, Key};
 use crate::entry::{Change, Entry};
 use crate::record::{FIRST_COUNT, Record, Site};
-use crate::version::{GROUP_PREFIX, Version};
+use crate::version::{Version, is_directory_group};
 
 /// The most servers in a record, parked ones included.
 pub const MAX_SERVERS: usize = 20_000;
@@ -106,10 +106,8 @@ impl Record {
     pub(crate) fn check_item(&self, item: &Item, result: &Description) -> Result<(), String> {
         let Item::Group(name, group) = item else { return Ok(()) };
         let old = self.description().groups.get(name);
-        if name.starts_with(GROUP_PREFIX) && old.is_none_or(|it| it.settings != group.settings) {
-            return Err(format!(
-                "names that begin with {GROUP_PREFIX:?} are the directory's, and only its roster can be changed"
-            ));
+        if is_directory_group(name) && old.is_none_or(|it| it.settings != group.settings) {
+            return Err("such names are the directory's, and only its roster can be changed".into());
         }
         if let Some(server) = group.roster.iter().find(|it| !result.servers.contains_key(*it)) {
             return Err(format!(

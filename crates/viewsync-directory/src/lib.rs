@@ -27,4 +27,4 @@ pub use edit::{Edit, MAX_GROUPS, MAX_SERVERS, Refusal, Trouble};
 pub use entry::Entry;
 pub use message::{Answer, GroupReport, Offer, Report};
 pub use record::{Record, Site};
-pub use version::{Generation, Version};
+pub use version::{Generation, Version, is_directory_group};

@@ -132,7 +132,8 @@ impl Record {
         sites.filter(|(_, site)| **site == Site::Present).map(|(server, _)| server).collect()
     }
 
-    pub(crate) fn is_on_a_roster(&self, server: &Name) -> bool {
+    /// Whether a server is on some wanted roster, or may be on an agreed one.
+    pub fn is_on_a_roster(&self, server: &Name) -> bool {
         self.sites.values().any(|it| it.get(server) == Some(&Site::Present))
     }
 

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use minicbor::{Decode, Encode};
 use viewsync_proto::Name;
 
-pub(crate) const GROUP_PREFIX: &str = "directory.";
+const GROUP_PREFIX: &str = "directory.";
 
 /// One directory's reign. Each adoption begins a later one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -26,9 +26,19 @@ impl Generation {
     }
 }
 
+/// Whether some generation's directory has this name. No operator would choose one, since it has 16 random digits.
+pub fn is_directory_group(name: &str) -> bool {
+    let parts = name.strip_prefix(GROUP_PREFIX).and_then(|it| it.split_once('.'));
+    parts.is_some_and(|(number, tiebreak)| {
+        number.parse::<u32>().is_ok()
+            && tiebreak.len() == 16
+            && u64::from_str_radix(tiebreak, 16).is_ok()
+    })
+}
+
 impl fmt::Display for Generation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{:x}", self.number, self.tiebreak)
+        write!(f, "{}.{:016x}", self.number, self.tiebreak)
     }
 }
 
