@@ -62,6 +62,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Rosters and recovery
 
+- [The fleet directory: its record, its copies and adoption](2027-01-09-the-fleet-directory.md)
 - [Four known issues that are assumptions](2027-01-08-assumptions-not-cures.md)
 - [Refusing what cannot be known to be safe](2027-01-08-refusing-what-cannot-be-known.md)
 - [Keeping committed sends when a group forms anew](2027-01-05-committed-through-forming-anew.md)
