@@ -70,7 +70,7 @@ pub enum Reply {
     /// Nothing was done, since the batch's [`Sender`] did not show this pass.
     #[n(7)]
     ShowPass(#[n(0)] u64),
-    /// The second says that no group can have started without this process hearing of it.
+    /// The second says whether this process must have heard of every group that has started. Release 0.3.0 omits it.
     #[n(8)]
     Groups(#[n(0)] Option<Vec<Name>>, #[n(1)] Option<bool>),
     #[n(9)]
@@ -110,6 +110,9 @@ pub struct Lead {
     /// It has joined the group, or its file has it.
     #[n(3)]
     pub is_vouched_for: Option<bool>,
+    /// Those of `servers` that its file has, unless it vouches for the group.
+    #[n(4)]
+    pub filed: Option<Vec<Name>>,
 }
 
 /// Asks an owner for the next changes that are of interest. It is held until there are some.

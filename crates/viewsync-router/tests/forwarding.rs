@@ -35,6 +35,7 @@ fn lead(route: Route) -> Reply {
         route,
         servers: Vec::new(),
         is_vouched_for: Some(true),
+        filed: None,
     })
 }
 

@@ -37,6 +37,8 @@ pub struct Census {
     /// It will be informed once it has inquired after the groups that they have named.
     has_heard_enough: bool,
     is_informed: bool,
+    /// A server of 0.3.0 has answered. Those never say that they are informed, so nobody may be about to.
+    has_met_an_old_build: bool,
     /// Until then it asks unbidden: when next, and after what pause.
     asks_at: Time,
     pause: Duration,
@@ -156,7 +158,8 @@ impl Net {
             self.census.asks_at = self.clock.running + self.clock.paced(self.census.pause);
             self.clock.wake_in(self.census.pause);
             let mut round = Round { unasked: self.paths.sample.clone(), ..Round::default() };
-            if self.servers.names().first() == Some(&&self.config.server) {
+            let is_first = self.servers.names().first() == Some(&&self.config.server);
+            if is_first || self.census.has_met_an_old_build {
                 round.unasked.append(&mut self.unheard_servers());
             }
             self.ask_for_groups(Extent::Unheard, &mut round, usize::MAX);
@@ -247,6 +250,7 @@ impl Net {
     pub(super) fn handle_census_reply(&mut self, extent: Extent, asked: &Asked, reply: Reply) {
         let is_answer = matches!(reply, Reply::Groups(..));
         self.census.has_heard_enough |= matches!(reply, Reply::Groups(_, Some(true)));
+        self.census.has_met_an_old_build |= matches!(reply, Reply::Groups(_, None));
         let names = if let Reply::Groups(Some(names), _) = reply { names } else { Vec::new() };
         let mut new =
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
@@ -268,7 +272,7 @@ impl Net {
     pub fn name_groups(&self, known: Option<u64>) -> Reply {
         let names = self.known_groups();
         let names = (known != Some(digest(&names))).then(|| names.into_iter().cloned().collect());
-        Reply::Groups(names, self.census.is_informed.then_some(true))
+        Reply::Groups(names, Some(self.census.is_informed))
     }
 
     fn known_groups(&self) -> Vec<&Name> {

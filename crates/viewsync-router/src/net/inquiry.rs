@@ -3,6 +3,9 @@
 //! **A group that this server has heard of counts until most of its servers disown it.** It may have been heard of from an
 //! earlier file, an operator's order or another server. A server disowns a group that it has not joined, and that its own
 //! file lacks. Silence counts as that only from a server that has left the fleet, and only if nobody vouches for the group.
+//!
+//! A server that this file lacks may instead be newer than the file. So it has left only if an earlier file had it,
+//! or if every server of this file has answered, and none has it in its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -11,6 +14,7 @@ use viewsync_replica::Route;
 
 use super::search::MOST_CANDIDATES;
 use super::{Asked, GroupId, Net, Purpose, Reach, Way};
+use crate::FiledServers;
 use crate::timing::{ASK_AGAIN, LOOKUP_WAIT, NEWS_LASTS};
 use crate::wire::{Question, Reply};
 
@@ -18,6 +22,8 @@ use crate::wire::{Question, Reply};
 pub struct Inquiries {
     under_way: BTreeMap<GroupId, Inquiry>,
     next_at: Time,
+    /// The servers that an earlier file had, and the next one lacked.
+    dropped: BTreeSet<Name>,
 }
 
 /// It asks one server after another, and ends early if one has a view of the group.
@@ -28,6 +34,8 @@ struct Inquiry {
     unasked: VecDeque<Name>,
     /// Whether each vouches for the group, once it has answered.
     answers: BTreeMap<Name, Option<bool>>,
+    /// The servers that are in another's file.
+    filed_elsewhere: BTreeSet<Name>,
     tickets: BTreeSet<u64>,
     asked_at: Time,
 }
@@ -50,6 +58,10 @@ impl Inquiry {
         };
         self.roster.is_empty() || 2 * self.roster.iter().filter(disowns).count() > self.roster.len()
     }
+
+    fn has_answer_from(&self, server: &Name) -> bool {
+        self.answers.get(server).is_some_and(Option::is_some)
+    }
 }
 
 impl Net {
@@ -59,6 +71,12 @@ impl Net {
         self.add_to_roster(&mut inquiry, self.groups[id].likely_members());
         inquiry.add(informant);
         self.inquiries.under_way.insert(id, inquiry);
+    }
+
+    /// Call it before the next file takes effect.
+    pub(super) fn note_dropped_servers(&mut self, next: &dyn FiledServers) {
+        let dropped = self.servers.names().into_iter().filter(|it| next.get(it).is_none());
+        self.inquiries.dropped.extend(dropped.cloned());
     }
 
     pub(super) fn is_inquiring_after(&self, id: GroupId) -> bool {
@@ -114,7 +132,24 @@ impl Net {
             inquiry.tickets.insert(self.ask(server, Way::Usual, question, Purpose::Inquiry(id)));
             inquiry.asked_at = self.clock.running;
         }
-        if !inquiry.shows_removal(|server| self.servers.get(server).is_none()) {
+        if inquiry.roster.is_empty() {
+            // An informant that has fallen silent stands in for the servers that it would have named.
+            let silent = inquiry.answers.iter().filter(|it| it.1.is_none());
+            inquiry.roster.extend(silent.map(|it| it.0.clone()));
+        }
+        let fleet = self.servers.names();
+        let is_unfiled = |server: &Name| self.servers.get(server).is_none();
+        let have_all_answered = fleet.iter().all(|it| inquiry.has_answer_from(it));
+        let is_removed = inquiry.shows_removal(|server| {
+            let is_in_no_file = have_all_answered && !inquiry.filed_elsewhere.contains(server);
+            is_unfiled(server) && (is_in_no_file || self.inquiries.dropped.contains(server))
+        });
+        if !is_removed && inquiry.shows_removal(is_unfiled) {
+            inquiry.add(fleet.into_iter().cloned());
+        }
+        if !inquiry.unasked.is_empty() {
+            return self.poll_inquiry(id, inquiry);
+        } else if !is_removed {
             self.groups.hear_of(id, inquiry.roster.iter().cloned().collect());
         } else if self.groups[id].may_hold_keys() {
             self.set_reach(id, Reach::Loading);
@@ -131,9 +166,10 @@ impl Net {
         asked: Asked,
         reply: Reply,
     ) {
-        let (mut referrals, mut is_running) = (Vec::new(), false);
+        let (mut referrals, mut filed, mut is_running) = (Vec::new(), Vec::new(), false);
         let vouches = match reply {
-            Reply::Lead(lead) => {
+            Reply::Lead(mut lead) => {
+                filed = lead.filed.take().unwrap_or_default();
                 let vouches = lead.is_vouched_for;
                 is_running = matches!(lead.route, Route::Primary(_));
                 let me = &self.config.server;
@@ -149,6 +185,8 @@ impl Net {
         };
         if inquiry.tickets.remove(&ticket) {
             self.add_to_roster(&mut inquiry, referrals);
+            filed.retain(|it| inquiry.roster.contains(it));
+            inquiry.filed_elsewhere.extend(filed);
             inquiry.answers.insert(asked.to, vouches);
         }
         self.inquiries.under_way.insert(id, inquiry);

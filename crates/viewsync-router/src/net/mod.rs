@@ -132,6 +132,7 @@ impl Net {
         self.paths.file(&self.config.server, &layout);
         self.has_keys_left = layout.groups.values().all(|it| !it.settings.share.prefix.is_empty());
         self.groups.file(layout.groups);
+        self.note_dropped_servers(&*layout.servers);
         (self.servers, self.has_news) = (layout.servers, true);
         self.looked_up.clear();
         self.count_the_heard();

@@ -387,11 +387,14 @@ impl Net {
             let address = filed.or_else(|| self.introduced.get(&server).cloned())?;
             Some((server, address))
         };
+        let filed =
+            |all: Vec<Name>| all.into_iter().filter(|it| self.servers.get(it).is_some()).collect();
         Reply::Lead(Lead {
             group: group.name.clone(),
             route: group.membership.as_ref().map(|it| it.route.clone()).unwrap_or_default(),
             servers: group.likely_members().into_iter().filter_map(with_address).collect(),
             is_vouched_for: Some(group.is_vouched_for()),
+            filed: (!group.is_vouched_for()).then(|| filed(group.likely_members())),
         })
     }
 }

@@ -225,6 +225,7 @@ fn a_lookup_follows_no_more_referrals_than_a_correct_server_could_give() {
         route: Route::Loading,
         servers: servers.collect(),
         is_vouched_for: None,
+        filed: None,
     };
     it.router.handle_reply(it.now, first, Ok(encode(&Reply::Lead(lead))));
     let actions = actions(&mut it);
