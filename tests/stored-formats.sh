@@ -116,6 +116,17 @@ start "$cache"
 accept_loss 2
 is_whole {logged,saved}:{early,late}
 
+unpack format-6 "a server that left a group under 0.2.0 needs no migration, once 0.3.0 has run there"
+cp a/saved.note left.note
+cp left.note d/saved.note
+is_refused 'viewsync migrate' d
+rm -r d
+extract 0.3.0-format-6 d
+cp left.note d/saved.note
+start "$cache" d
+eventually client 7004 PING
+stop d
+
 for sample in format-7 0.3.0-stopped 0.3.0-crashed; do
   unpack $sample "it opens as it is"
   start "$cache"

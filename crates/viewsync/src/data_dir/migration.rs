@@ -14,6 +14,7 @@ use viewsync_proto::{Name, SavedNote};
 use viewsync_store::log::{Log, Opened};
 use viewsync_store::{Found, RealDir, SavedFile, mark_outdated};
 
+use super::tripwire::{self, Tripwire};
 use super::{DataDir, owner};
 use crate::config::Fleet;
 use crate::error::Error;
@@ -86,11 +87,14 @@ impl DataDir {
         server: &Name,
         notes: &BTreeMap<Name, SavedNote>,
     ) -> io::Result<Vec<Name>> {
+        // Release 0.3.0 records no cluster at a server that is in no group, but it does lay the tripwire.
+        let has_run_since =
+            self.cluster.is_recorded() || tripwire::inspect(&*self.files)?.0 != Tripwire::Gone;
         let mut groups = Vec::new();
         for (group, note) in notes {
             // A server that left a group has not seen its format rise, and has no vote in it.
             let has_left = note.legible().is_some_and(|it| !it.configuration.lists(server));
-            if self.notes.is_unmigrated(group)? && !(has_left && self.cluster.is_recorded()) {
+            if self.notes.is_unmigrated(group)? && !(has_left && has_run_since) {
                 groups.push(group.clone());
             }
         }
