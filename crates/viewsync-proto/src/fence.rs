@@ -103,6 +103,9 @@ struct Entry {
     /// When the operator gave it to this very server, in milliseconds since the Unix epoch.
     #[serde(default)]
     given_at_ms: Option<u64>,
+    /// The servers that this order itself passed over.
+    #[serde(default)]
+    named: BTreeSet<Name>,
 }
 
 impl Entry {
@@ -220,7 +223,7 @@ impl Fences {
         }
         self.give_pass(&fence.group, &fence.configuration, fence.mark, are_rivals);
         let chosen = fence.configuration.roster.iter().filter(|it| !fence.silent.contains(*it));
-        let chosen = chosen.cloned().collect();
+        let (chosen, named) = (chosen.cloned().collect(), fence.silent.clone());
         // A server that has been deleted from the fleet is named by no later order.
         let (group, its) = (wire::digest([&*fence.group]), fence.configuration.clone());
         for earlier in self.entries.iter().filter(|it| it.fence.concerns(group, &its, are_rivals)) {
@@ -230,7 +233,7 @@ impl Fences {
         if !fence.silent.is_empty() {
             self.make_room_for(&fence);
             let (passes, returned) = Default::default();
-            self.entries.push(Entry { fence, chosen, passes, returned, given_at_ms });
+            self.entries.push(Entry { fence, chosen, passes, returned, given_at_ms, named });
         }
     }
 

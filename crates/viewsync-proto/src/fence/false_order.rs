@@ -8,6 +8,8 @@ use crate::name::Name;
 use crate::view::{Epoch, View};
 use crate::wire::{Split, Standing};
 
+const CLOCK_DRIFT_ONE_IN: u64 = 1000;
+
 /// A primary that an order said was stopped. Give it to [`Node::tell_of_split`](crate::Node::tell_of_split).
 #[derive(Debug, Clone)]
 pub struct FalseOrder {
@@ -17,23 +19,24 @@ pub struct FalseOrder {
 }
 
 impl Fences {
-    /// The servers that this one should ask whether they run the group: those passed over by an order that chose it.
-    pub fn suspects(&self, group: &Name, me: &Name) -> impl Iterator<Item = &Name> {
-        let own = self.first_hand(group).filter(|(it, _)| it.chosen.contains(me));
-        own.flat_map(|(entry, _)| entry.awaited())
+    /// The servers that this one should ask whether they run the group, on its roster or not.
+    pub fn suspects(&self, group: &Name) -> impl Iterator<Item = &Name> {
+        self.first_hand(group).flat_map(|(entry, _)| entry.awaited())
     }
 
     /// Whether these standings, which were asked for after this record last changed, show that an order was false.
+    /// `now_ms` is this server's wall clock, after they came.
     pub fn false_order(
         &self,
         group: &Name,
         me: &Name,
         standings: &[Standing],
+        now_ms: u64,
     ) -> Option<FalseOrder> {
         let (view, entry, ordered) = running_views(standings).find_map(|view| {
             let mut orders = self.first_hand(group);
             let (entry, epoch) =
-                orders.find(|(it, epoch)| it.is_defied_by(view, *epoch, standings))?;
+                orders.find(|(it, epoch)| it.is_defied_by(view, *epoch, standings, now_ms))?;
             Some((view, entry, epoch))
         })?;
         // If the order's side is in sight, it must be named, so that it stops too.
@@ -54,21 +57,35 @@ impl Fences {
 }
 
 impl Entry {
-    fn is_defied_by(&self, view: &View, ordered: Epoch, standings: &[Standing]) -> bool {
-        // One that answered the order would have left this view to carry it out.
-        let are_all_silent =
-            view.members.iter().all(|member| self.awaited().any(|it| *it == member.server));
+    fn is_defied_by(
+        &self,
+        view: &View,
+        ordered: Epoch,
+        standings: &[Standing],
+        now_ms: u64,
+    ) -> bool {
+        let is_awaited = |server: &Name| self.awaited().any(|it| it == server);
         let mut members = standings.iter().filter(|it| view.rank_of_server(&it.server).is_some());
+        // A member that answered the order may have let the gone back in, if that was never carried out.
+        // Or it has lost its disk and joined them, so it excuses none that has run the group ever since the order.
+        let are_all_silent = view.members.iter().all(|it| is_awaited(&it.server));
+        let age_ms = now_ms.checked_sub(ordered.round).map(|it| it + it / CLOCK_DRIFT_ONE_IN);
+        let was_never_stopped = members.clone().any(|it| {
+            is_awaited(&it.server)
+                && it.has_run_for_ms.zip(age_ms).is_some_and(|(run, age)| run > age)
+        });
         // The keeper may have missed a later order, which then either called the chosen gone or is later by the clock.
         // A wrong clock can thus cause a needless halt or hide a false order, but lets nobody resume.
         let began = view.ordered_epochs().max().unwrap_or(view.id.epoch);
         let may_be_later =
             began.round >= ordered.round || view.called_gone().any(|it| self.chosen.contains(it));
-        are_all_silent && !may_be_later && !members.any(|it| self.is_passed_by(it))
+        (are_all_silent || was_never_stopped)
+            && !may_be_later
+            && !members.any(|it| self.is_passed_by(it))
     }
 
     fn awaited(&self) -> impl Iterator<Item = &Name> {
         let group = crate::wire::digest([&*self.fence.group]);
-        self.fence.silent.iter().filter(move |it| self.awaits(group, it))
+        self.named.iter().filter(move |it| self.awaits(group, it))
     }
 }

@@ -124,6 +124,15 @@ fn a_keeper_acts_only_on_an_order_that_the_operator_gave_it() {
     first_hand.add(fence("g", 1, "a"), Some(1), &all_are_rivals());
     passed_on.add(fence("g", 1, "a"), None, &all_are_rivals());
     pooled.catch_up(&first_hand);
-    let suspects = |it: Fences| it.suspects(&name("g"), &name("d")).count();
+    let suspects = |it: Fences| it.suspects(&name("g")).count();
     assert_eq!([first_hand, passed_on, pooled].map(suspects), [1, 0, 0]);
+}
+
+/// The later order may be overtaken, and the group then move onto a server that answered it.
+#[test]
+fn an_order_suspects_only_those_that_it_passed_over_itself() {
+    let mut fences = Fences::default();
+    fences.add(fence("g", 1, "a"), None, &all_are_rivals());
+    fences.add(fence("g", 2, "b"), Some(1), &all_are_rivals());
+    assert_eq!(Vec::from_iter(fences.suspects(&name("g"))), [&name("b")]);
 }

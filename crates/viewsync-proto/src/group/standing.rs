@@ -147,6 +147,12 @@ impl Group {
         self.reach(cx).filter(|_| loaded.is_none_or(|it| !it.is_outdated))
     }
 
+    /// Its standing for a keeper of orders. That differs from moment to moment, so surveys do without.
+    pub fn timed_standing(&self, cx: &Context) -> Standing {
+        let has_run_for_ms = self.history.entered_at().map(|it| (cx.now - it).as_millis() as u64);
+        Standing { has_run_for_ms, ..self.standing(cx) }
+    }
+
     pub fn standing(&self, cx: &Context) -> Standing {
         let me = match &self.role {
             Role::Installer(installer) if !installer.is_hopeful(cx) => None,

@@ -86,6 +86,10 @@ pub struct Standing {
     #[serde(default)]
     #[n(17)]
     pub(crate) has_met_a_gap: Option<bool>,
+    /// How long ago this process first became a member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[n(18)]
+    pub(crate) has_run_for_ms: Option<u64>,
 }
 
 impl Standing {

@@ -141,8 +141,8 @@ impl World {
             plan.fence(&group_name(group), self.now(), self.names(&silent).into_iter().collect());
         let are_rivals: AreRivals = Arc::new(|_, _| false);
         for server in running {
-            let clock = (DAWN + self.now()).saturating_add_signed(self.servers[server].clock_error);
-            self.servers[server].fences.add(fence.clone(), Some(clock / 1000), &are_rivals);
+            let now_ms = self.wall_clock_ms(server);
+            self.servers[server].fences.add(fence.clone(), Some(now_ms), &are_rivals);
             let passed_over = &mut self.servers[server].passed_over;
             let earlier =
                 Vec::from_iter(passed_over.iter().filter(|it| it.0 == group).map(|it| it.2));
@@ -200,6 +200,10 @@ impl World {
         silent.any(|it| self.has_saved_file(self.server_named(&it), group))
     }
 
+    fn wall_clock_ms(&self, server: usize) -> u64 {
+        (DAWN + self.now()).saturating_add_signed(self.servers[server].clock_error) / 1000
+    }
+
     fn shares_orders_of(&self, server: usize, other: usize) -> bool {
         let [own, theirs] = [server, other].map(|it| &self.servers[it].passed_over);
         other != server && own.iter().all(|it| theirs.contains(it))
@@ -217,7 +221,7 @@ impl World {
             let mut record = self.servers[server].fences.clone();
             let catches_up = record.has_gap() && file.durable;
             let me = self.servers[server].name.clone();
-            let suspects = BTreeSet::from_iter(record.suspects(&name, &me).cloned());
+            let suspects = BTreeSet::from_iter(record.suspects(&name).cloned());
             let watches = !suspects.is_empty()
                 || !record.passed_over_on(&name, &file, &are_rivals).is_empty();
             if !catches_up && !watches {
@@ -228,7 +232,7 @@ impl World {
             );
             let asked = asked.into_iter().filter(|it| heard.contains(it));
             let answers = Vec::from_iter(asked.map(|it| self.standing(it, group)));
-            if let Some(it) = record.false_order(&name, &me, &answers) {
+            if let Some(it) = record.false_order(&name, &me, &answers, self.wall_clock_ms(server)) {
                 heard.iter().filter(|it| **it != server).for_each(|it| self.call(server, *it));
                 let now = self.now();
                 let process = self.process(server);

@@ -5,7 +5,7 @@ mod sightings;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -70,6 +70,10 @@ impl FenceFile {
     /// `None` while the file is unreadable.
     pub fn record(&self) -> Option<Fences> {
         (!self.kept.is_unread()).then(|| self.kept.list().orders.clone())
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.kept.list().orders.has_gap()
     }
 
     pub fn brief(&self, node: &mut Node) {
@@ -139,6 +143,10 @@ impl FenceFile {
             end = sightings::watch(&self, &hold, &me, fleet, &scope_of) => end,
         }
     }
+}
+
+pub(super) fn wall_clock_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn is_original(dir: &dyn Dir, born: Option<u64>) -> io::Result<bool> {

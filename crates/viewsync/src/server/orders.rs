@@ -1,6 +1,6 @@
 //! What only an operator may decide: that a group is new, that servers are gone, that data may go.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use tokio::time::Instant;
 use viewsync_proto::{
@@ -46,8 +46,7 @@ impl Server {
     /// with what [`Plan::fence`] returns, before [`Server::found`]. The silent then cannot go on by themselves later,
     /// even if the plan is never carried out.
     pub async fn record_orders(&self, fences: Vec<Fence>) -> Result<(), Error> {
-        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().ok();
-        self.0.fences.add(&self.0.hold, fences, now_ms).await
+        self.0.fences.add(&self.0.hold, fences, Some(super::fences::wall_clock_ms())).await
     }
 
     /// Carries out a plan whose founder is this server, and waits until it is in the new primary, or that

@@ -76,8 +76,7 @@ impl CatchUp<'_> {
     fn is_needed(&self) -> bool {
         let fleet = self.fleet.borrow().clone();
         let mut groups = fleet.groups().iter().filter_map(|it| fleet.configuration(&it.name));
-        let has_gap = self.file.kept.list().orders.has_gap();
-        has_gap && (self.file.kept.has_disk() || groups.any(|it| it.durable))
+        self.file.has_gap() && (self.file.kept.has_disk() || groups.any(|it| it.durable))
     }
 
     fn is_asking(&self) -> bool {

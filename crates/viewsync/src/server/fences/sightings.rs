@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use viewsync_proto::{Configuration, Name, ScopeIndex, ScopeOf, Sighting, Standing};
 
-use super::FenceFile;
+use super::{FenceFile, wall_clock_ms};
 use crate::config::Fleet;
 use crate::server::standings::Standings;
 use crate::state::Hold;
@@ -35,6 +35,8 @@ struct Watch<'a> {
 struct Subject {
     group: Name,
     its: Configuration,
+    /// Whether this server would hold up its restart, and has not seen it running since the last news.
+    needs_a_pass: bool,
     /// The servers that were passed over, and have yet to be seen back on its roster, or idle off it.
     awaited: Vec<Name>,
     /// The rivals that this server has a note of.
@@ -88,14 +90,16 @@ impl Watch<'_> {
             let rivals = near.filter(|other| *other != group && are_rivals(&its, noted[other]));
             let rivals = Vec::from_iter(rivals.cloned());
             let is_doubted = !passed_over.is_empty() || !rivals.is_empty();
-            let suspects = record.suspects(group, self.me).filter(|&it| {
+            let suspects = record.suspects(group).filter(|&it| {
                 fleet.server(it).is_some() && !self.idle.contains(&(group.clone(), it.clone()))
             });
             let awaited = passed_over.into_iter().filter(|it| it.1).map(|it| it.0);
             let awaited = Vec::from_iter(BTreeSet::from_iter(awaited.chain(suspects.cloned())));
-            (is_doubted && !self.seen.contains(group) || !awaited.is_empty()).then(|| Subject {
+            let needs_a_pass = is_doubted && !self.seen.contains(group);
+            (needs_a_pass || !awaited.is_empty()).then(|| Subject {
                 group: group.clone(),
                 its,
+                needs_a_pass,
                 awaited,
                 rivals,
             })
@@ -103,10 +107,15 @@ impl Watch<'_> {
         Some(fleet.groups().iter().filter_map(|it| subject(&it.name)).collect())
     }
 
-    async fn look_at(&mut self, Subject { group, its, awaited, rivals }: Subject) -> Option<()> {
-        // While the awaited stay dead, the members are left alone.
-        if self.seen.contains(&group) && self.standings.of_each(&awaited, &group).await.is_empty() {
-            return Some(());
+    async fn look_at(&mut self, subject: Subject) -> Option<()> {
+        let Subject { group, its, needs_a_pass, awaited, rivals } = subject;
+        // While the awaited stay dead, or have nothing to do with the group, the members are left alone.
+        if !needs_a_pass {
+            let answers = self.standings.of_each(&awaited, &group).await;
+            if answers.iter().all(|it| it.state_as_of().is_none() && !its.lists(it.server())) {
+                self.idle.extend(answers.iter().map(|it| (group.clone(), it.server().clone())));
+                return Some(());
+            }
         }
         let before = self.file.record()?;
         let own = |it: &Name| Some(self.hold.lock()?.node.standing(self.hold.now(), it));
@@ -114,7 +123,8 @@ impl Watch<'_> {
         let asked = Vec::from_iter(BTreeSet::from_iter(its.roster.iter().cloned().chain(awaited)));
         let answers = self.standings.of_group(&asked, &group).await;
         let is_current = self.file.record()? == before;
-        if let Some(it) = before.false_order(&group, self.me, &answers).filter(|_| is_current) {
+        let false_order = before.false_order(&group, self.me, &answers, wall_clock_ms());
+        if let Some(it) = false_order.filter(|_| is_current) {
             self.hold.lock()?.node.tell_of_split(self.hold.now(), it);
             return Some(());
         }
