@@ -151,6 +151,12 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
              on out of reach of the others, they may go on as a second primary. Delete their files of \
              {group}, or see that they never start with those disks, and then add --erased."
         ));
+    } else if plan.origin == Origin::FirstStart && !survey.is_fenced(group, plan, |_| false) {
+        sentences.push(format!(
+            "{} CANNOT BE FENCED, since too few servers that they know of can record this order. If \
+             they have files of any group with the same data, delete those before they next start.",
+            few(survey.passed_over(group, plan), usize::MAX)
+        ));
     } else if !survey.has_a_record_to_spare(group, plan) {
         sentences.push(format!(
             "Few servers can record this order. If one of them loses its disk, {} may resume, so \
