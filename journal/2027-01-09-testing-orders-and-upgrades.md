@@ -55,3 +55,41 @@ So too one variant of the forgotten group, which stopped four servers of six. It
 - A false `--absent` for a rival group is never told, since `first_hand` compares names.
 - If an informant dies between naming a group and being asked about it, the inquiry has an empty roster, which counts as a removal.
 - Both groups of the `two_primaries` run had keepers that had seen both orders, and so might have said which came first.
+
+## The cures
+
+Another helper made these, after the runs above.
+
+**The forgotten group.** A silent server that the file lacks has now left only if an earlier file of this process had it, or if every server of this file has answered and none has it in its own.
+
+| option | why not |
+| --- | --- |
+| Count only servers that an earlier file had | A process that started after they left, and heard of the group from a stale file, would refuse `KEYS` for good |
+| Count silence if the whole sample has answered | The sample may all have been absent. And a server that answers may have the group's servers in its file, and not the group (`a-cut-hides-a-group-whose-servers-another-file-has`) |
+
+The whole fleet is asked only if nothing else stands between an inquiry and a removal. An informant that falls silent before it names a roster now stands in for that roster. No test stages that moment.
+
+**The false side.** Every first-hand keeper now asks after the silent. It asks the members only if one of those has a state or is on the roster, so a returning outsider costs one question for each keeper and group.
+
+Empty replacements were harder, since a view with a member that answered is also what an unfinished order leaves.
+
+| option | result |
+| --- | --- |
+| Excuse a view only by the very process that answered | By reading, a keeper that was down during a rolling restart would halt a healthy group after a truthful, unfinished order |
+| A silent member whose process is older than the order | `force --absent` may truthfully name a running server, which may join later |
+| A silent member that has been in the group for longer than the order's age | Chosen. That contradicts the operator directly. It compares a duration with one clock, so the gone's clocks do not matter |
+
+That proves nothing once all of the false side have restarted, and the promise says so. An order that 0.3.0 recorded stays second-hand: it may have been planted by a peer, or have failed, and has no time.
+
+A review found a needless halt (`--members 2 --durable` 770, at `a2958820`), where an order had inherited as silent a server that answered it. An order is now defied only by those that it passed over itself.
+
+**The upgrade of eleven.** A server asks the whole fleet once a server of 0.3.0 has answered it. To do so after any fruitless round would make a cold start beside one dead server quadratic.
+
+**The former member.** The tripwire shows that 0.3.0 has run there, as the `cluster` file does. The script needed 0.2.0's programs, so a case in `tests/stored-formats.sh` replaces it.
+
+**The weaker warning** was not cured with that of `force`, and is back.
+
+**The wholly absent fleet.** To refuse `init` whenever another group's roster is silent would forbid it in an ordinary outage. A server that has never caught up on the fleet's orders is known to be new, so `init` refuses only if all that answer are such, know no group, and another group's whole roster is silent.
+It cannot tell if that group is also left out of the file. Then the operator has said that it is gone, and the promises state the rest as an assumption.
+
+**Founders.** By reading, two disks give different founders in the two releases only if the best states are two learners', or differ in `has_whole_view`. Each is proved to lose nothing, so the cost is a wait until the roster has one release. A second ordering would cure it, and was not worth keeping for one upgrade. It is a known issue.
