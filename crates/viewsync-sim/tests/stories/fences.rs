@@ -406,25 +406,26 @@ fn a_side_that_was_only_paused_stops_for_the_record_of_an_order_and_reports_a_lo
     assert!(old.iter().all(|it| stage.has(*it, sale)));
 }
 
-/// No member of the view that the keeper finds has a record of the order, and one has a name that answered it.
+/// The keeper cannot tell whether the order was carried out, although a member has a name that answered it.
 #[test]
 fn a_side_that_was_only_paused_stops_although_an_empty_server_has_joined_it() {
     let ((mut stage, [a, b, c], _), keepers) = (after_a_sale_in_a_fleet_of::<3>(5), [3, 4]);
     [a, b].into_iter().for_each(|server| stage.pause(server, true));
+    stage.set_paths(&[a, b], &[c, 3, 4], Path::Cut);
     stage.wait(5 * SECOND);
-    assert!(stage.force(0, &[a, b]));
-    stage.wait_despite_the_operator(SECOND);
-    assert_eq!(stage.epochs(), 2);
+    assert!(stage.record_force_only(0, &[a, b]));
     cut_power(&mut stage, &[c, keepers[0], keepers[1]]);
     stage.forget_orders(c);
-    stage.start(c, Disk::Empty);
+    stage.scrap_disk(c, 0);
+    stage.heal();
     [a, b].into_iter().for_each(|server| stage.resume(server));
+    stage.start(c, Disk::Empty);
     stage.wait_despite_the_operator(5 * SECOND);
     let is_primary = |stage: &mut Stage, it| stage.status(it, 0).unwrap().phase == Phase::Primary;
-    assert!([a, b, c].into_iter().all(|it| is_primary(&mut stage, it)));
+    assert_eq!([a, b, c].map(|it| is_primary(&mut stage, it)), [true; 3]);
     stage.start(keepers[0], Disk::Kept);
     stage.wait_despite_the_operator(5 * SECOND);
-    assert!(![a, b, c].into_iter().any(|it| is_primary(&mut stage, it)));
+    assert_eq!([a, b, c].map(|it| is_primary(&mut stage, it)), [false; 3]);
 }
 
 #[test]
