@@ -53,6 +53,8 @@ struct Accounting {
     checkpoint: Option<Checkpoint>,
     /// When the last was finished, and how long the log [may grow](Sizes::long_log_percent) soon after it.
     checkpointed: Option<(Instant, u64)>,
+    /// What all of the server's logs held then. They may all grow long at once.
+    servers_logged_bytes: u64,
     /// It has the room that it needs, but could not get all that it would like.
     is_tight: bool,
     /// It takes nothing more. The node learns that from its next append, and then starts the log afresh.
@@ -291,7 +293,8 @@ impl GroupLog {
         let checkpoint_room_bytes = free_bytes.saturating_add(upkeep.reserved_bytes());
         let mut accounting = lock(&self.accounting);
         (accounting.is_tight, accounting.checkpoint_room_bytes) = (is_tight, checkpoint_room_bytes);
-        let has_room_to_spare = free_bytes >= 2 * accounting.sizes.logged_bytes();
+        let logged_bytes = accounting.servers_logged_bytes.max(accounting.sizes.logged_bytes());
+        let has_room_to_spare = free_bytes >= 2 * logged_bytes;
         accounting.sizes.long_log_percent = (accounting.checkpointed)
             .filter(|(at, _)| has_room_to_spare && at.elapsed() < CHECKPOINTS_APART)
             .map_or(0, |(_, percent)| percent);
@@ -309,6 +312,14 @@ impl GroupLog {
             (Some(_), None) => info!(%group, "the disk has room for the log again"),
             _ => {}
         }
+    }
+
+    pub fn logged_bytes(&self) -> u64 {
+        lock(&self.accounting).sizes.logged_bytes()
+    }
+
+    pub fn set_servers_logged_bytes(&self, bytes: u64) {
+        lock(&self.accounting).servers_logged_bytes = bytes;
     }
 
     /// Whether the disk could not give it all the room that it would like.

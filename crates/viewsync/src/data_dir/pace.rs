@@ -8,26 +8,27 @@ const BYTES_A_SECOND: f64 = 128e6;
 const LEAST_SLICE_BYTES: u64 = 128 << 10;
 /// A disk that needs longer for one write is in trouble, and must not have its checkpoints take twice as long.
 const LONGEST_REST: Duration = Duration::from_millis(50);
+/// A first checkpoint grows its file, which makes each sync three times as slow. Small slices would leave the disk idle.
+const SLICES_IF_AWAITED: u64 = 8;
 
 #[derive(Debug, Clone, Copy)]
-pub(super) enum Pace {
-    /// Nothing is being committed.
-    FlatOut,
-    /// A commit usually takes so long.
-    Beside(Duration),
+pub(super) struct Pace {
+    pub slice_bytes: u64,
+    rests: bool,
 }
 
 impl Pace {
-    pub fn slice_bytes(self) -> u64 {
-        match self {
-            Pace::FlatOut => u64::MAX,
-            Pace::Beside(commit) => {
-                LEAST_SLICE_BYTES.max((commit.as_secs_f64() * BYTES_A_SECOND) as u64)
-            }
-        }
+    /// For when nothing is being committed.
+    pub const FLAT_OUT: Pace = Pace { slice_bytes: u64::MAX, rests: false };
+
+    /// Beside commits that usually take so long.
+    pub fn beside(commit: Duration, is_awaited: bool) -> Pace {
+        let bytes = LEAST_SLICE_BYTES.max((commit.as_secs_f64() * BYTES_A_SECOND) as u64);
+        let slices = if is_awaited { SLICES_IF_AWAITED } else { 1 };
+        Pace { slice_bytes: slices * bytes, rests: !is_awaited }
     }
 
     pub fn rest_after(self, worked: Duration) -> Option<Duration> {
-        matches!(self, Pace::Beside(_)).then(|| worked.min(LONGEST_REST))
+        self.rests.then(|| worked.min(LONGEST_REST))
     }
 }

@@ -15,6 +15,7 @@ use viewsync_proto::{Append, FileError, FileRequest, Name};
 
 use self::appends::Appends;
 use super::log::GroupLog;
+use super::pace::Pace;
 use super::ring::RingDriver;
 use super::threads::Threads;
 use super::worker::{Outcome, Worker};
@@ -103,10 +104,14 @@ impl Lines {
             };
             let is_retried = store == Store::Saved
                 && matches!(request, FileRequest::Write { .. } | FileRequest::Spend);
-            let is_unfinished =
-                store == Store::Log && matches!(request, FileRequest::Write { is_last: false, .. });
-            let (pace, began, outcome);
-            (pace, began) = (self.ring.pace(), Instant::now());
+            let is_checkpoint = store == Store::Log && matches!(request, FileRequest::Write { .. });
+            let is_last = matches!(request, FileRequest::Write { is_last: true, .. });
+            if is_checkpoint && is_last {
+                self.log.set_servers_logged_bytes(self.ring.logged_bytes());
+            }
+            let pace = if is_checkpoint { self.pace() } else { Pace::FLAT_OUT };
+            let began = Instant::now();
+            let outcome;
             (outcome, worker) = self
                 .threads
                 .upkeep
@@ -116,21 +121,24 @@ impl Lines {
                 drop(waiter.send(outcome));
                 continue;
             }
-            let (outcome, mut can_wait) = (outcome.map_err(FileError::from), false);
+            let outcome = outcome.map_err(FileError::from);
             self.tell_node(|state| {
                 if is_retried {
                     state.set_save_problem(&self.group, outcome.as_ref().err());
                 }
                 state.node.handle_file(self.shared.now(), &self.group, outcome);
-                can_wait = is_unfinished && state.node.is_log_whole(&self.group);
             });
-            if let Some(rest) = pace.rest_after(began.elapsed())
-                && can_wait
-                && !self.log.is_tight()
-            {
+            if let Some(rest) = pace.rest_after(began.elapsed()).filter(|_| !is_last) {
                 sleep(rest).await;
             }
         }
+    }
+
+    /// A checkpoint is awaited if the member has no other, or if the disk needs the room that it will free.
+    fn pace(&self) -> Pace {
+        let is_whole = self.shared.lock().is_some_and(|it| it.node.is_log_whole(&self.group));
+        let is_awaited = !is_whole || self.log.is_tight();
+        self.ring.usual_commit().map_or(Pace::FLAT_OUT, |it| Pace::beside(it, is_awaited))
     }
 
     /// `None` if the server has stopped.

@@ -18,7 +18,6 @@ use viewsync_store::ring::{Ring, Rings};
 
 use super::lock;
 use super::log::GroupLog;
-use super::pace::Pace;
 
 /// It is freed each time that a quarter has been written. The tests of every disk call keep hundreds in memory.
 const RING_BYTES: u64 = if cfg!(test) { 256 << 10 } else { 8 << 20 };
@@ -129,11 +128,15 @@ impl RingDriver {
         }
     }
 
-    /// For other work on the same disk.
-    pub fn pace(&self) -> Pace {
+    /// How long a commit takes, if there have lately been any.
+    pub fn usual_commit(&self) -> Option<Duration> {
         let writers = lock(&self.writers);
-        let is_busy = writers.last_began.is_some_and(|it| it.elapsed() < FREE_EVERY);
-        if is_busy { Pace::Beside(writers.usual_write) } else { Pace::FlatOut }
+        writers.last_began.filter(|it| it.elapsed() < FREE_EVERY).map(|_| writers.usual_write)
+    }
+
+    /// What all of the server's checkpoints and logs hold.
+    pub fn logged_bytes(&self) -> u64 {
+        self.logs().iter().map(|it| it.logged_bytes()).sum()
     }
 
     pub fn wake_drain(&self) {

@@ -83,7 +83,7 @@ impl Worker {
                 kept_as = self.file.set_aside()?;
             }
             (Store::Log, FileRequest::Write { is_first, records, is_last }) => {
-                self.log.write(is_first, &records, is_last, pace.slice_bytes())?
+                self.log.write(is_first, &records, is_last, pace.slice_bytes)?
             }
             (Store::Log, FileRequest::Cancel) => self.log.cancel(),
             (Store::Log, FileRequest::Delete) => _ = self.log.discard(false)?,
