@@ -5,7 +5,7 @@
 set -euo pipefail
 
 cargo package --workspace --no-verify --allow-dirty --quiet --target-dir target/packages \
-  --exclude viewsync-conditions --exclude viewsync-preload \
+  --exclude viewsync-conditions --exclude viewsync-load --exclude viewsync-preload \
   --exclude viewsync-harness --exclude viewsync-lab --exclude viewsync-onsale --exclude viewsync-restarts --exclude viewsync-sim
 
 elsewhere=$(mktemp -d)
