@@ -62,7 +62,7 @@ pub enum Flow {
     Wait,
     /// It wants to be [told](Conversation::note_unread) what is in the socket, and then asked again.
     Measure,
-    /// It has handed over all of its output. Close once that is written.
+    /// It has handed over all of its output. Close once that is written. Until then it is given input, to throw away.
     Finish,
     /// Close at once.
     Abort,
@@ -177,7 +177,7 @@ impl<'a, S: Socket, C: Conversation> Pump<'a, S, C> {
             match flow {
                 _ if self.written > 0 => {}
                 Flow::Finish if is_all_out => return Poll::Ready(Ok(Event::Finished)),
-                Flow::Read if self.has_input && !has_read => {
+                Flow::Read | Flow::Finish if self.has_input && !has_read => {
                     ready!(self.poll_read(cx));
                     if !self.has_input {
                         return Poll::Ready(Ok(Event::InputEnded));

@@ -15,7 +15,7 @@ use viewsync_replica::{Run, RunReplies};
 use viewsync_resp::{Flow, Handshake};
 
 use crate::feed::{Feeds, Push};
-use crate::limits::MODEST_BYTES;
+use crate::limits::{MODEST_BYTES, READ_BYTES};
 use crate::net::{GroupId, Net};
 use crate::timing::TICK;
 use crate::{Action, ClientId, Stats};
@@ -73,7 +73,8 @@ impl Clients {
         input: &[u8],
         is_behind: bool,
     ) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let open = self.connections.get_mut(&id).filter(|it| it.stage < Stage::Finishing);
+        let Some(connection) = open else { return };
         connection.receive(input, is_behind, net.clock.running);
         self.advance(net, feeds, id);
         self.connections.entry(id).and_modify(|it| self.turns.note_read(it));
@@ -82,8 +83,10 @@ impl Clients {
     }
 
     pub fn read_bytes(&self, net: &Net, id: ClientId) -> usize {
-        let allowed =
-            |it: &Connection| self.turns.read_bytes(net, it).min(self.memory.read_bytes());
+        let allowed = |it: &Connection| match it.stage {
+            Stage::Finishing => READ_BYTES,
+            _ => self.turns.read_bytes(net, it).min(self.memory.read_bytes()),
+        };
         self.connections.get(&id).map_or(0, |it| allowed(it))
     }
 
@@ -145,6 +148,11 @@ impl Clients {
             {
                 self.turns.leave(connection);
                 Flow::Finish
+            }
+            // Its client may read nothing until it has written everything. That input is thrown away.
+            Stage::Finishing if connection.outbox.awaits_client() => {
+                self.turns.leave(connection);
+                Flow::Read
             }
             _ => {
                 self.turns.leave(connection);

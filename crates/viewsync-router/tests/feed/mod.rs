@@ -144,3 +144,18 @@ fn a_client_that_subscribes_to_a_lost_feed_is_closed_once_it_has_restored_every_
     it.wait(110);
     assert_eq!(it.router.flow(1), Flow::Finish);
 }
+
+#[test]
+fn a_client_that_is_being_closed_is_told_of_changes_while_its_replies_are_stalled() {
+    for (mode, told) in [("BCAST", 1), ("BCAST REDIRECT 2", 2)] {
+        let mut it = Outsider::new();
+        it.router.open(it.now, Handshake::unguarded(2, Router::commands()));
+        it.router.handle_input(it.now, 2, b"HELLO 3\n", false);
+        it.say(&format!("HELLO 3\nCLIENT TRACKING ON {mode}\nGET stalled\nQUIT\n"));
+        it.give_news(Vec::new());
+        while it.router.poll_output(told).is_some() {}
+        it.tell_of_sale();
+        it.wait(500);
+        assert_eq!(it.router.poll_output(told).unwrap_or_default(), ALL_IS_STALE, "{mode}");
+    }
+}

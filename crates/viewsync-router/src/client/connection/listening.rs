@@ -503,9 +503,13 @@ impl Connection {
 impl Connection {
     pub fn receive_push(&mut self, push: Push) {
         let is_far_behind = self.outbox.unread_bytes() > UNREAD_PUSH_BYTES;
+        let is_closing = self.stage == Stage::Finishing;
         match (push, self.listening.tracking.as_ref().map(|it| it.redirect)) {
-            _ if self.stage >= Stage::Finishing => {}
+            _ if self.stage == Stage::Aborted => {}
             (Push::Invalidate(_), None) => {}
+            // The end of a connection empties its near cache, but a stalled group can put that end off for seconds.
+            (Push::Invalidate(_), Some(None)) if is_closing && self.outbox.is_settled() => {}
+            (Push::Message(..) | Push::Close | Push::RedirectBroken(_), _) if is_closing => {}
             _ if is_far_behind => self.stage = Stage::Aborted,
             (Push::RedirectBroken(to), _) if self.handshake.protocol == Protocol::Resp3 => {
                 self.push_values([Value::bulk("tracking-redir-broken"), Value::Integer(to as i64)])
