@@ -347,7 +347,6 @@ impl Connection {
         self.unanswered_bytes += request.sent_bytes as usize;
         self.unanswered_writes += usize::from(request.writes);
         self.last_group = Some(id);
-        self.place.note_group(id);
         self.written_groups.extend(request.writes.then_some(id));
     }
 }

@@ -211,7 +211,7 @@ impl Clients {
         let bytes =
             self.change(id, |connection, stats| connection.answer(net, stats, group, replies));
         if let Some(connection) = self.connections.get(&id) {
-            self.turns.note_answers(connection, before - connection.unanswered_bytes);
+            self.turns.note_answers(connection, group, before - connection.unanswered_bytes);
         }
         bytes
     }
@@ -344,7 +344,9 @@ impl Clients {
         if connection.outbox.has_output() || connection.stage == Stage::Finishing {
             wake(net, connection);
         }
-        self.turns.recount(net, connection);
+        if self.turns.recount(net, connection) {
+            wake(net, connection);
+        }
         for (to, keys) in std::mem::take(&mut connection.outbox.redirects) {
             match self.connections.get_mut(&to) {
                 Some(target) => target.invalidate(&keys),

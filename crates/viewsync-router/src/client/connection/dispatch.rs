@@ -14,7 +14,7 @@ const NO_GROUP: &str = "ERR the fleet file has no group";
 const TOO_FEW_ANSWERS: &str = "CLUSTERDOWN too few servers answer to tell which groups there are";
 
 /// The groups that some keys are in.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Span {
     #[default]
     Any,

@@ -20,7 +20,6 @@ use std::time::Duration;
 
 use viewsync_proto::Time;
 
-use super::dispatch::Span;
 use super::{Connection, Stage};
 use crate::limits::{
     BATCH_BYTES, BATCHES_ADMITTED, LEAST_SHARE_BYTES, READ_BYTES, TOLERATED_BACKLOGS,
@@ -49,10 +48,10 @@ const DISMISSAL: &[u8] = b"-BUSY overloaded: this connection is too far behind, 
 
 #[derive(Default)]
 pub struct Turns {
-    lines: BTreeMap<Span, Line>,
+    lines: BTreeMap<GroupId, Line>,
 }
 
-/// The connections that use one group, so that a slow group holds up no other. Those that use several share a line.
+/// The connections that wait for one group, so that a slow group holds up no other.
 struct Line {
     /// What its lane now puts in a batch.
     batch_bytes: usize,
@@ -64,8 +63,10 @@ struct Line {
     turns: usize,
     /// The work that has been answered since the last tick, and the average for a tick.
     answered_bytes: usize,
-    has_had_answers: bool,
     bytes_per_tick: usize,
+    /// Whether its own group has answered since the last tick, and in the tick before that.
+    is_answering: bool,
+    has_had_answers: bool,
     /// How long it has been slow, while it was being answered.
     slow_for: Duration,
     /// When it last had a backlog, if it is overloaded.
@@ -82,10 +83,8 @@ enum Rank {
 /// One connection's part in all this.
 #[derive(Default)]
 pub struct Place {
-    /// The groups that it has used.
-    span: Span,
-    /// The line that counts it, and for how many bytes.
-    counted: (Span, usize),
+    /// The line that counts it, and for how many bytes. It has none until its first request.
+    counted: (Option<GroupId>, usize),
     state: State,
     /// Its last read left it with something unanswered. If not, it may be in the middle of a large command.
     has_started_work: bool,
@@ -125,6 +124,7 @@ impl Default for Line {
             waiting: BTreeSet::new(),
             turns: 0,
             answered_bytes: 0,
+            is_answering: false,
             has_had_answers: false,
             bytes_per_tick: 0,
             slow_for: Duration::ZERO,
@@ -196,8 +196,8 @@ impl Turns {
         let place = &connection.place;
         let line = match place.counted.0 {
             // Its first command will show which line it belongs in.
-            Span::Any => self.lines.values().find(|it| it.is_full()),
-            span => self.lines.get(&span),
+            None => self.lines.values().find(|it| it.is_full()),
+            Some(id) => self.lines.get(&id),
         };
         let Some(line) = line.filter(|_| connection.takes_turns(net)) else { return READ_BYTES };
         let bytes = match place.state {
@@ -217,17 +217,23 @@ impl Turns {
     /// Returns whether it has only now begun to.
     pub fn wait(&mut self, connection: &mut Connection) -> bool {
         let is_new = matches!(connection.place.state, State::Outside);
-        if is_new {
-            self.lines.entry(connection.place.counted.0).or_default().enter(connection);
+        if is_new && let Some(line) = self.line_of(connection) {
+            line.enter(connection);
         }
         is_new
     }
 
     /// It has no use for a turn now.
     pub fn leave(&mut self, connection: &mut Connection) {
-        if !matches!(connection.place.state, State::Outside) {
-            self.lines.entry(connection.place.counted.0).or_default().leave(connection);
+        if !matches!(connection.place.state, State::Outside)
+            && let Some(line) = self.line_of(connection)
+        {
+            line.leave(connection);
         }
+    }
+
+    fn line_of(&mut self, connection: &Connection) -> Option<&mut Line> {
+        Some(self.lines.entry(connection.place.counted.0?).or_default())
     }
 
     /// Call it once the commands of a read have been started.
@@ -240,48 +246,58 @@ impl Turns {
     }
 
     /// A request is work until the driver has come for its reply, since the driver may be what is slow.
-    pub fn recount(&mut self, net: &Net, connection: &mut Connection) {
-        let place = &connection.place;
+    ///
+    /// Returns whether it has left a line in which it was waiting. Its driver must then look again.
+    pub fn recount(&mut self, net: &Net, connection: &mut Connection) -> bool {
+        let (place, group) = (&connection.place, connection.awaited_group());
+        let has_left = group != place.counted.0 && matches!(place.state, State::Waiting(_));
         let uncollected = if connection.is_woken { place.counted.1 } else { 0 };
         let bytes = connection.unanswered_bytes.max(uncollected);
         let bytes = if bytes > 0 && connection.takes_turns(net) { bytes } else { 0 };
-        self.count(connection, (place.span, bytes));
+        self.count(connection, (group, bytes));
+        has_left
     }
 
     pub fn forget(&mut self, connection: &mut Connection) {
         self.count(connection, Default::default());
     }
 
-    fn count(&mut self, connection: &mut Connection, new: (Span, usize)) {
+    fn count(&mut self, connection: &mut Connection, new: (Option<GroupId>, usize)) {
         let old = connection.place.counted;
         if old == new {
             return;
         } else if old.0 != new.0 {
             self.leave(connection);
         }
-        if let Some(line) = self.lines.get_mut(&old.0).filter(|_| old.1 > 0) {
+        if old.1 > 0
+            && let Some(line) = self.line_of(connection)
+        {
             (line.load_bytes, line.loaded) = (line.load_bytes - old.1, line.loaded - 1);
         }
-        if new.1 > 0 {
-            let line = self.lines.entry(new.0).or_default();
+        connection.place.counted = new;
+        if new.1 > 0
+            && let Some(line) = self.line_of(connection)
+        {
             (line.load_bytes, line.loaded) = (line.load_bytes + new.1, line.loaded + 1);
         }
-        connection.place.counted = new;
     }
 
     /// The group's lane will put this much in its next batch.
     pub fn note_batch_bytes(&mut self, id: GroupId, batch_bytes: usize) {
-        self.lines.entry(Span::One(id)).or_default().batch_bytes = batch_bytes;
+        self.lines.entry(id).or_default().batch_bytes = batch_bytes;
     }
 
-    /// So much of this connection's work has been answered.
-    pub fn note_answers(&mut self, connection: &Connection, bytes: usize) {
-        self.lines.entry(connection.place.span).or_default().answered_bytes += bytes;
+    /// The group has answered so much of this connection's work, which may be counted in another group's line.
+    pub fn note_answers(&mut self, connection: &Connection, id: GroupId, bytes: usize) {
+        self.lines.entry(id).or_default().is_answering |= bytes > 0;
+        if let Some(line) = self.line_of(connection) {
+            line.answered_bytes += bytes;
+        }
     }
 
     /// Whether anything could follow from a poll.
     pub fn has_turns_to_give(&self, connection: &Connection) -> bool {
-        let line = self.lines.get(&connection.place.counted.0);
+        let line = connection.place.counted.0.and_then(|id| self.lines.get(&id));
         line.is_some_and(|it| !it.waiting.is_empty() && it.has_room())
     }
 
@@ -316,25 +332,25 @@ impl Turns {
         stats: &mut Stats,
         connections: &mut BTreeMap<ClientId, Box<Connection>>,
     ) -> Vec<ClientId> {
-        let (now, mut behind) = (net.clock.running, BTreeMap::<Span, Vec<_>>::new());
+        let (now, mut behind) = (net.clock.running, BTreeMap::<GroupId, Vec<_>>::new());
         for connection in connections.values_mut() {
-            let span = connection.place.counted.0;
             if connection.lag.is_behind
                 && connection.stage == Stage::Open
-                && self.lines.get(&span).is_some_and(Line::is_busy)
+                && let Some(id) = connection.place.counted.0
+                && self.lines.get(&id).is_some_and(Line::is_busy)
                 && connection.takes_turns(net)
             {
-                behind.entry(span).or_default().push(&mut **connection);
+                behind.entry(id).or_default().push(&mut **connection);
             } else {
                 (connection.place.socket, connection.place.backlog) = Default::default();
             }
         }
         let mut touched = Vec::new();
-        for (span, line) in &mut self.lines {
+        for (id, line) in &mut self.lines {
             let answered_bytes = std::mem::take(&mut line.answered_bytes);
             line.bytes_per_tick = (3 * line.bytes_per_tick + answered_bytes) / 4;
-            line.has_had_answers = answered_bytes > 0;
-            let behind = behind.remove(span).unwrap_or_default();
+            line.has_had_answers = std::mem::take(&mut line.is_answering);
+            let behind = behind.remove(id).unwrap_or_default();
             if line.has_had_answers {
                 line.slow_for = if line.is_slow() { line.slow_for + TICK } else { Duration::ZERO };
             }
@@ -376,10 +392,6 @@ impl Turns {
 }
 
 impl Place {
-    pub fn note_group(&mut self, id: GroupId) {
-        self.span = self.span.and(Span::One(id));
-    }
-
     pub fn note_replies(&mut self, replies: usize, edits: usize) {
         let score = self.edit_score + REQUESTS_PER_EDIT * edits as i64 - replies as i64;
         self.edit_score = score.clamp(-REMEMBERED_REQUESTS, REMEMBERED_REQUESTS);
@@ -392,6 +404,17 @@ impl Place {
 }
 
 impl Connection {
+    /// It stays in a line until that group has answered it, and then goes to that of its oldest request, if it has one.
+    fn awaited_group(&self) -> Option<GroupId> {
+        let oldest_in = |id: &GroupId| Some(self.backlogs.get(id)?.requests.front()?.slot);
+        let present = self.place.counted.0;
+        if present.as_ref().and_then(oldest_in).is_some() {
+            return present;
+        }
+        let oldest = self.backlogs.keys().filter_map(|id| Some((oldest_in(id)?, *id))).min();
+        oldest.map(|(_, id)| id).or(present)
+    }
+
     /// A deadline is another way to deal with overload, and `CLIENT DEADLINE 0` asks for none.
     fn takes_turns(&self, net: &Net) -> bool {
         self.place.edit_score <= 0
