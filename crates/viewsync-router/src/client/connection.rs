@@ -174,6 +174,9 @@ impl Connection {
     pub fn receive(&mut self, input: &[u8], is_behind: bool, now: Time) {
         if self.has_started_all_input() {
             self.redirects.iter_mut().for_each(Redirects::end_pipeline);
+            if self.outbox.is_settled() {
+                self.place.begin_pipeline();
+            }
         }
         self.lag.note_read(now, is_behind);
         self.read_at = now;

@@ -392,6 +392,11 @@ impl Turns {
 }
 
 impl Place {
+    /// A client that has had all its answers may go on to a bulk load, so it starts no worse off than a new one.
+    pub fn begin_pipeline(&mut self) {
+        self.edit_score = self.edit_score.max(0);
+    }
+
     pub fn note_replies(&mut self, replies: usize, edits: usize) {
         let score = self.edit_score + REQUESTS_PER_EDIT * edits as i64 - replies as i64;
         self.edit_score = score.clamp(-REMEMBERED_REQUESTS, REMEMBERED_REQUESTS);
