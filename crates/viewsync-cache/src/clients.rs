@@ -73,6 +73,10 @@ impl Conversation for Client {
         self.shared.lock().router.may_be_dropped(self.id)
     }
 
+    fn is_stalled(&self) -> bool {
+        self.shared.lock().router.is_stalled(self.id)
+    }
+
     fn end_input(&mut self) {
         self.shared.lock().router.handle_end_of_input(self.id);
     }

@@ -12,7 +12,7 @@ use tokio_rustls::rustls::ServerConfig;
 
 use crate::limits::Limits;
 
-const LINGER: Duration = Duration::from_secs(5);
+pub(crate) const LINGER: Duration = Duration::from_secs(5);
 const LINGER_WHEN_CROWDED: Duration = Duration::from_millis(100);
 const HANDSHAKES_PER_TURN: usize = 8;
 /// However many places are free, since anybody can be a stranger and each takes memory.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncWriteExt, ReadBuf};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, LINGER};
 use crate::line::{Line, Socket};
 use crate::scheduler::Task;
 
@@ -44,6 +44,9 @@ pub trait Conversation: Send + 'static {
 
     /// Whether to close the connection unread, if its client has hung up while the server was too busy to look.
     fn may_be_dropped(&self) -> bool;
+
+    /// Whether it waits for something that has answered nobody since it asked. Fewer clients would not help then.
+    fn is_stalled(&self) -> bool;
 
     /// The client has closed its side, and may still want its replies.
     fn end_input(&mut self);
@@ -102,7 +105,11 @@ pub(crate) async fn run(
     let mut pump = Pump::new(socket, line, task, conversation, admission.writers.clone());
     let first = poll_fn(|cx| pump.poll(cx)).await;
     let has_waited = pump.asked_at.is_some_and(|at| at.elapsed() >= LEAST_PATIENCE);
-    if line.is_admitted() && (has_waited || task.is_late() && first.is_err()) {
+    let has_given_up = match task.is_late() {
+        true => has_waited || first.is_err(),
+        false => has_waited && !pump.conversation.is_stalled(),
+    };
+    if line.is_admitted() && has_given_up {
         admission.given_up.fetch_add(1, Relaxed);
     }
     let first = first?;
@@ -112,10 +119,12 @@ pub(crate) async fn run(
         }
         close(pump.socket).await
     };
+    // One that has not hung up may be writing the end of a pipeline, and a reset would cost it its replies.
+    let linger = || if line.has_hung_up() { admission.linger() } else { LINGER };
     tokio::select! {
         biased;
         ended = rest => ended,
-        () = line.fallen_silent(|| admission.linger()) => Err(io::ErrorKind::TimedOut.into()),
+        () = line.fallen_silent(linger) => Err(io::ErrorKind::TimedOut.into()),
     }
 }
 
@@ -266,6 +275,10 @@ mod tests {
 
         fn may_be_dropped(&self) -> bool {
             true
+        }
+
+        fn is_stalled(&self) -> bool {
+            false
         }
 
         fn end_input(&mut self) {}

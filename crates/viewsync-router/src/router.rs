@@ -168,6 +168,11 @@ impl Router {
         self.clients.may_be_dropped(client)
     }
 
+    /// Whether it waits for a group that has answered nobody since it asked.
+    pub fn is_stalled(&self, client: ClientId) -> bool {
+        self.clients.is_stalled(client)
+    }
+
     /// Its connection has ended.
     pub fn close(&mut self, client: ClientId) {
         self.feeds.forget(client);

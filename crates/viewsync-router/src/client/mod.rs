@@ -98,6 +98,10 @@ impl Clients {
         self.connections.get(&id).is_none_or(|it| it.may_be_dropped())
     }
 
+    pub fn is_stalled(&self, id: ClientId) -> bool {
+        self.connections.get(&id).is_some_and(|it| self.turns.is_stalled(it))
+    }
+
     pub fn end_input(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.get_mut(&id).filter(|it| it.stage == Stage::Open)
         {
@@ -210,8 +214,9 @@ impl Clients {
         let before = self.connections.get(&id).map_or(0, |it| it.unanswered_bytes);
         let bytes =
             self.change(id, |connection, stats| connection.answer(net, stats, group, replies));
+        self.turns.note_sign_of_life(group, net.clock.running);
         if let Some(connection) = self.connections.get(&id) {
-            self.turns.note_answers(connection, group, before - connection.unanswered_bytes);
+            self.turns.note_answers(connection, before - connection.unanswered_bytes);
         }
         bytes
     }

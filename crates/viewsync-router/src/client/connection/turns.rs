@@ -64,7 +64,8 @@ struct Line {
     /// The work that has been answered since the last tick, and the average for a tick.
     answered_bytes: usize,
     bytes_per_tick: usize,
-    /// Whether its own group has answered since the last tick, and in the tick before that.
+    /// When its own group last answered, and whether it has since the last tick, and in the tick before that.
+    answered_at: Time,
     is_answering: bool,
     has_had_answers: bool,
     /// How long it has been slow, while it was being answered.
@@ -124,6 +125,7 @@ impl Default for Line {
             waiting: BTreeSet::new(),
             turns: 0,
             answered_bytes: 0,
+            answered_at: Time::default(),
             is_answering: false,
             has_had_answers: false,
             bytes_per_tick: 0,
@@ -287,9 +289,21 @@ impl Turns {
         self.lines.entry(id).or_default().batch_bytes = batch_bytes;
     }
 
-    /// The group has answered so much of this connection's work, which may be counted in another group's line.
-    pub fn note_answers(&mut self, connection: &Connection, id: GroupId, bytes: usize) {
-        self.lines.entry(id).or_default().is_answering |= bytes > 0;
+    /// The group has answered a run, whose client may have gone.
+    pub fn note_sign_of_life(&mut self, id: GroupId, now: Time) {
+        let line = self.lines.entry(id).or_default();
+        (line.answered_at, line.is_answering) = (now, true);
+    }
+
+    pub fn is_stalled(&self, connection: &Connection) -> bool {
+        connection.backlogs.iter().any(|(id, backlog)| {
+            let answered_at = self.lines.get(id).map(|it| it.answered_at).unwrap_or_default();
+            backlog.requests.front().is_some_and(|it| answered_at < it.arrived)
+        })
+    }
+
+    /// So much of this connection's work has been answered, by any group.
+    pub fn note_answers(&mut self, connection: &Connection, bytes: usize) {
         if let Some(line) = self.line_of(connection) {
             line.answered_bytes += bytes;
         }
