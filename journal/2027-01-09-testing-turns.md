@@ -1,7 +1,7 @@
 # Testing turns
 
 A test of [the cache's overload control](2027-01-09-turns.md) at 1dd57078, by someone who did not write it. Real processes, on two or three cores of a busy machine.
-Five faults showed. None loses a confirmed write, and one keeps an old value in a near cache. Their scripts are in `tests/bugs`, and fail until the faults are cured.
+Five faults showed. None loses a confirmed write, and one keeps an old value in a near cache. Their scripts are in `tests/bugs`, and [all are cured](#cures).
 
 | Script | This build | `CONTROL=1` | 0.3.0 |
 | --- | --- | --- | --- |
@@ -40,3 +40,22 @@ The first script for the hang had one export with values of 1 KB, and showed it 
 - Clients that time out on one stalled group turn on the listener's throttle for every group, for Sentinel and for the operator.
 - A subscriber or a `REDIRECT` client that is being closed should have the near cache's fault too.
 - Overload with TLS, with a deadline, or during an upgrade.
+
+## Cures
+
+By a third person, on two cores of a crowded machine. None was timed for its cost.
+
+| Fault | Rule | Not taken |
+| --- | --- | --- |
+| The near cache | A closing connection gets invalidations until its last reply, and its `REDIRECT` target until it is gone. The client heard in 0.3 s. | Messages too. A subscriber is closed *because* of a gap, so it must get nothing after one. It loses nothing unnoticed, and its close is only as late as its replies. |
+| The hang | A closing connection's input is thrown away while its output waits for the client. | Throwing it away from the dismissal on, which would read a flood at full speed for the whole of a stall. |
+| The shared line, both faults | A connection stays in a group's line until that group has answered it, and then goes to that of its oldest request. Only a line's own group can age its backlogs. | The latest request's group, or always the oldest's: a flood that alternates two groups would slip out through the idle one's line. A count for each group of each connection, which costs a walk over them at every read. |
+| The bulk load | A pipeline starts with a score of at least 0, as a new connection does. | A shorter memory, which would let a few lucky claims exempt a flood. |
+| The linger (a lead, and real) | The 100 ms is only for clients that have hung up. Others have 5 s. | No limit while it writes. A client that never reads would lose its writes for ever, with no error. |
+| The throttle (a lead, and real) | A hang-up does not count if the server is not late and the group has answered nobody since the request came. | |
+
+The throttle was the worst. With 600 hang-ups a second on a stalled group, 300 clients of a healthy one took 75 s to connect. They now take 0.3 to 0.9 s.
+My first try compared the group's last answer with the connection's last *read*. The end of the input is a read, so every hang-up looked like a stall, and `buyers-who-hang-up-and-dial-again-get-no-answers` fell to 66 answers a second.
+
+**What is left.** Each group's line now tolerates its own sixteen backlogs and has its own room, so an overload that is spread evenly over many groups is seen later than it was in the shared line. That was not measured.
+A load that follows a thousand reads in the *same* pipeline is still closed. A late server still drops a half-closed connection before it can know that it is the operator's, which the manual now says. That client gets no replies.
