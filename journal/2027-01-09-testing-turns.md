@@ -24,7 +24,7 @@ Five faults showed. None loses a confirmed write, and one keeps an old value in 
 
 | Run | Result |
 | --- | --- |
-| [A mixed load](2027-01-09-testing-turns-chaos.py) for 40 s, through server a with seed 1 and b with seed 2: 60 floods, patient clients, loaders and near caches, with 18 kills, stops and pauses in all | Each of 1,065 flooding connections ended cleanly, 1,018 of them with `BUSY`, and its counter matched its replies. No patient client or loader was closed or answered wrongly. Invalidations took at most 0.16 s. |
+| [A mixed load](2027-01-09-testing-turns-chaos.patch) for 40 s, through server a with seed 1 and b with seed 2: 60 floods, patient clients, loaders and near caches, with 18 kills, stops and pauses in all | Each of 1,065 flooding connections ended cleanly, 1,018 of them with `BUSY`, and its counter matched its replies. No patient client or loader was closed or answered wrongly. Invalidations took at most 0.16 s. |
 | 32 loaders, each with a first transaction of 5 MB | None closed. 7.6 s, against 6.0 on 0.3.0, in one run each. |
 | `--max-clients 5`, plain and with TLS and tokens | The sixth is refused, a freed place is used again, and the operator gets in. |
 | 4,000 open files, 5,000 clients and 3,000 silent callers | 2,505 admitted, 2,783 files open, and a restarted member rejoined. |
