@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::panic::Location;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -90,7 +91,7 @@ impl Server {
     fn confirm_more(&mut self) {
         (0..3).for_each(|group| assert!(self.offer(group, 3, false)));
         while let Some(write) = self.ring.as_ref().unwrap().begin_write() {
-            write.finish().unwrap();
+            write.finish(Duration::MAX).unwrap();
         }
         assert!(self.promised.iter().all(|it| it.confirmed.load(SeqCst) == it.begun.load(SeqCst)));
     }
@@ -175,7 +176,7 @@ impl Server {
         self.offer(group, 1, false);
         let mut writes = [first, ring.begin_write()];
         self.rng.shuffle(&mut writes);
-        writes.into_iter().flatten().try_for_each(|it| it.finish())
+        writes.into_iter().flatten().try_for_each(|it| it.finish(Duration::MAX))
     }
 
     fn free(&mut self) -> io::Result<()> {
@@ -306,7 +307,7 @@ fn a_commit_of_all_groups_is_one_write_one_sync_and_one_rename() {
     let mut server = Server::with_undrained(Arc::new(dir.clone()));
     let before = dir.steps();
     (0..3).for_each(|group| assert!(server.offer(group, 1, false)));
-    server.ring.as_ref().unwrap().begin_write().unwrap().finish().unwrap();
+    server.ring.as_ref().unwrap().begin_write().unwrap().finish(Duration::MAX).unwrap();
     assert_eq!(dir.steps() - before, 3);
     assert!(server.promised.iter().all(|it| it.confirmed.load(SeqCst) == 5));
 }
@@ -320,9 +321,9 @@ fn a_write_is_answered_only_after_the_one_before() {
         ring.begin_write().unwrap()
     });
     let confirmed = || server.promised.each_ref().map(|it| it.confirmed.load(SeqCst));
-    second.finish().unwrap();
+    second.finish(Duration::MAX).unwrap();
     assert_eq!(confirmed(), [4, 4, 4]);
-    first.finish().unwrap();
+    first.finish(Duration::MAX).unwrap();
     assert_eq!(confirmed(), [5, 5, 4]);
 }
 
@@ -391,6 +392,23 @@ fn such_a_copy_is_noticed_after_a_power_cut_too_once_the_ring_has_been_freed() {
 }
 
 #[test]
+fn and_at_once_if_it_was_made_during_a_rest() {
+    for seed in 0..20 {
+        let dir = MemoryDir::default();
+        let mut server = Server::with_undrained(Arc::new(dir.clone()));
+        server.free().unwrap();
+        let (copy, rest) = (dir.image(), Duration::from_millis(2));
+        std::thread::sleep(rest);
+        assert!(server.offer(0, 1, false));
+        server.ring.as_ref().unwrap().begin_write().unwrap().finish(rest).unwrap();
+        dir.cut_power(seed);
+        let mut image = dir.image();
+        image.extend(copy);
+        assert_eq!(are_whole(on(image), &server.promised), [false; 3], "seed {seed}");
+    }
+}
+
+#[test]
 fn an_old_log_beside_the_present_ring_is_given_away_by_the_gap() {
     let dir = MemoryDir::default();
     let mut server = Server::with_undrained(Arc::new(dir.clone()));
@@ -425,7 +443,7 @@ fn it_takes_in_only_what_a_full_disk_can_drain_and_replay() {
         let ring = server.ring.clone().unwrap();
         while ring.has_waiting() {
             match ring.begin_write() {
-                Some(write) => write.finish().unwrap(),
+                Some(write) => write.finish(Duration::MAX).unwrap(),
                 None => server.free().unwrap(),
             }
         }
@@ -486,7 +504,7 @@ fn nothing_is_written_over_until_the_tail_that_frees_it_is_synced() {
             while server.offer(0, 0, false)
                 && let Some(write) = ring.begin_write()
             {
-                write.finish().unwrap();
+                write.finish(Duration::MAX).unwrap();
             }
         };
         write_until_full(&mut server);

@@ -21,6 +21,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -208,7 +209,7 @@ impl Ring {
     }
 
     /// Answers the appends of each synced write that no unsynced one precedes.
-    fn land(&self, end: u64) -> io::Result<()> {
+    fn land(&self, end: u64, oldest_mark: Duration) -> io::Result<()> {
         let mut mark = lock(&self.mark);
         let mut state = lock(&self.state);
         state.flights.iter_mut().filter(|it| it.end == end).for_each(|it| it.is_synced = true);
@@ -219,6 +220,11 @@ impl Ring {
         drop(state);
         let extent = Extent { end, ..mark.extent };
         mark.set(&self.files, extent)?;
+        // Under the mark's lock, so that no later write is answered first.
+        if mark.synced_move_at.elapsed() >= oldest_mark {
+            self.files.dir.sync()?;
+            mark.synced_move_at = mark.moved_at;
+        }
         drop(mark);
         landed.into_iter().flat_map(|it| it.appends).for_each(|done| done());
         Ok(())
@@ -249,8 +255,10 @@ impl Ring {
         };
         let free = || {
             settle_all()?;
+            let moved_at = lock(&self.mark).moved_at;
             self.files.dir.sync()?;
             let mut mark = lock(&self.mark);
+            mark.synced_move_at = mark.synced_move_at.max(moved_at);
             // A log that has failed will look for its records here.
             if self.is_closed() {
                 return Ok(());
@@ -288,7 +296,10 @@ impl Ring {
 
 impl Write<'_> {
     /// Writes and syncs it, and answers what can be answered. A failure closes the ring.
-    pub fn finish(mut self) -> io::Result<()> {
+    ///
+    /// If a power cut would take the mark back by `oldest_mark` or more, as after a rest, it syncs that first. Otherwise
+    /// a copy of that age could be put back unnoticed.
+    pub fn finish(mut self, oldest_mark: Duration) -> io::Result<()> {
         let (shape, count) = (self.ring.shape, pages_for(self.taken.bytes));
         let Handle { file, buffer } = self.handle.as_mut().expect("it is taken only by the drop");
         let pages = aligned(buffer, count);
@@ -303,7 +314,7 @@ impl Write<'_> {
             }
         }
         file.check_name()?;
-        self.ring.land(self.at + count)?;
+        self.ring.land(self.at + count, oldest_mark)?;
         self.has_succeeded = true;
         Ok(())
     }

@@ -29,7 +29,7 @@ const WRITERS: usize = 2;
 const SLOW_WRITE: Duration = Duration::from_millis(20);
 /// A shorter sleep would be mostly the timer's slack.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
-/// How long the ring's end mark stays unsynced, and so how recent a copy must be to pass after a power cut.
+/// How long the ring's end mark stays unsynced.
 const FREE_EVERY: Duration = Duration::from_secs(1);
 /// But a commit's rename can wait for that sync, so on a busy disk it comes at most once in so many writes' time.
 const WRITES_BETWEEN_FREES: u32 = 20;
@@ -90,6 +90,12 @@ impl Writers {
         let is_idle = self.writing == 0
             && self.last_began.is_none_or(|it| it.elapsed() > 3 * self.last_write);
         is_idle || since_the_last >= WRITES_BETWEEN_FREES * self.last_write
+    }
+
+    /// How recent a copy must be to pass after a power cut. Under any steady load the frees keep the mark younger, so
+    /// only the first write after a rest pays a second sync for it.
+    fn oldest_mark(&self) -> Duration {
+        2 * FREE_EVERY.max(WRITES_BETWEEN_FREES * self.last_write)
     }
 
     fn note_write(&mut self, took: Duration) {
@@ -168,10 +174,10 @@ impl RingDriver {
                 continue;
             }
             let Some(write) = ring.begin_write() else { break };
-            let began = Instant::now();
+            let (began, oldest_mark) = (Instant::now(), writers.oldest_mark());
             (writers.writing, writers.last_began) = (writers.writing + 1, Some(began));
             drop(writers);
-            if let Err(error) = write.finish() {
+            if let Err(error) = write.finish(oldest_mark) {
                 warn!(%error, "cannot write the ring, so commits go straight to the logs for now");
             }
             if ring.is_filling() || ring.is_closed() {
