@@ -9,13 +9,17 @@ use tokio::task::spawn_blocking;
 
 /// At two syncs each, so many use all that a cloud disk allows.
 const URGENT_THREADS: usize = 8;
+/// A group has one such append at a time. This leaves half of a default runtime's threads for the rest.
+const RINGLESS_THREADS: usize = 256;
 const UPKEEP_THREADS: usize = 4;
 
 /// Beside these, the [ring](super::ring) has its writers and one thread that drains it.
 #[derive(Debug, Clone)]
 pub(crate) struct Threads {
-    /// For what answers and views wait for: notes, and appends that go straight to a log.
+    /// For what answers and views wait for: notes.
     pub urgent: Pool,
+    /// For appends that the ring cannot take. They may be all of a server's, so groups must not queue for each other.
+    pub ringless: Pool,
     /// For checkpoints, loads and room.
     pub upkeep: Pool,
 }
@@ -25,9 +29,9 @@ pub(crate) struct Pool(Arc<Semaphore>);
 
 impl Default for Threads {
     fn default() -> Threads {
-        let [urgent, upkeep] =
-            [URGENT_THREADS, UPKEEP_THREADS].map(|it| Pool(Arc::new(Semaphore::new(it))));
-        Threads { urgent, upkeep }
+        let [urgent, ringless, upkeep] = [URGENT_THREADS, RINGLESS_THREADS, UPKEEP_THREADS]
+            .map(|it| Pool(Arc::new(Semaphore::new(it))));
+        Threads { urgent, ringless, upkeep }
     }
 }
 

@@ -112,7 +112,7 @@ impl Appends {
             let outcome;
             (outcome, rest) = lines
                 .threads
-                .urgent
+                .ringless
                 .run(move || (log.append(&rest, is_marked, ring.as_ref()), rest))
                 .await?;
             if outcome.as_ref().is_ok_and(|it| it.needs_tending) {
