@@ -442,10 +442,11 @@ fn it_takes_in_only_what_a_full_disk_can_drain_and_replay() {
     while server.offer(0, 1, false) {
         let ring = server.ring.clone().unwrap();
         while ring.has_waiting() {
-            match ring.begin_write() {
-                Some(write) => write.finish(Duration::MAX).unwrap(),
-                None => server.free().unwrap(),
-            }
+            ring.begin_write().unwrap().finish(Duration::MAX).unwrap();
+        }
+        // Only now, so that the log's room ends the loop, and not the ring's.
+        while ring.is_filling() {
+            server.free().unwrap();
         }
     }
     assert!(server.promised[0].confirmed.load(SeqCst) > 20);
@@ -513,6 +514,18 @@ fn nothing_is_written_over_until_the_tail_that_frees_it_is_synced() {
         dir.cut_power(seed);
         assert_eq!(are_whole(Arc::new(dir), &server.promised), [true; 3], "seed {seed}");
     }
+}
+
+#[test]
+fn a_full_ring_refuses_an_append_instead_of_making_it_wait() {
+    let mut server = Server::with_undrained(Arc::new(MemoryDir::default()));
+    let ring = server.ring.clone().unwrap();
+    while server.offer(0, 0, false) {
+        ring.begin_write().unwrap().finish(Duration::MAX).unwrap();
+    }
+    assert!(!server.offer(1, 1, false));
+    (0..2).for_each(|_| server.free().unwrap());
+    assert!(server.offer(1, 1, false));
 }
 
 #[test]

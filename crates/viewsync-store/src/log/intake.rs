@@ -74,7 +74,8 @@ impl Intake {
     /// Queues records for the ring, and with `is_marked` the [next checkpoint's position](super::Writer::take_mark).
     /// Call it beside no [`Writer::use_ring`](super::Writer::use_ring).
     ///
-    /// A refusal changes nothing. It comes if the log is in no ring, has a backlog, or lacks the room to drain these.
+    /// A refusal changes nothing. It comes if the log is in no ring, has a backlog, or lacks the room to drain these,
+    /// or if the ring is full.
     /// Then, and if `done` is dropped, [`Writer::use_ring`](super::Writer::use_ring) makes all that was taken in durable.
     pub fn offer(&self, records: &[Bytes], is_marked: bool, done: Done) -> bool {
         let Intake(shared) = self;
@@ -101,6 +102,11 @@ impl Intake {
     pub fn is_in_a_ring(&self) -> bool {
         let backlog = lock(&self.0.backlog);
         backlog.lane.is_some() || backlog.is_joining
+    }
+
+    /// Whether anything waits to be drained.
+    pub fn has_undrained(&self) -> bool {
+        lock(&self.0.backlog).charged_bytes > 0
     }
 
     /// Whether enough has gathered to [drain a slice](super::Writer::drain_slice).

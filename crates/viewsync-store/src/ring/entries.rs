@@ -46,6 +46,10 @@ impl Queues {
         self.0.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|it| it.bytes).sum()
+    }
+
     pub fn bytes_of(&self, lane: u32) -> usize {
         self.0.iter().find(|it| it.lane == lane).map_or(0, |it| it.bytes)
     }

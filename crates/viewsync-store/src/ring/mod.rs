@@ -163,6 +163,10 @@ impl Ring {
         pages_for(self.at_most(WRITE_BYTES) + self.at_most(BACKLOG_BYTES))
     }
 
+    fn can_write_at(&self, at: u64, free: u64) -> bool {
+        at + self.most_write_pages() <= free + self.shape.pages
+    }
+
     /// A new lane's ticket, with the count 0.
     pub(crate) fn issue_ticket(&self) -> Option<Ticket> {
         let mut state = lock(&self.state);
@@ -170,12 +174,16 @@ impl Ring {
         Some(Ticket { ring: self.shape.id, lane: state.lanes, count: 0 })
     }
 
-    /// Queues records that are numbered from the ticket's count on, unless that would be a backlog.
+    /// Queues records that are numbered from the ticket's count on, unless that would be a backlog, or they might have
+    /// to wait for the ring to be freed.
     pub(crate) fn offer(&self, ticket: Ticket, records: &[Bytes], done: Done) -> bool {
         let bytes: usize = records.iter().map(|it| entries::bytes_for(it)).sum();
         let mut state = lock(&self.state);
         let fits = state.queues.bytes_of(ticket.lane) + bytes <= self.at_most(BACKLOG_BYTES);
-        let is_taken = fits && !state.is_closed;
+        // Twice, since it may take several writes, and each is rounded up.
+        let pages = 2 * pages_for(state.queues.bytes() + bytes);
+        let is_taken =
+            fits && self.can_write_at(state.head + pages, state.free) && !state.is_closed;
         if is_taken {
             state.queues.push(ticket.lane, ticket.count, records, done);
         }
@@ -196,7 +204,7 @@ impl Ring {
     pub fn begin_write(&self) -> Option<Write<'_>> {
         let mut state = lock(&self.state);
         let State { head: at, synced, free, .. } = *state;
-        if state.queues.is_empty() || at + self.most_write_pages() > free + self.shape.pages {
+        if state.queues.is_empty() || !self.can_write_at(at, free) {
             return None;
         }
         let handle = Some(state.idle_writers.pop()?);

@@ -177,6 +177,10 @@ impl GroupLog {
         Some(Appended { only: None, needs_tending })
     }
 
+    pub fn has_undrained(&self) -> bool {
+        lock(&self.accounting).intake.as_ref().is_some_and(Intake::has_undrained)
+    }
+
     pub fn has_a_slice(&self) -> bool {
         lock(&self.accounting).intake.as_ref().is_some_and(Intake::has_a_slice)
     }

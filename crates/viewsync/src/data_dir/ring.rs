@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, oneshot};
@@ -33,6 +35,10 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 const FREE_EVERY: Duration = Duration::from_secs(1);
 /// But a commit's rename can wait for that sync, so on a busy disk it comes at most once in so many writes' time.
 const WRITES_BETWEEN_FREES: u32 = 20;
+/// A free should take no longer than this, or than so many writes, or a flood fills the ring meanwhile.
+const FREE_WITHIN: Duration = Duration::from_millis(100);
+const WRITES_IN_A_FREE: u32 = 4;
+const MOST_SETTLERS: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) type Logs = Arc<Mutex<BTreeMap<Name, Arc<GroupLog>>>>;
@@ -96,6 +102,12 @@ impl Writers {
     /// only the first write after a rest pays a second sync for it.
     fn oldest_mark(&self) -> Duration {
         2 * FREE_EVERY.max(WRITES_BETWEEN_FREES * self.last_write)
+    }
+
+    /// How many threads should share so many logs' syncs. On a quick disk one will do, and it delays commits least.
+    fn settlers_for(&self, logs: usize) -> usize {
+        let each = FREE_WITHIN.as_micros() / self.last_write.as_micros().max(1);
+        logs.div_ceil(each.max(WRITES_IN_A_FREE.into()) as usize).min(MOST_SETTLERS)
     }
 
     fn note_write(&mut self, took: Duration) {
@@ -169,7 +181,7 @@ impl RingDriver {
             let wait = writers.stagger();
             if wait > SHORTEST_SLEEP {
                 drop(writers);
-                std::thread::sleep(wait - SHORTEST_SLEEP / 2);
+                thread::sleep(wait - SHORTEST_SLEEP / 2);
                 writers = lock(&self.writers);
                 continue;
             }
@@ -271,13 +283,32 @@ impl RingDriver {
     }
 
     fn free(&self, ring: &Ring) -> io::Result<()> {
-        ring.free(|| self.logs().iter().try_for_each(|it| it.settle()))
+        ring.free(|| self.settle_all())
+    }
+
+    /// Each log has its chance, even if another fails.
+    fn settle_all(&self) -> io::Result<()> {
+        let logs = self.logs();
+        let undrained = logs.iter().filter(|it| it.has_undrained()).count();
+        let settlers = lock(&self.writers).settlers_for(undrained);
+        let (next, failure) = (AtomicUsize::new(0), OnceLock::new());
+        let settle = || {
+            while let Some(log) = logs.get(next.fetch_add(1, SeqCst)) {
+                _ = log.settle().map_err(|error| failure.set(error));
+            }
+        };
+        thread::scope(|scope| {
+            // The others do the share of one that cannot be started.
+            (1..settlers).for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, settle));
+            settle();
+        });
+        failure.into_inner().map_or(Ok(()), Err)
     }
 
     /// A log that fails keeps the ring on the disk, for when it is next opened.
     fn retire(&self, ring: &Ring) {
         ring.close_and_wait();
-        self.logs().iter().for_each(|it| _ = it.settle());
+        _ = self.settle_all();
         _ = self.rings.sweep(None);
     }
 }

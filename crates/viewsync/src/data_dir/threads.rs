@@ -13,7 +13,7 @@ const URGENT_THREADS: usize = 8;
 const RINGLESS_THREADS: usize = 256;
 const UPKEEP_THREADS: usize = 4;
 
-/// Beside these, the [ring](super::ring) has its writers and one thread that drains it.
+/// Beside these, the [ring](super::ring) has its writers and one thread that drains it, with passing help on a slow disk.
 #[derive(Debug, Clone)]
 pub(crate) struct Threads {
     /// For what answers and views wait for: notes.
