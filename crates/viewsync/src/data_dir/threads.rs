@@ -2,24 +2,21 @@
 //!
 //! The runtime wakes its idle threads by turns, so under any steady load it keeps all that it has ever needed.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 
 /// At two syncs each, so many use all that a cloud disk allows.
 const URGENT_THREADS: usize = 8;
-/// A group has one such append at a time. This leaves half of a default runtime's threads for the rest.
-const RINGLESS_THREADS: usize = 256;
 const UPKEEP_THREADS: usize = 4;
 
 /// Beside these, the [ring](super::ring) has its writers and one thread that drains it, with passing help on a slow disk.
 #[derive(Debug, Clone)]
 pub(crate) struct Threads {
-    /// For what answers and views wait for: notes.
+    /// For what answers and views wait for: notes, and appends that go straight to a log.
     pub urgent: Pool,
-    /// For appends that the ring cannot take. They may be all of a server's, so groups must not queue for each other.
-    pub ringless: Pool,
     /// For checkpoints, loads and room.
     pub upkeep: Pool,
 }
@@ -29,9 +26,9 @@ pub(crate) struct Pool(Arc<Semaphore>);
 
 impl Default for Threads {
     fn default() -> Threads {
-        let [urgent, ringless, upkeep] = [URGENT_THREADS, RINGLESS_THREADS, UPKEEP_THREADS]
-            .map(|it| Pool(Arc::new(Semaphore::new(it))));
-        Threads { urgent, ringless, upkeep }
+        let [urgent, upkeep] =
+            [URGENT_THREADS, UPKEEP_THREADS].map(|it| Pool(Arc::new(Semaphore::new(it))));
+        Threads { urgent, upkeep }
     }
 }
 
@@ -45,5 +42,20 @@ impl Pool {
         // The job keeps its thread even if its caller stops waiting.
         let (outcome, _thread) = spawn_blocking(move || (job(), thread)).await.ok()?;
         Some(outcome)
+    }
+
+    /// If all are busy, it takes a thread that ends with the job. That is for appends, of which a group has one at a time.
+    /// Where there is no ring, every group's would otherwise wait for the syncs of all the others.
+    pub async fn run_at_once<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        job: F,
+    ) -> Option<T> {
+        let ((give, given), (answer, outcome)) = (mpsc::channel::<F>(), oneshot::channel());
+        let work = move || _ = given.recv().map(|job| answer.send(job()));
+        if self.0.available_permits() > 0 || thread::Builder::new().spawn(work).is_err() {
+            return self.run(job).await;
+        }
+        give.send(job).ok()?;
+        outcome.await.ok()
     }
 }

@@ -112,8 +112,8 @@ impl Appends {
             let outcome;
             (outcome, rest) = lines
                 .threads
-                .ringless
-                .run(move || (log.append(&rest, is_marked, ring.as_ref()), rest))
+                .urgent
+                .run_at_once(move || (log.append(&rest, is_marked, ring.as_ref()), rest))
                 .await?;
             if outcome.as_ref().is_ok_and(|it| it.needs_tending) {
                 lines.needs_tending.notify_one();
