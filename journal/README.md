@@ -82,6 +82,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 - [The end of mixed fleets with 0.2.0](2027-01-09-the-end-of-mixed-fleets.md)
 - [One ring for a server, and one sync for a commit](2027-01-09-one-ring-for-a-server.md)
+- [Testing the ring](2027-01-09-testing-the-ring.md)
 - [A faster durable group of three](2027-01-08-a-faster-group.md)
 - [An old disk founded an epoch, and lost stable sends](2027-01-08-an-old-disk-as-witness.md)
 - [Restarting a large group from a cold disk](2027-01-08-cold-restarts.md)
