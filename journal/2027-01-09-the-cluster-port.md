@@ -48,6 +48,8 @@ So the cluster port saved about a third of the CPU under load, and nothing that 
 
 ## Pieces
 
+They are not merged. [The patch](results/2027-01-09-pieces.patch) conflicts with the work on many groups in `share.rs` and `directory.rs`. This section describes it.
+
 A group's keys are now a list of pieces in its replicated state, which begins as its share. Nothing changes the list yet, and a snapshot has it only if it differs, so stored bytes are as before.
 
 The design had `SCAN` visit pieces by prefix and first slot. Today's cursors count groups by name, which is another order once there are two prefixes. A scan that passed between an old server and a new one would skip keys, so cursors would need a version, and a gate. Instead each piece keeps the name of the group whose share it came from, and pieces are visited by that and then by first slot. That is today's order, it does not change when a piece moves, and a cut only inserts. It also names the piece for a script with no key: the first.

@@ -65,6 +65,18 @@ against 16.4, 38, 49, which is within the noise. I meant that run to have stalls
 Two more stories then failed. A new view's first waves each rest on the answers to the one before, so they no longer overlap. And a silent root was found 5 ms late at every other phase, with or without
 overlap, because one wave with no posts ended its promise of the next. It now promises waves for a round and a batch interval after the last post. The known issue of a cut relay link then stopped showing, but only because its light traffic now went around the relays, so its story keeps the traffic heavy.
 
+With the final rule, and Reno on short paths, single runs on a calm host gave these.
+
+| | stable | cores |
+| --- | --- | --- |
+| in memory, 0.1% loss | 5.8, 11.6, 17.4 | 9.1 |
+| the same, with a batch interval of 2 ms in place of 1.27 | 11.0, 21, 32 | 6.7 |
+| in memory, 1% loss | 150, 852, 1,163 | 6.2 |
+| loopback, with one kill | 2.7, 4.0, 6.6 | 9.5 |
+| loopback, with pauses of 120 ms, to committed (the release: 2.7, 4.9, 8.4) | 2.7, 4.3, 11.6 | 9.6 |
+
+**The run at 1% is ten times worse than the sockets' own trials**, which had 72 to 101 on the first version of these waves. It is one run, and unexplained. My guess is that a round which loss has lengthened spaces the waves out, so that each outgrows TCP's window.
+
 ## A side effect on joins
 
 Smaller chunks moved the frames of a hopeless joiner's feed, and `senders_keep_their_rate_beside_a_joiner_whose_path_carries_next_to_nothing` fell from 0.96 to 0.89.
