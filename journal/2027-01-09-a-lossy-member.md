@@ -53,8 +53,30 @@ every member notices by itself. In the group of 40, the first finding and the ot
 
 With 30% loss at one cache server of three, a buyer at another spent 0.0 s of 40 in waits over 0.1 s, and 0.1 s if the lossy one was the owner.
 
+## Five faults that a tester found, and how the rules changed
+
+The figures above are from before these changes. Each fault has a script in `tests/bugs/progress`. None was in 0.3.0.
+
+| fault | cause | cure |
+| --- | --- | --- |
+| One lossy link kept a restarted server out for good | Its donor fed it for ever, and never proposed it | Donors mind the path only of a server that they saw evicted as lossy or silent. Silent counts, since heavy loss often ends that way, and format 7 has no other word |
+| A donor with a relayed path never admitted a server that had been lossy | It owed a test that it could not make | The wait for a path ends 10 s after the learner is level. It is then sent to another donor if the path is lossy, and otherwise admitted |
+| A server behind 1 Mbit/s never returned | A ping of 12 KB overfills the queue, so the test caused the loss | A path that stands out gets large pings for 2 s, and then only bare ones for 30 s |
+| 3 s of loss left the links between zones 70% full for good | The same, with 25 paths on each link | The same. A server also has a budget of 96 large pings and two more a second, and its watched paths share one pace |
+| A lossy member that the group needed came and went twice a second | It was admitted by the roster's majority, and spared only by the view's | One test for both |
+
+Tried, and dropped:
+
+- **Watching with one full packet, and a rest that halves while nothing is lost**, with no budget. The links between zones were 97% full, since each path that crossed 4% began a new large test.
+- **The same with the budget.** That cured the zones. But halving in 400 ms was too slow for a return within 5 s at 1% loss, and halving in 200 ms kept a server out on 1 Mbit/s.
+- **Bare pings without the 30 s.** On 1 Mbit/s, a server that had been cut off took 12 and 38 s to return, and once was evicted again. Watching stops just under 4%, so the next loss began a large test.
+- **Counting the 30 s from when the path comes right.** One that hovers at 4% never finished a test, and the server was out after 45 s in both runs. With the 2 s it took 6.7, 9.3 and 10.3 s.
+- **Dismissing every learner whose path stays in doubt.** Not built: on a thin link each new snapshot would renew the doubt.
+
 ## Left
 
+- Bare pings miss loss that strikes only large packets. Such a server is readmitted and evicted again, with a probation that doubles. No test plays it.
+- A first large test can still overfill a thin link, and cost its server one eviction. At 256 kbit/s the script's own load was too much in most runs, so that is unproven.
 - A member that loses less than about 8% stays, and still slows the tail.
 - One lossy path between two healthy members is relayed only while its pings are overdue, and is tried again each second.
 - A sustained loss that the group causes itself, as behind a policer, counts like any other. The member returns once its path is idle, and its probation doubles each time.

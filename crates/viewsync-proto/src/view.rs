@@ -168,6 +168,11 @@ impl View {
         self.configuration.durable && self.members.len() == 1 && !is_all_there_is
     }
 
+    /// Whether so many members are no majority of the roster, so that even a lossy one is worth having.
+    pub(crate) fn needs_more_than(&self, members: usize) -> bool {
+        2 * members <= self.configuration.roster.len()
+    }
+
     pub(crate) fn commits_on_two_disks(&self) -> bool {
         self.configuration.durable && self.members.len() > 1 || self.awaits_second_disk()
     }

@@ -5,7 +5,8 @@
 //! send again, and the peer does the same for the other direction, in its pongs.
 //!
 //! A path is judged against this server's other paths, since loss that is everywhere is nobody's fault. One that
-//! stands out is **tested** with large pings until it is found lossy or sound, so a verdict needs no other traffic.
+//! stands out is **tested** with a few large pings, so a verdict needs no other traffic. Then it is **watched** with
+//! bare ones until it is sound. Those cannot overfill a queue, and so cause the loss that they find.
 
 use std::time::Duration;
 
@@ -18,12 +19,19 @@ use crate::time::Uptime;
 
 /// The least time between samples, beyond two round trips, and between the pings of a test.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-/// After a test, a path is pinged until it is sound, with a rest of this long after each loss.
-const REST_AFTER_LOSS: Duration = Duration::from_millis(200);
+/// The least time between the pings that watch paths.
+const WATCH_INTERVAL: Duration = Duration::from_millis(5);
 const LONGEST_REST: Duration = Duration::from_secs(1);
-/// How many packets a test's ping fills, and how many pings it has.
+/// How many packets a large ping fills, and how many a test has.
 pub(super) const TEST_PACKETS: usize = 8;
-const PINGS_IN_A_TEST: u8 = 16;
+const PACKETS_IN_A_TEST: u8 = 128;
+/// A path that stands out gets large pings for so long, and then none for so long. They may be what it loses.
+const LARGE_FOR: Duration = Duration::from_secs(2);
+const GENTLE_FOR: Duration = Duration::from_secs(30);
+/// A server may send so many large pings at once, and earns one more in this time. Past that its tests are as gentle as
+/// its watching, or the paths that share a link would keep each other lossy.
+const MOST_LARGE_PINGS: u32 = 96;
+const LARGE_PING_EARNED_IN: Duration = Duration::from_millis(500);
 /// A path is sound below this share of loss, or below one and a half times that of the median path.
 /// It is lossy from twice as much. The gap keeps a member from coming and going.
 const BORNE_LOSS: f32 = 0.04;
@@ -37,17 +45,34 @@ pub struct TcpCounts {
     pub lost: u32,
 }
 
-/// When the path is next tested. A ping that is out has to be answered first.
-fn next_test(peer: &Peer) -> Uptime {
-    let Loss { quality, lost_at, pings_due, .. } = peer.loss;
-    let soonest = peer.pinged_at + SAMPLE_INTERVAL;
+/// What all of a server's paths share.
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    /// They share the rate of one.
+    watched_paths: u32,
+    may_test: bool,
+}
+
+/// For a wake-up, which does no harm by being early.
+const FULL_PACE: Pace = Pace { watched_paths: 1, may_test: true };
+
+fn is_due_a_large_ping(peer: &Peer, pace: Pace) -> bool {
+    peer.loss.packets_due > 0 && pace.may_test && !peer.loss.gentle.contains(&peer.pinged_at)
+}
+
+/// When the path is next tested or watched. A ping that is out has to be answered first.
+fn next_test(peer: &Peer, pace: Pace) -> Uptime {
+    let Loss { quality, packets_due, .. } = peer.loss;
     match quality {
         _ if !is_compared(peer) || peer.owed_since.is_some() => Uptime::NEVER,
-        _ if pings_due > 0 => soonest,
-        Quality::Sound => Uptime::NEVER,
-        // Longer on a slow path, or the pings of many servers could be what overfills it.
-        Quality::Doubtful | Quality::Lossy => {
-            soonest.max(lost_at + (4 * peer.round_trip).clamp(REST_AFTER_LOSS, LONGEST_REST))
+        _ if is_due_a_large_ping(peer, pace) => peer.pinged_at + SAMPLE_INTERVAL,
+        Quality::Sound if packets_due == 0 => Uptime::NEVER,
+        _ => {
+            // Time spent in a queue shows a thin path before it overflows.
+            let round_trip = peer.round_trip.min(peer.earlier_round_trip);
+            let queued = round_trip.saturating_sub(peer.fastest.unwrap_or_default());
+            let shared = WATCH_INTERVAL * pace.watched_paths.max(1);
+            peer.pinged_at + shared.max(4 * queued).min(LONGEST_REST)
         }
     }
 }
@@ -107,21 +132,24 @@ impl Links {
         };
         let was_sound = std::mem::replace(&mut peer.loss.quality, quality) == Quality::Sound;
         if was_sound && quality != Quality::Sound {
-            peer.loss.pings_due = PINGS_IN_A_TEST;
+            peer.loss.packets_due = PACKETS_IN_A_TEST;
+            if now >= peer.loss.gentle.end {
+                peer.loss.gentle = now + LARGE_FOR..now + LARGE_FOR + GENTLE_FOR;
+            }
         }
-        self.deadline = self.deadline.min(next_test(peer));
+        self.deadline = self.deadline.min(next_test(peer, FULL_PACE));
         // The best path is tested meanwhile, or an idle one would pass for a sound one.
-        if quality != Quality::Sound && peer.loss.pings_due > 0 {
+        if quality != Quality::Sound && peer.loss.packets_due > 0 {
             let merit = |peer: &Peer| ((peer.loss.share(now) * 100.0) as u8, peer.pinged_at);
             let best = self.other_paths(server).min_by_key(|it| merit(it.1)).map(|it| it.0.clone());
-            best.into_iter().for_each(|best| self.ask_for_test(&best, 2));
+            best.into_iter().for_each(|best| self.ask_for_test(&best, 2 * TEST_PACKETS as u8));
         }
     }
 
-    fn ask_for_test(&mut self, server: &Name, pings: u8) {
+    fn ask_for_test(&mut self, server: &Name, packets: u8) {
         if let Some(peer) = self.peers.get_mut(server) {
-            peer.loss.pings_due = peer.loss.pings_due.max(pings);
-            self.deadline = self.deadline.min(next_test(peer));
+            peer.loss.packets_due = peer.loss.packets_due.max(packets);
+            self.deadline = self.deadline.min(next_test(peer, FULL_PACE));
         }
     }
 
@@ -136,20 +164,34 @@ impl Links {
         *shares.select_nth_unstable_by(last / 2, f32::total_cmp).1
     }
 
-    /// Sends the next ping of a test, if that is due. Returns when it will be.
-    pub(super) fn test_path(&mut self, now: Uptime, server: &Name) -> Uptime {
-        let Some(peer) = self.peers.get_mut(server) else { return Uptime::NEVER };
-        if now < next_test(peer) {
-            return next_test(peer);
+    pub(super) fn pace_of_tests(&self, now: Uptime) -> Pace {
+        let is_watched = |it: &&Peer| is_compared(it) && it.loss.quality != Quality::Sound;
+        Pace {
+            watched_paths: self.peers.values().filter(is_watched).count() as u32,
+            may_test: self.tests_paid_at < now + MOST_LARGE_PINGS * LARGE_PING_EARNED_IN,
         }
-        peer.loss.pings_due = peer.loss.pings_due.saturating_sub(1);
-        self.ping_with(now, server, TEST_PACKETS);
+    }
+
+    /// Sends the next ping that tests or watches a path, if that is due. Returns when it will be.
+    pub(super) fn test_path(&mut self, now: Uptime, server: &Name, pace: Pace) -> Uptime {
+        let Some(peer) = self.peers.get_mut(server) else { return Uptime::NEVER };
+        let due_at = next_test(peer, pace);
+        if now < due_at {
+            return due_at;
+        }
+        let mut packets = 0;
+        if is_due_a_large_ping(peer, pace) {
+            self.tests_paid_at = self.tests_paid_at.max(now) + LARGE_PING_EARNED_IN;
+            packets = TEST_PACKETS;
+        }
+        peer.loss.packets_due = peer.loss.packets_due.saturating_sub(packets.max(1) as u8);
+        self.ping_with(now, server, packets);
         Uptime::NEVER
     }
 
     /// Another server finds its own path to this one lossy, so this one's is tested too.
     pub fn doubt_path(&mut self, server: &Name) {
-        self.ask_for_test(server, PINGS_IN_A_TEST);
+        self.ask_for_test(server, PACKETS_IN_A_TEST);
     }
 
     /// Whether the path is lossy, and has shown that since this time.
@@ -172,7 +214,7 @@ impl Links {
     /// Whether the path is sound, and has had every test that was asked for.
     pub fn is_cleared(&self, server: &Name) -> bool {
         self.quality(server) == Quality::Sound
-            && self.peers.get(server).is_none_or(|peer| peer.loss.pings_due == 0)
+            && self.peers.get(server).is_none_or(|peer| peer.loss.packets_due == 0)
     }
 
     /// As last found, if the server is relayed or has no connection now.

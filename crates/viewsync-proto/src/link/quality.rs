@@ -1,5 +1,6 @@
 //! The running estimate of what one path loses. [`super::loss`] feeds it, and judges by it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::time::Uptime;
@@ -43,8 +44,10 @@ pub(super) struct Loss {
     inbound: Estimate,
     /// When either last rose.
     pub lost_at: Uptime,
-    /// How many test pings it gets even if it seems sound.
-    pub pings_due: u8,
+    /// How many packets of tests it gets even if it seems sound.
+    pub packets_due: u8,
+    /// When its tests use bare pings.
+    pub gentle: Range<Uptime>,
     pub quality: Quality,
 }
 

@@ -159,3 +159,33 @@ fn a_lossy_server_is_taken_back_when_the_group_cannot_do_without_it() {
     stage.until(|it| it.views().last().is_some_and(|view| view.contains(&c)));
     stage.send_until_stable(a);
 }
+
+/// Heavy loss can pass for silence, so the donors mind the paths of a server that was silent.
+#[test]
+fn one_lossy_path_does_not_keep_out_a_server_that_was_silent() {
+    for other in 0..2 {
+        let (mut stage, all @ [a, b, c]) = Stage::of();
+        stage.set_paths(&[c], &[all[other]], BAD);
+        longest_wait(&mut stage, &all, 2 * SECOND);
+        stage.pause(c, false);
+        longest_wait(&mut stage, &[a, b], 3 * SECOND);
+        assert_eq!(stage.views().last().unwrap(), &[a, b]);
+        stage.resume(c);
+        longest_wait(&mut stage, &[a, b], 15 * SECOND);
+        assert_eq!(stage.views().last().unwrap(), &[a, b, c]);
+    }
+}
+
+/// The second time, its paths are tested with bare pings.
+#[test]
+fn a_member_whose_loss_comes_back_leaves_again() {
+    let (mut stage, all @ [a, b, c, d, e]) = Stage::of();
+    for _ in 0..2 {
+        both_ways(&mut stage, e, &all);
+        longest_wait(&mut stage, &[a], 4 * SECOND);
+        assert_eq!(stage.views().last().unwrap(), &[a, b, c, d]);
+        stage.heal();
+        longest_wait(&mut stage, &[a], 4 * SECOND);
+        assert_eq!(stage.views().last().unwrap(), &all);
+    }
+}

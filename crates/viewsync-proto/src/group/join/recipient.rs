@@ -39,7 +39,7 @@ pub(super) struct Recipient {
     heard_at: Uptime,
     /// Whether its application keeps up as well as its donor's does.
     is_fit: bool,
-    on_probation_since: Option<Uptime>,
+    pub on_probation_since: Option<Uptime>,
     is_sponsored: bool,
 }
 
