@@ -15,6 +15,7 @@ redis-py 8.2.1 shows the first with default settings: `dbsize`, `keys` and `scan
 The fourth has a third trigger. A server outside the group forwards again whenever its word of the owner is a second old: 5 changes from `MOVED` to forwarding in 500 plain `SET`s, against none at a member.
 
 The first three share a root: an empty answer is right only if the client also asks the lister, which no server can know. A refusal when slot 0's group has no placement would cure the second, and one from any server that is no master the third.
+The cure chosen for all three was [to refuse listings](2027-01-09-the-cluster-port.md) on that port. The fourth is open.
 
 ## What held
 

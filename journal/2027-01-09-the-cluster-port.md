@@ -16,7 +16,7 @@ A second port that speaks Redis Cluster. Every server could already forward, so 
 | Where does a pipeline end? | Where a read of the socket ends between two commands, with nothing behind it | A time limit would keep redirecting a client that had come back to this server as the new owner. "All replies are written" never comes for a multiplexed client. A pipeline that TCP splits exactly between commands, just as the owner changes, can still be reordered, as in Redis. |
 | Transactions | Forwarded, unless their pipeline has been redirected | A `WATCH` that fails must fail the `EXEC` behind it, and clients differ in whether they follow `MOVED` from inside `MULTI`. |
 
-## Listings: two wrong designs
+## Listings: three wrong designs, and a refusal
 
 Clients send `DBSIZE`, `KEYS` and `SCAN` to every master and add up the answers, and each of our servers answers for the whole fleet.
 
@@ -24,7 +24,9 @@ Clients send `DBSIZE`, `KEYS` and `SCAN` to every master and add up the answers,
 2. **The former master refuses, once on each older connection.** ioredis and node-redis took the refusal, kept their maps, and then counted 0 keys of 100. Jedis, whose map was fresh, was refused for nothing.
 3. **The oldest member of slot 0's group that is a master answers.** A server that comes back is the youngest, so the duty stays where it was. If the lister stops being a master, it refuses every time. With one group any server answers. All six clients count 100 keys in every round of the handover.
 
-What is left: a map from before a change of rosters may lack the lister, as Redis's lacks a new shard, and servers outside a group may differ for a second. Having each master list its own groups has the first design's hole, for a part of the keys.
+The third was wrong too: [a test](2027-01-09-testing-the-cluster-port.md) counted 0 keys of 100 after a rolling restart and in a minority, and 200 after `READONLY`. An empty answer is right only if the client also asks the lister, and no server knows a client's map. Having each master list its own groups has the same hole, for a part of the keys.
+
+So the cluster port refuses `DBSIZE`, `KEYS` and `SCAN`, and names the client port. The lister is gone. A fleet of one group is no exception: a server outside the group shows itself as a second master, and a command that works until a group is added would be a trap. `RANDOMKEY` stays, since any one server's answer is true. The cost is that library calls which list keys need a plain client.
 
 ## DUMP and RESTORE
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The cluster port shows owners, redirects and lists keys as documented. cache-libraries.sh tries stock clients on it.
+# The cluster port shows owners, redirects and refuses listings as documented. cache-libraries.sh tries stock clients on it.
 # needs: iproute2 python3 redis-tools util-linux
 set -euo pipefail
 

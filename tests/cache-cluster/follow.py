@@ -1,7 +1,7 @@
 """The stock cluster client that CLIENT runs reaches every owner directly, after one dies and after it is back.
 
 For each line that it reads, the client sets `seat:0` to `seat:99` to that line and reads them back. It then prints
-`ok` and how many keys it can list, or an error. With ONCE set, it is a program that only has to succeed.
+`ok` or an error. With ONCE set, it is a program that only has to succeed.
 """
 
 import os
@@ -28,10 +28,10 @@ def test():
             said = client.stdout.readline().strip()
             taken = Counter({it: cache.commands_taken(it, "set") - count for it, count in before.items()})
             is_direct = taken == Counter(owners[slot(f"seat:{it}") * 10 // SLOTS] for it in range(100))
-            if said == "ok 100" and is_direct and wanted in (None, owners):
+            if said == "ok" and is_direct and wanted in (None, owners):
                 return owners
             print(f"{said[:200]}; servers took {dict(taken)}")
-            assert may_fail or said == "ok 100", said
+            assert may_fail or said == "ok", said
             sleep(0.2)
         raise AssertionError("the client does not reach the owners")
 

@@ -3,7 +3,7 @@
 import subprocess
 
 from clustered import SLOTS, Clustered, slot
-from rig import Err, encode, main, sleep, wait_for
+from rig import Err, encode, main, wait_for
 
 GROUPS = {f"seats-{n}": (roster, "app.prefix = 'seat:'") for n, roster in enumerate(["abc", "bcd", "cda"])}
 SEATS = [next(key for n in range(99) if slot(key := f"seat:{n}") * 3 // SLOTS == group) for group in range(3)]
@@ -43,19 +43,14 @@ def only_a_request_that_has_not_run_is_redirected(cache, owners):
     assert client("COMMAND", "GETKEYS", "ZUNIONSTORE", "to", 1, "from") == ["to", "from"]
 
 
-def the_masters_together_list_each_key_once(cache, owners):
+def only_the_client_port_lists_keys(cache, _):
     cache.many("a", [["SET", it, "x"] for it in SEATS])
-    masters = [cache.cluster_client(it) for it in dict.fromkeys(owners)]
-    masters.sort(key=lambda it: -it("DBSIZE"))
-    assert len(masters) > 1 and [it("DBSIZE") for it in masters] == [4] + [0] * (len(masters) - 1)
-    assert sorted(key for it in masters for key in it("KEYS", "seat:*")) == sorted(SEATS)
-    assert masters[1]("SCAN", 0) == ["0", []]
-    cursor, keys = masters[0]("SCAN", 0)
-    while cursor != "0":
-        cursor, more = masters[1]("SCAN", cursor)
-        keys += more
-    assert len(keys) == 4, keys
-    assert cache.cluster_client("e")("DBSIZE") == "CLUSTERDOWN"
+    refusal = "ERR the cluster port does not list or count keys: use the client port"
+    for name in cache.names:
+        client = cache.cluster_client(name)
+        assert client.pipe([["DBSIZE"], ["KEYS", "seat:*"], ["SCAN", 0], ["SCAN", 1]]) == [refusal] * 4
+        assert client.pipe([["READONLY"], ["DBSIZE"]]) == ["OK", refusal]
+        assert client("RANDOMKEY") in cache.ask(name, "KEYS", "*") and cache.ask(name, "DBSIZE") == 4
 
 
 def a_pipeline_is_redirected_to_its_end_and_a_new_owner_only_once_steady(cache, owners):
@@ -74,13 +69,8 @@ def a_pipeline_is_redirected_to_its_end_and_a_new_owner_only_once_steady(cache, 
     wait_for(lambda: outsider("GET", seat) == "x", 10, "no forwarding while the owner is new")
     wait_for(lambda: outsider("GET", seat).endswith(f":{cache.cluster_port(heir)}"), 10, "no MOVED to the heir")
 
-    # A client that keeps this map after the first owner is back counts every key, or is refused.
-    masters = [cache.cluster_client(it) for it in set(cache.owners()[:3])]
     cache.start(owners[0])
     wait_for(lambda: cache.owners()[:3] == owners and cache.info(heir, "seats-0")["members"] == "3", 30, "no handover")
-    sleep(1)  # How long a server outside a group trusts what it heard.
-    counts = [it("DBSIZE") for it in masters]
-    assert "CLUSTERDOWN" in counts or sum(counts) == 4, counts
 
 
 def redis_benchmark_runs(cache, _):
@@ -95,7 +85,7 @@ def test():
     owners = cache.owners()[:3]
     every_server_shows_the_same_whole_map(cache, owners)
     only_a_request_that_has_not_run_is_redirected(cache, owners)
-    the_masters_together_list_each_key_once(cache, owners)
+    only_the_client_port_lists_keys(cache, owners)
     a_pipeline_is_redirected_to_its_end_and_a_new_owner_only_once_steady(cache, owners)
     redis_benchmark_runs(cache, owners)
     return False, "the cluster port answers as documented"

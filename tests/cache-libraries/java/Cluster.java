@@ -3,7 +3,6 @@ import java.util.List;
 import java.util.Scanner;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.redisson.Redisson;
@@ -16,7 +15,7 @@ import org.springframework.session.data.redis.RedisSessionRepository;
 import redis.clients.jedis.HostAndPort;
 
 /** Jedis or Lettuce in cluster mode, for tests/cache-cluster/follow.py. Or Spring Session and Redisson. Run with -ea. */
-public record Cluster(BiConsumer<String, String> set, UnaryOperator<String> get, LongSupplier count) {
+public record Cluster(BiConsumer<String, String> set, UnaryOperator<String> get) {
   static final int PORT = 7400;
 
   public static void main(String[] args) {
@@ -41,7 +40,7 @@ public record Cluster(BiConsumer<String, String> set, UnaryOperator<String> get,
           set.accept("seat:" + n, line);
           assert get.apply("seat:" + n).equals(line);
         }
-        System.out.println("ok " + count.getAsLong());
+        System.out.println("ok");
       } catch (RuntimeException error) {
         System.out.println(error);
       }
@@ -50,12 +49,12 @@ public record Cluster(BiConsumer<String, String> set, UnaryOperator<String> get,
 
   static Cluster jedis() {
     var client = redis.clients.jedis.RedisClusterClient.create(Set.of(new HostAndPort(Servers.HOST, PORT)));
-    return new Cluster(client::set, client::get, client::dbSize);
+    return new Cluster(client::set, client::get);
   }
 
   static Cluster lettuce() {
     var client = RedisClusterClient.create(Servers.url(PORT) + "?timeout=2s").connect().sync();
-    return new Cluster(client::set, client::get, client::dbsize);
+    return new Cluster(client::set, client::get);
   }
 
   /** A login gives the session a new id, in another slot, which Spring copies to with DUMP and RESTORE. */
@@ -80,7 +79,6 @@ public record Cluster(BiConsumer<String, String> set, UnaryOperator<String> get,
       assert !lock.isLocked();
     }
     Libraries.aLockKeepsOthersOut(clients);
-    assert clients.get(0).getKeys().count() == clients.get(1).getKeys().getKeysStream().count();
     System.out.println("Redisson unlocked 100 locks");
   }
 

@@ -11,17 +11,12 @@ const client = isIoredis
   ? new Redis.Cluster([{ host: "127.0.0.1", port: 7400 }]).on("error", ignore)
   : await createCluster({ rootNodes: [{ url: "redis://127.0.0.1:7400" }] }).on("error", ignore).connect();
 
-async function count() {
-  const masters = isIoredis ? client.nodes("master") : await Promise.all(client.masters.map((it) => client.nodeClient(it)));
-  return (await Promise.all(masters.map((it) => it.keys("*")))).flat().length;
-}
-
 const seats = Array.from({ length: 100 }, (_, n) => `seat:${n}`);
 for await (const line of createInterface(process.stdin)) {
   try {
     await Promise.all(seats.map((seat) => client.set(seat, line)));
     for (const seat of seats) assert.equal(await client.get(seat), line);
-    console.log("ok", String(await count()));
+    console.log("ok");
   } catch (error) {
     if (error instanceof assert.AssertionError) throw error;
     console.log(error.message);

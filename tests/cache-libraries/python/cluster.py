@@ -12,6 +12,6 @@ for line in sys.stdin:
             pipeline.set(f"seat:{n}", line)
         pipeline.execute()
         assert all(client.get(f"seat:{n}") == line for n in range(100))
-        print("ok", len(list(client.scan_iter())), flush=True)
+        print("ok", flush=True)
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         print(repr(error), flush=True)

@@ -1,4 +1,4 @@
-//! What is different on the cluster port: `CLUSTER`, `MOVED`, and listings that clients send to every master.
+//! What is different on the cluster port: `CLUSTER`, `MOVED`, and the refusal of listings.
 //!
 //! Every server can forward, so `MOVED` is only advice, and is given before a request is sent anywhere.
 
@@ -6,7 +6,7 @@ use viewsync_engine::{Command, slot};
 use viewsync_resp::Value;
 
 use super::topology::{Node, Topology, node_id};
-use super::{Connection, Context, Outcome, Words, fail, number};
+use super::{Connection, Context, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
 use crate::timing::OWNER_IS_STEADY_AFTER;
 
@@ -69,35 +69,13 @@ impl Connection {
         }
     }
 
-    /// Clients add up what every master lists. So one shard answers for the fleet, and the others have this
-    /// empty answer. A client that asks a server which is no master has an old map, and might miss that shard.
-    pub(super) fn empty_listing(
-        &self,
-        cx: &mut Context,
-        command: &Command,
-        words: &Words,
-    ) -> Outcome<Option<Value>> {
-        if self.redirects.is_none() || self.transaction.is_open() {
-            return Ok(None);
+    /// Cluster clients add up what every master in their map lists, and no server knows which those are. So any
+    /// answer could leave keys out or count them twice.
+    pub(super) fn check_not_cluster_listing(&self, command: &Command) -> Outcome {
+        if self.redirects.is_some() && matches!(command.name, "dbsize" | "keys" | "scan") {
+            return fail("ERR the cluster port does not list or count keys: use the client port");
         }
-        let empty = match command.name {
-            "dbsize" => Value::Integer(0),
-            "keys" => Value::array([]),
-            "scan" if matches!(number::<u64>(words[1]), Ok(0)) => {
-                Value::array([Value::bulk("0"), Value::array([])])
-            }
-            _ => return Ok(None),
-        };
-        // Then every map, however old, has one master.
-        if cx.net.groups.slots().ranges().nth(1).is_none() {
-            return Ok(None);
-        }
-        let topology = self.topology(cx)?;
-        let reads_anywhere = self.redirects.as_ref().is_some_and(|it| it.reads_anywhere);
-        match topology.role_of(&cx.net.config.server).filter(|it| it.is_master || reads_anywhere) {
-            Some(role) => Ok((!role.lists).then_some(empty)),
-            None => fail("CLUSTERDOWN only masters list keys: fetch the map of slots again"),
-        }
+        Ok(())
     }
 
     pub(super) fn cluster(&self, cx: &mut Context, verb: &[u8], args: &Words) -> Outcome<Value> {

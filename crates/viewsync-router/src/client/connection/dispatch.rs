@@ -57,11 +57,10 @@ impl Connection {
             return self.ping(cx, words);
         }
         self.orders.check_not_barred(&self.handshake)?;
+        self.check_not_cluster_listing(command)?;
         self.check_not_moved(cx.net, command, words)?;
         if command.route == Route::Connection {
             self.control_transaction(cx, command, words)?;
-        } else if let Some(empty) = self.empty_listing(cx, command, words)? {
-            self.say(cx, empty);
         } else {
             self.start_data(cx, command, words)?;
         }

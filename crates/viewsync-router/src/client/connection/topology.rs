@@ -29,13 +29,6 @@ struct Shard {
 
 pub struct Topology {
     shards: Vec<Shard>,
-    /// The shard that answers listings for the fleet.
-    lister: usize,
-}
-
-pub struct Role {
-    pub is_master: bool,
-    pub lists: bool,
 }
 
 /// It is the same on every server, and after a restart.
@@ -110,10 +103,6 @@ impl Topology {
             shards[index].ranges.push(range);
             groups.push((id, index));
         }
-        // Clients keep old maps for long. The owner of slot 0 changes when a server comes back, and a map from while
-        // it was away lacks it. But the group's oldest member among the masters is in those maps too.
-        let oldest_first = groups.first().into_iter().flat_map(|(id, _)| members(net, *id));
-        let lister = oldest_first.filter_map(|it| by_master.get(it)).next().map_or(0, |it| *it);
         let mut listed = BTreeSet::from_iter(by_master.keys());
         for (id, index) in groups {
             let unlisted = members(net, id).filter(|it| listed.insert(*it));
@@ -122,18 +111,7 @@ impl Topology {
         // Clients look for the server that they asked.
         let me = Node::of(net, &net.config.server).filter(|it| !listed.contains(&it.server));
         shards.extend(me.map(|master| Shard { master, replicas: Vec::new(), ranges: Vec::new() }));
-        Topology { shards, lister }
-    }
-
-    /// `None` if it is in no shard that has slots.
-    pub fn role_of(&self, server: &Name) -> Option<Role> {
-        let has =
-            |it: &Shard| it.replicas.iter().chain([&it.master]).any(|it| it.server == *server);
-        let index = self.shards.iter().position(|it| !it.ranges.is_empty() && has(it))?;
-        Some(Role {
-            is_master: self.shards[index].master.server == *server,
-            lists: index == self.lister,
-        })
+        Topology { shards }
     }
 
     pub fn slots(&self) -> Value {
