@@ -17,7 +17,7 @@ Each row adds to the one above. All have the ring, zones and overlapping waves, 
 | resting as long as each write took | 17.4, 50, 63 | 17.8 |
 | a log as large as the state | 16.9, 43, 54 | 16.6 |
 | Reno, and waves that divide a round | 13.2, 38, 49 | 19.3 |
-| members checkpoint in turn (six runs of 6 s that evicted nobody) | 13 to 17, 21 to 33, 25 to 43 | 19 to 20 |
+| members checkpoint in turn (the five runs of 6 s that evicted nobody) | 13 to 17, 21 to 33, 25 to 43 | 19 to 20 |
 | the same for 75 s, with two kills and returns | 12.0, 21.5, 52.7 | 20.2 |
 | the same with no faults and no loss | 11.8, 17.7, 21.2 | 20.6 |
 | or with 8 MiB of state, and loss | 11.5, 23, 29 | 19.7 |
@@ -38,7 +38,7 @@ Only a log in the ring is paced, since the ring is what knows of commits. A grou
 ## Wrong guesses
 
 - **A median of 80 ms, with commits at 10.** I suspected my waves. It was a ring write that wrapped, whose one sync the simulated disk charged for the whole file. Each of 40 members stalled for 64 ms now and then, which looked like a constant lag.
-- **A healthy member was evicted for lagging in 7 of 18 runs, two seconds into the load.** I blamed the filling of new segments. But it was always the start of the epoch: the *first* checkpoint grows its file, so each small sync took three requests, and the last member to finish was 500 ms behind the rest.
+- **A healthy member was evicted for lagging in 6 of 18 runs, two seconds into the load.** I blamed the filling of new segments. But it was always the start of the epoch: the *first* checkpoint grows its file, so each small sync took three requests, and the last member to finish was 500 ms behind the rest.
   A checkpoint that anyone waits for now has slices eight times as large, and no rest. After that, none of 15 runs evicted anybody. I inferred the cause from the times and from the cure, and did not trace it.
 - **Room to spare was first judged for each group alone.** A tester's five groups then filled a disk that was sized by the manual. It is now judged for the server. [That script](patches/long-logs-of-several-groups.patch) fills 0.3.0's disk too, and I have not run it since.
 
