@@ -75,7 +75,7 @@ With the final rule, and Reno on short paths, single runs on a calm host gave th
 | loopback, with one kill | 2.7, 4.0, 6.6 | 9.5 |
 | loopback, with pauses of 120 ms, to committed (the release: 2.7, 4.9, 8.4) | 2.7, 4.3, 11.6 | 9.6 |
 
-**The run at 1% is ten times worse than the sockets' own trials**, which had 72 to 101 on the first version of these waves. It is one run, and unexplained. My guess is that a round which loss has lengthened spaces the waves out, so that each outgrows TCP's window.
+**The run at 1% is ten times worse than the sockets' own trials**, which had 72 to 101 on the first version of these waves. Two more runs gave 1,081 and 1,278, and it is unexplained. My guess is that a round which loss has lengthened spaces the waves out, so that each outgrows TCP's window.
 
 ## A side effect on joins
 
@@ -86,3 +86,4 @@ Now a learner that has lapsed must first make up one timeout's work.
 ## Seeds
 
 4,300 fresh seeds, with random zones, on the answer-clocked version: one failed, 70000033, for `recovery`. A rolled-back member fetches a cut that nobody has any more, which is a known issue and not of waves.
+With the final waves, the ring and paced checkpoints, 8,300 more from 71,000,000 all passed: plain, durable, cache, lossy, with 11 members, and with total order.
