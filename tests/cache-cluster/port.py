@@ -3,7 +3,7 @@
 import subprocess
 
 from clustered import SLOTS, Clustered, slot
-from rig import Err, encode, main, wait_for
+from rig import Err, encode, main, sleep, wait_for
 
 GROUPS = {f"seats-{n}": (roster, "app.prefix = 'seat:'") for n, roster in enumerate(["abc", "bcd", "cda"])}
 SEATS = [next(key for n in range(99) if slot(key := f"seat:{n}") * 3 // SLOTS == group) for group in range(3)]
@@ -33,11 +33,18 @@ def only_a_request_that_has_not_run_is_redirected(cache, owners):
         client = cache.cluster_client(name)
         wait_for(lambda: client("GET", seat) == moved, 10, "no MOVED")  # noqa: B023
         assert client("INCR", seat) == moved and cache.ask(name, "GET", seat) is None
+    # The outsider's word of the owner grows old meanwhile.
+    sleep(1.5)
+    assert client("INCR", seat) == moved
     client = cache.cluster_client(other)
     assert client.pipe([["WATCH", seat], ["MULTI"], ["INCR", seat], ["EXEC"]]) == ["OK", "OK", "QUEUED", [1]]
     # Neither a transaction nor a key of another prefix may overtake a command that was redirected.
     replies = client.pipe([["INCR", seat], ["MULTI"], ["INCR", seat], ["EXEC"], ["INCR", f"user:{{{seat}}}"]])
     assert [it.split()[0] for it in replies] == ["MOVED", "OK", "MOVED", "EXECABORT", "MOVED"], replies
+    # That holds after the pipeline too, since the client may not have read its replies.
+    assert client("READONLY") == "OK" and client("GET", seat) == client("WATCH", seat) == moved
+    assert client("INCR", f"user:{{{seat}}}") == moved and client("DEL", SEATS[1], seat).startswith("CROSSSLOT")
+    client = cache.cluster_client(other)
     assert client("INCR", f"user:{{{seat}}}") == 1
     assert client("READONLY") == "OK" and client("GET", seat) == "1" and client("INCR", seat) == moved
     assert client("COMMAND", "GETKEYS", "ZUNIONSTORE", "to", 1, "from") == ["to", "from"]
@@ -64,9 +71,10 @@ def a_pipeline_is_redirected_to_its_end_and_a_new_owner_only_once_steady(cache, 
     for client in begun.values():
         client.sock.sendall(second[-1:])
         assert client.read().startswith("MOVED")
+    wait_for(lambda: begun[heir]("GET", seat) == "x", 10, "the heir goes on redirecting")
     # A server outside the group hears of the heir only when it is asked.
     outsider = cache.cluster_client("e")
-    wait_for(lambda: outsider("GET", seat) == "x", 10, "no forwarding while the owner is new")
+    wait_for(lambda: cache.cluster_client("e")("GET", seat) == "x", 10, "no forwarding while the owner is new")
     wait_for(lambda: outsider("GET", seat).endswith(f":{cache.cluster_port(heir)}"), 10, "no MOVED to the heir")
 
     cache.start(owners[0])

@@ -1,8 +1,12 @@
 //! What is different on the cluster port: `CLUSTER`, `MOVED`, and the refusal of listings.
 //!
-//! Every server can forward, so `MOVED` is only advice, and is given before a request is sent anywhere.
+//! Every server can forward, so the first `MOVED` is only advice, and is given before a request is sent anywhere.
+//! But **a connection that has been redirected for a group is never again forwarded to it**. Nothing tells when its
+//! client has read the `MOVED`, and until then a forwarded request would overtake the one that has to be sent again.
 
-use viewsync_engine::{Command, slot};
+use std::collections::BTreeMap;
+
+use viewsync_engine::{CROSS_SLOT, Command, slot};
 use viewsync_resp::Value;
 
 use super::topology::{Node, Topology, node_id};
@@ -13,16 +17,16 @@ use crate::timing::OWNER_IS_STEADY_AFTER;
 /// What a connection to the cluster port remembers.
 #[derive(Default)]
 pub struct Redirects {
-    /// The ranges that the present pipeline has used, and whether it was redirected for each. The first choice
-    /// stands, since a request that is forwarded would overtake an earlier one that its client has to send again.
-    pipeline: Vec<(GroupId, bool)>,
+    /// The groups that it has been redirected for, each with the last pipeline in which it was.
+    groups: BTreeMap<GroupId, u64>,
+    pipeline: u64,
     /// It has sent `READONLY`, so it means to read at replicas.
     pub reads_anywhere: bool,
 }
 
 impl Redirects {
     pub fn end_pipeline(&mut self) {
-        self.pipeline.clear();
+        self.pipeline += 1;
     }
 }
 
@@ -42,30 +46,57 @@ impl Connection {
     /// Fails with `MOVED` if the client should send this command to another server.
     pub(super) fn check_not_moved(
         &mut self,
-        net: &Net,
+        cx: &mut Context,
         command: &Command,
         words: &Words,
     ) -> Outcome {
-        let Some(Redirects { pipeline, reads_anywhere, .. }) = &mut self.redirects else {
+        let Some(redirects) = &self.redirects else { return Ok(()) };
+        let mut keys = command.keys(words);
+        let Some(key) = keys.next() else { return Ok(()) };
+        let (slot, slots) = (slot(key), cx.net.groups.slots());
+        let Some(id) = slots.group_of(slot) else { return Ok(()) };
+        // `MOVED` names one server, and only the first key's.
+        let is_redirected_apart = |key| {
+            let other = slots.group_of(viewsync_engine::slot(key));
+            other.is_some_and(|it| it != id && redirects.groups.contains_key(&it))
+        };
+        if !redirects.groups.is_empty() && keys.any(is_redirected_apart) {
+            return fail(CROSS_SLOT.text());
+        }
+        let master = match redirects.groups.get(&id) {
+            Some(&last) => self.redirect_again(cx, id, last == redirects.pipeline)?,
+            None => {
+                // Not every client can follow `MOVED` from inside a transaction.
+                let is_plain = command.name != "watch" && !self.transaction.has_begun();
+                let is_moved = is_plain
+                    && (command.writes || !redirects.reads_anywhere)
+                    && has_steady_owner_elsewhere(cx.net, id)
+                    && cx.net.groups.place(key).is_some_and(|it| it.group == id);
+                is_moved.then(|| Node::master_of(cx.net, id)).flatten()
+            }
+        };
+        let Some(Redirects { groups, pipeline, .. }) = &mut self.redirects else { return Ok(()) };
+        let Some(master) = master else {
+            groups.remove(&id);
             return Ok(());
         };
-        let Some(key) = command.keys(words).next() else { return Ok(()) };
-        let slot = slot(key);
-        let Some(id) = net.groups.slots().group_of(slot) else { return Ok(()) };
-        let chosen = pipeline.iter().find(|it| it.0 == id).map(|it| it.1);
-        let is_moved = chosen.unwrap_or_else(|| {
-            // Not every client can follow `MOVED` from inside a transaction.
-            let is_plain = command.name != "watch" && !self.transaction.has_begun();
-            let is_moved = is_plain
-                && (command.writes || !*reads_anywhere)
-                && has_steady_owner_elsewhere(net, id)
-                && net.groups.place(key).is_some_and(|it| it.group == id);
-            pipeline.push((id, is_moved));
-            is_moved
-        });
-        match is_moved.then(|| Node::master_of(net, id)).flatten() {
-            Some(master) => fail(format!("MOVED {slot} {}", master.address())),
-            None => Ok(()),
+        groups.insert(id, *pipeline);
+        fail(format!("MOVED {slot} {}", master.address()))
+    }
+
+    /// `None` once this server is itself the group's master, from the next pipeline on.
+    fn redirect_again(
+        &self,
+        cx: &mut Context,
+        id: GroupId,
+        is_same_pipeline: bool,
+    ) -> Outcome<Option<Node>> {
+        self.confirm_owners(cx, &[id])?;
+        let (group, master) = (&cx.net.groups[id], Node::master_of(cx.net, id));
+        match master.as_ref().is_none_or(|it| it.server == cx.net.config.server) {
+            true if group.placement().is_none() => fail(group.unavailable()),
+            true if !is_same_pipeline => Ok(None),
+            _ => Ok(master),
         }
     }
 

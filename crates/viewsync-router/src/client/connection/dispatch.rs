@@ -58,7 +58,7 @@ impl Connection {
         }
         self.orders.check_not_barred(&self.handshake)?;
         self.check_not_cluster_listing(command)?;
-        self.check_not_moved(cx.net, command, words)?;
+        self.check_not_moved(cx, command, words)?;
         if command.route == Route::Connection {
             self.control_transaction(cx, command, words)?;
         } else {
