@@ -12,7 +12,7 @@ import packages
 from lanes import Lane
 from schedule import LOGS, Run, run_all
 
-LINES_OF_A_FAILURE = 150
+LINES_OF_A_FAILURE, LINES_OF_REASONS = 150, 12
 
 
 def arguments() -> argparse.Namespace:
@@ -35,12 +35,22 @@ def report(run: Run) -> None:
             print(f"    | {line}")
 
 
+def reasons(output: str) -> list[str]:
+    """Each failed Rust test with its panic, or each failed script with its verdict, or else the last lines."""
+    lines = []
+    for test in re.findall(r"^test (\S+).* \.\.\. FAILED", output, re.MULTILINE):
+        panic = re.search(rf"^thread '{re.escape(test)}'.* panicked at (.*)\n(.*)", output, re.MULTILINE)
+        lines += [test, *(["  " + " ".join(panic.groups())] if panic else [])]
+    return lines or re.findall(r"^FAILED  (.*)", output, re.MULTILINE) or output.strip().splitlines()[-3:]
+
+
 def list_failures(runs: list[Run]) -> int:
+    """It says enough to begin with, since a CI service may keep only the end of the output."""
     failed = [run for run in runs if not run.passed]
     for run in failed:
         print(f"FAILED  {run.lane.name}: exit {run.process.returncode}, see {run.log}")
-        for test in re.findall(r"^test (.+) \.\.\. FAILED", run.log.read_text(errors="replace"), re.MULTILINE):
-            print(f"          {test}")
+        for line in reasons(run.log.read_text(errors="replace"))[:LINES_OF_REASONS]:
+            print(f"          {line[:300]}")
     return len(failed)
 
 
