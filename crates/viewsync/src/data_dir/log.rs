@@ -80,7 +80,7 @@ impl Accounting {
         self.sizes.appended_bytes += bytes_in(records);
         if let Some(position) = mark {
             self.is_length_outdated |= self.sizes.has_shrunk_to(self.snapshot_bytes);
-            self.sizes.peak_snapshot_bytes = self.snapshot_bytes;
+            self.sizes.begin_checkpoint(self.snapshot_bytes);
             self.mark = Some((position, self.sizes.appended_bytes));
         }
     }
@@ -413,7 +413,7 @@ impl GroupLog {
         let percent = checkpointed.map_or_else(first_long_log_percent, |_| 100);
         *checkpointed = Some((Instant::now(), percent));
         let Checkpoint { covered_bytes, written_bytes } = checkpoint.take().expect("it was begun");
-        (sizes.checkpoint_bytes, sizes.overflow_bytes) = (written_bytes, 0);
+        sizes.finish_checkpoint(written_bytes);
         if std::mem::take(is_length_outdated) {
             sizes.forget_longest_replay();
         }

@@ -36,6 +36,10 @@ pub(super) struct Sizes {
     pub overflow_bytes: u64,
     /// The largest size that the application has given since the last checkpoint was begun.
     pub peak_snapshot_bytes: u64,
+    /// The same before that. The application may have given a newer size than that of the snapshot that it then made.
+    earlier_peak_bytes: u64,
+    /// How much of that the last checkpoint may therefore hold, until the next is begun.
+    held_peak_bytes: u64,
     /// How long the log may grow beyond the usual bound, as a share of the state. It is 0 unless the last checkpoint
     /// is [recent](CHECKPOINTS_APART), and the disk has room to spare.
     pub long_log_percent: u64,
@@ -45,6 +49,16 @@ impl Sizes {
     pub fn set_replay_bytes(&mut self, bytes: u64) {
         self.replay_bytes = bytes;
         self.longest_replay_bytes = self.longest_replay_bytes.max(bytes);
+    }
+
+    pub fn begin_checkpoint(&mut self, snapshot_bytes: u64) {
+        self.earlier_peak_bytes = std::mem::replace(&mut self.peak_snapshot_bytes, snapshot_bytes);
+        self.held_peak_bytes = 0;
+    }
+
+    pub fn finish_checkpoint(&mut self, written_bytes: u64) {
+        (self.checkpoint_bytes, self.overflow_bytes) = (written_bytes, 0);
+        self.held_peak_bytes = written_bytes.min(self.earlier_peak_bytes);
     }
 
     /// The log of a much larger state is no reason to keep room.
@@ -82,7 +96,7 @@ impl Sizes {
 
     /// Whether the state has lost so much that a checkpoint is due, however short the log is.
     pub fn has_shrunk_to(self, snapshot_bytes: u64) -> bool {
-        self.peak_snapshot_bytes.saturating_sub(snapshot_bytes)
+        self.peak_snapshot_bytes.max(self.held_peak_bytes).saturating_sub(snapshot_bytes)
             > snapshot_bytes.max(MOST_AHEAD_BYTES)
     }
 
@@ -123,6 +137,19 @@ mod tests {
             }
         }
         written >> 20
+    }
+
+    #[test]
+    fn a_checkpoint_of_the_state_before_it_shrank_is_followed_by_just_one_more() {
+        let is_another_due = |written_mib: &[u64]| {
+            let mut sizes = Sizes { peak_snapshot_bytes: 100 << 20, ..Sizes::default() };
+            for mib in written_mib {
+                sizes.begin_checkpoint(0);
+                sizes.finish_checkpoint(mib << 20);
+            }
+            sizes.has_shrunk_to(0)
+        };
+        assert_eq!([&[1][..], &[100], &[100, 100]].map(is_another_due), [false, true, false]);
     }
 
     #[test]
