@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -31,6 +31,9 @@ const WRITERS: usize = 2;
 const SLOW_WRITE: Duration = Duration::from_millis(20);
 /// A shorter sleep would be mostly the timer's slack.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
+/// How long a writer keeps its thread for the next append. The runtime would give each append to another of its idle
+/// threads, so that under a steady load none would ever end.
+const WRITER_LINGERS: Duration = Duration::from_millis(200);
 /// How long the ring's end mark stays unsynced.
 const FREE_EVERY: Duration = Duration::from_secs(1);
 /// But a commit's rename can wait for that sync, so on a busy disk it comes at most once in so many writes' time.
@@ -49,6 +52,7 @@ pub(super) struct RingDriver {
     rings: Rings,
     logs: Logs,
     writers: Mutex<Writers>,
+    has_a_call: Condvar,
     is_wanted: Notify,
     needs_draining: Notify,
 }
@@ -59,6 +63,9 @@ struct Writers {
     /// The threads at work, and those of them that are in a write.
     threads: usize,
     writing: usize,
+    /// The threads that [linger](WRITER_LINGERS), and how many of them have been called back to work.
+    lingering: usize,
+    calls: usize,
     last_began: Option<Instant>,
     usual_write: Duration,
     last_write: Duration,
@@ -120,7 +127,15 @@ impl Writers {
 impl RingDriver {
     pub fn new(dir: Arc<dyn Dir>, rings: Rings, logs: Logs) -> RingDriver {
         let (writers, is_wanted, needs_draining) = Default::default();
-        RingDriver { dir, rings, logs, writers, is_wanted, needs_draining }
+        RingDriver {
+            dir,
+            rings,
+            logs,
+            writers,
+            has_a_call: Condvar::new(),
+            is_wanted,
+            needs_draining,
+        }
     }
 
     pub fn start(self: &Arc<Self>) -> RingTask {
@@ -167,13 +182,30 @@ impl RingDriver {
         // A thread that is between two writes will find it.
         if writers.threads == writers.writing && writers.threads < writers.limit() {
             writers.threads += 1;
+            if writers.calls < writers.lingering {
+                writers.calls += 1;
+                drop(writers);
+                return self.has_a_call.notify_one();
+            }
             drop(writers);
             let this = self.clone();
-            spawn_blocking(move || this.write_while_there_is_work());
+            spawn_blocking(move || while this.linger(this.write_while_there_is_work()) {});
         }
     }
 
-    fn write_while_there_is_work(&self) {
+    /// Returns whether it has been called back.
+    fn linger(&self, mut writers: MutexGuard<'_, Writers>) -> bool {
+        writers.lingering += 1;
+        let waited =
+            self.has_a_call.wait_timeout_while(writers, WRITER_LINGERS, |it| it.calls == 0);
+        let (mut writers, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        let is_called = writers.calls > 0;
+        writers.lingering -= 1;
+        writers.calls -= usize::from(is_called);
+        is_called
+    }
+
+    fn write_while_there_is_work(&self) -> MutexGuard<'_, Writers> {
         let mut writers = lock(&self.writers);
         while let Some(ring) = writers.ring.clone().filter(|it| it.has_waiting())
             && writers.writing < writers.limit()
@@ -200,6 +232,7 @@ impl RingDriver {
             writers.note_write(began.elapsed());
         }
         writers.threads -= 1;
+        writers
     }
 
     async fn blocking<T: Send + 'static>(
