@@ -2,7 +2,7 @@
 # Plays one part of the scripts in tests/bugs. See tests/bugs/README.md.
 # needs: default-jdk-headless e2fsprogs gcc git iproute2 maven nftables openssl python3-venv redis-tools rsync tzdata util-linux xfsprogs
 # build: tests/bugs/prepare
-# cores: 4
+# cores: 8
 # minutes: 4
 # parts: 12
 set -euo pipefail

@@ -1,6 +1,7 @@
 """Builds everything, and then runs the Rust tests and tests/*.sh side by side, each on cores of its own."""
 
 import argparse
+import os
 import re
 import signal
 import sys
@@ -74,6 +75,7 @@ def main() -> int:
     early = run_all([*builds, *lints], report, share_cores=True)
     if list_failures([run for run in early if run.lane in builds]):
         return 1
+    os.sync()  # Or the first lanes' syncs would wait behind gigabytes of the builds' output.
 
     chosen = [lane for lane in [*scripts, *lanes.test_binaries(), lanes.DOC_TESTS] if lane.name.startswith(words)]
     if unknown := [word for word in words if not any(lane.name.startswith(word) for lane in chosen)]:
