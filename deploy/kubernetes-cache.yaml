@@ -180,8 +180,8 @@ spec:
             # The budget counts a pod that has dropped out as ready until this notices.
             periodSeconds: 1
             failureThreshold: 2
-          # No CPU limit: to its group, a throttled member is a paused one. Memory is for max_memory_mib, as much
-          # again while a snapshot is held, and clients' buffers.
+          # No CPU limit: to its group, a throttled member is a paused one. Memory is for 1.5 times max_memory_mib,
+          # a copy of the keys while a snapshot is held, and clients' buffers.
           resources:
             requests: { cpu: "1", memory: 3Gi }
             limits: { memory: 3Gi }

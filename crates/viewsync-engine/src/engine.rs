@@ -10,7 +10,7 @@ use crate::call::{Call, KEPT_BUFFER_BYTES};
 use crate::data::Undo;
 use crate::format::edit::Edit;
 use crate::format::{check_sequence, decision};
-use crate::{Command, Context, Error, FormatError, Host, Loader, Snapshot};
+use crate::{Command, Context, Error, FormatError, Host, Loader, Pages, Snapshot, SweepCursor};
 
 /// One call of [`Engine::expire`] stops at this many bytes of edits, which is about a millisecond of work.
 const EXPIRY_BATCH_BYTES: usize = 16 << 10;
@@ -281,6 +281,12 @@ impl Engine {
     /// on another thread: freeing a gigabyte would silence a server for long enough to be evicted.
     pub fn take_garbage(&mut self) -> Option<impl Send + use<>> {
         (!self.garbage.is_empty()).then(|| std::mem::take(&mut self.garbage))
+    }
+
+    /// Shows `pages` the next few of the data's allocations, and moves those that it names. This takes a fraction of
+    /// a millisecond, and changes nothing that can be observed. Returns whether all have now been shown.
+    pub fn sweep(&mut self, cursor: &mut SweepCursor, pages: &mut dyn Pages) -> bool {
+        self.call.keys.sweep(cursor, pages)
     }
 
     /// How many edits the group has made, settled or not. A request wrote if and only if this rose.

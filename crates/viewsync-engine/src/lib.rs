@@ -15,7 +15,7 @@ mod slot;
 mod text;
 
 pub use commands::{COMMANDS, Command, Route, takes_the_time};
-pub use data::{CURSOR_BITS, PREFETCH_BATCH};
+pub use data::{Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor};
 pub use engine::{Engine, Version};
 pub use error::{CROSS_SLOT, Error};
 pub use format::FormatError;

@@ -224,6 +224,8 @@ impl Collector for Scrape {
         let help = "Time in which this server was not getting to its tasks, sampled.";
         out.encode_descriptor("stalled_seconds", help, None, Counter)?
             .encode_counter::<NoLabelSet, _, u64>(&self.stalled.as_secs_f64(), None)?;
+        out.encode_descriptor("resident_bytes", "Memory that the process holds.", None, Gauge)?
+            .encode_gauge(&(crate::memory::resident_bytes() as i64))?;
         if let Some(Clients { connected, limit, refused }) = self.clients {
             out.encode_descriptor("clients", "Clients that have a place.", None, Gauge)?
                 .encode_gauge(&(connected as i64))?;

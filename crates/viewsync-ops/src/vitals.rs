@@ -22,6 +22,8 @@ pub struct Vitals {
     pub span_ms: u64,
     /// For how much of that its runtime was not getting to its tasks, by random samples.
     pub stalled_ms: u64,
+    /// The memory that its process holds.
+    pub resident_bytes: Option<u64>,
     /// Its client port, if it has one.
     pub clients: Option<Clients>,
     /// Its program's figures, if that gives any.
@@ -113,6 +115,7 @@ impl Monitor {
     fn totals(&self, groups: &[GroupStatus], stalled: Duration) -> Vitals {
         Vitals {
             stalled_ms: stalled.as_millis() as u64,
+            resident_bytes: Some(crate::memory::resident_bytes() as u64),
             clients: self.clients.get().map(|read| read()),
             usage: self.usage.get().map(|read| read()),
             sends: groups.iter().map(|it| (it.group.clone(), it.counters.sent)).collect(),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use viewsync_engine::{Pages, SweepCursor};
 use viewsync_owners::{Apply, Decision, Input, Network, Ownership, Policy, Receipt, Term, Update};
 use viewsync_proto::{Name, Time, View, ViewId};
 
@@ -209,6 +210,11 @@ impl Replica {
     /// The keys and scripts, as the decisions that have been applied here left them.
     pub fn data(&self) -> viewsync_engine::Snapshot {
         self.state.engine.snapshot()
+    }
+
+    /// [Sweeps](viewsync_engine::Engine::sweep) a little of the data. No poll is needed afterwards.
+    pub fn sweep(&mut self, cursor: &mut SweepCursor, pages: &mut dyn Pages) -> bool {
+        self.state.engine.sweep(cursor, pages)
     }
 
     /// Where the group's requests should go.

@@ -11,8 +11,9 @@ use viewsync_proto::{Epoch, Time, ViewId};
 use crate::batch::{Batch, Outcome, Replies};
 use crate::format::Record;
 
-/// Beyond this much, replies are dropped once they are so old that no client waits for them.
-const LASTING_REPLY_BYTES: usize = 8 << 20;
+/// Beyond this much, replies are dropped once they are so old that no client waits for them. They are for a router
+/// that was paused, or that is dead, and those of the dead come to be the oldest.
+const LASTING_REPLY_BYTES: usize = 1 << 20;
 const REPLIES_LAST: Duration = Duration::from_secs(10);
 /// Beyond this much, large ones are dropped however recent. All the others together take no more.
 const MAX_REPLY_BYTES: usize = 256 << 20;
@@ -172,7 +173,7 @@ mod tests {
         let mut reply_cache = ReplyCache::default();
         (0..300)
             .for_each(|session| reply_cache.insert(view(1), record(session, 1, 1 << 20), START));
-        for (now, kept) in [(START, 256), (START + REPLIES_LAST, 8)] {
+        for (now, kept) in [(START, 256), (START + REPLIES_LAST, 1)] {
             reply_cache.drop_replies(now);
             assert_eq!(reply_cache.reply_bytes, (kept as usize) << 20);
             assert_eq!(reply_cache.fate(&resent(299 - kept, 1, 1)), Fate::Forgotten);

@@ -114,6 +114,11 @@ impl Router {
         &self.clients.stats
     }
 
+    /// What `INFO` says that the process holds.
+    pub fn set_resident_bytes(&mut self, bytes: usize) {
+        self.clients.stats.resident_bytes = bytes;
+    }
+
     /// How many connections are open.
     pub fn connections(&self) -> usize {
         self.clients.len()

@@ -37,6 +37,8 @@ pub struct Stats {
     errors: [u64; ERRORS.len()],
     /// The connections that have been closed because they were too far behind.
     pub closed_for_overload: u64,
+    /// The process's resident memory.
+    pub(crate) resident_bytes: usize,
     /// Why the latest `CLUSTERDOWN` was answered.
     pub(crate) last_clusterdown: String,
 }
@@ -57,6 +59,7 @@ impl Default for Stats {
             commands: vec![CommandStats::default(); COMMANDS.len()],
             errors: Default::default(),
             closed_for_overload: 0,
+            resident_bytes: 0,
             last_clusterdown: String::new(),
         }
     }

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 use triomphe::ThinArc;
 
+use super::sweep::{Block, Sweep};
 use super::{Tree, joined, order_of_name};
 
 /// What a member counts against the memory limit beyond its bytes: its header, its slots in half-empty
@@ -50,6 +51,15 @@ impl Member {
 
     fn cost(&self) -> usize {
         self.0.slice.len() + MEMBER_OVERHEAD_BYTES
+    }
+
+    fn swept(&self, sweep: &mut Sweep) -> Option<Member> {
+        let block = Block::of_arc(&*self.0);
+        let copy = sweep
+            .should_move(block)
+            .then(|| Member::new(self.name(), self.value(), self.score()))?;
+        sweep.note_move(block, Block::of_arc(&*copy.0));
+        Some(copy)
     }
 }
 
@@ -213,6 +223,37 @@ impl Collection {
         let old = self.in_order.remove(rank);
         self.cost -= old.cost();
         old
+    }
+
+    /// Sweeps from `position` on, and leaves that at 0 only if it has finished. Positions run through the index
+    /// by name, and then through the other. Gives a replacement, if anything has moved.
+    pub(super) fn swept(&self, position: &mut usize, sweep: &mut Sweep) -> Option<Collection> {
+        let (named, mut copy, mut sorted) = (self.by_name.len(), None, Vec::new());
+        let by_name = self.by_name.swept(position, sweep, &mut |member, sweep| {
+            let new = member.swept(sweep)?;
+            sorted.extend((self.kind == Kind::Sorted).then(|| new.clone()));
+            Some(new)
+        });
+        if let Some(by_name) = by_name {
+            let copy = copy.insert(Collection { by_name, ..self.clone() });
+            // Both indexes point to one allocation.
+            for member in sorted {
+                let rank = self.rank(member.score(), |name| name < member.name());
+                *copy.in_order.get_mut(rank) = member;
+            }
+        }
+        if let Some(mut rank) = position.checked_sub(named) {
+            let in_order = &copy.as_ref().unwrap_or(self).in_order;
+            let in_order = match self.kind {
+                Kind::List => in_order.swept(&mut rank, sweep, &mut Member::swept),
+                _ => in_order.swept_nodes(&mut rank, sweep),
+            };
+            *position = if rank < self.in_order.len() { named + rank } else { 0 };
+            if let Some(in_order) = in_order {
+                copy.get_or_insert_with(|| self.clone()).in_order = in_order;
+            }
+        }
+        copy
     }
 }
 

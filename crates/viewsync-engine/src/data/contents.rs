@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::entry::Change;
+use super::sweep::{Pages, Sweep, SweepCursor};
 use super::{Entry, PREFETCH_BATCH, Tree, fetch, order_of_name};
 
 /// So few keys are probably in the processor's cache already.
@@ -89,6 +90,27 @@ impl Contents {
         let old = self.entries.remove(place.rank);
         self.account(place, footprint(&old), Footprint::default());
         old
+    }
+
+    /// Returns whether the sweep is over.
+    pub fn sweep(&mut self, cursor: &mut SweepCursor, pages: &mut dyn Pages) -> bool {
+        let sweep = &mut Sweep::new(pages);
+        if cursor.key.is_none() && cursor.deadline < self.deadlines.len() {
+            if let Some(deadlines) = self.deadlines.swept_nodes(&mut cursor.deadline, sweep) {
+                self.deadlines = deadlines;
+            }
+            return false;
+        }
+        let mut rank = cursor.key.as_ref().map_or(0, |key| self.find(key).0.rank);
+        let visit = &mut |entry: &Entry, sweep: &mut Sweep| entry.swept(&mut cursor.member, sweep);
+        let first = rank;
+        if let Some(entries) = self.entries.swept(&mut rank, sweep, visit) {
+            self.entries = entries;
+        }
+        // The last one visited may be unfinished.
+        rank -= usize::from(rank > first && cursor.member > 0);
+        cursor.key = (rank < self.entries.len()).then(|| self.entries.get(rank).key().into());
+        cursor.key.is_none()
     }
 
     fn update<T>(&mut self, place: Place, update: impl FnOnce(&mut Entry) -> T) -> T {

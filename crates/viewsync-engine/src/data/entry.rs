@@ -4,6 +4,7 @@ use std::hint::black_box;
 
 use triomphe::{Arc, ThinArc};
 
+use super::sweep::{Block, Sweep};
 use super::{Collection, Kind, Member, joined};
 
 /// What a key counts against the memory limit beyond its name and value: its header, its slots among the
@@ -196,6 +197,52 @@ impl Entry {
             (header.change(change), std::mem::replace(&mut header.version, version))
         })
     }
+}
+
+impl Entry {
+    /// Gives a replacement, if anything has moved. `position` is as for [`Collection::swept`].
+    pub(super) fn swept(&self, position: &mut usize, sweep: &mut Sweep) -> Option<Entry> {
+        let (is_new, old_body) = (*position == 0, self.header().body.as_ref());
+        if self.collection().is_none() {
+            // It may have been a collection at the last call.
+            *position = 0;
+        }
+        let contents = old_body.and_then(|body| match &**body {
+            Body::Collection(it) => it.swept(position, sweep).map(Body::Collection),
+            Body::String(string) => {
+                sweep.should_move(block_of(string)).then(|| Body::String(moved(string, sweep)))
+            }
+        });
+        let body = old_body.and_then(|old| {
+            let block = Block::of_arc(&**old);
+            let is_asked = is_new && sweep.should_move(block);
+            let new = Arc::new(contents.or_else(|| {
+                is_asked.then(|| match &**old {
+                    Body::String(string) => Body::String(moved(string, sweep)),
+                    collection => collection.clone(),
+                })
+            })?);
+            sweep.note_move(block, Block::of_arc(&*new));
+            Some(new)
+        });
+        let block = Block::of_arc(&*self.0);
+        (is_new && sweep.should_move(block) || body.is_some()).then(|| {
+            let header = Header { body: body.or_else(|| old_body.cloned()), ..*self.header() };
+            let copy = Entry(joined(header, self.key(), self.inline()));
+            sweep.note_move(block, Block::of_arc(&*copy.0));
+            copy
+        })
+    }
+}
+
+fn block_of(string: &Vec<u8>) -> Block {
+    Block::around(string.as_slice(), string.capacity() - string.len())
+}
+
+fn moved(string: &Vec<u8>, sweep: &mut Sweep) -> Vec<u8> {
+    let copy = string.clone();
+    sweep.note_move(block_of(string), block_of(&copy));
+    copy
 }
 
 /// Brings them into the processor's cache. They wait for memory together, and not each in its turn.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use super::contents::{Contents, Place};
-use super::{Collection, Entry, Kind, Tree, Value, order_of_name};
+use super::{Collection, Entry, Kind, Pages, SweepCursor, Tree, Value, order_of_name};
 use crate::error::{Error, WRONG_TYPE};
 
 /// Keys that no longer exist share this many versions.
@@ -99,6 +99,10 @@ impl Keyspace {
 
     pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
         self.contents.prefetch(keys.map(order_of_name));
+    }
+
+    pub fn sweep(&mut self, cursor: &mut SweepCursor, pages: &mut dyn Pages) -> bool {
+        self.contents.sweep(cursor, pages)
     }
 
     /// It errs only towards yes.

@@ -5,12 +5,14 @@ mod collection;
 mod contents;
 mod entry;
 mod keyspace;
+mod sweep;
 mod tree;
 
 pub use apply::{Undo, UndoLog};
 pub use collection::{Collection, Kind, Member};
 pub use entry::{Entry, Value, fetch};
 pub use keyspace::{Digest, Keyspace, digest};
+pub use sweep::{Block, Pages, SweepCursor};
 pub use tree::{Leaf, PREFETCH_BATCH, Tree};
 use triomphe::ThinArc;
 

@@ -10,6 +10,8 @@ use std::hint::black_box;
 use ecow::EcoVec;
 use smallvec::SmallVec;
 
+use super::sweep::{Block, Sweep};
+
 /// How many keys are best prefetched at once.
 pub const PREFETCH_BATCH: usize = 64;
 
@@ -250,6 +252,75 @@ impl<T: Clone> Tree<T> {
             &leaf[rank - start]
         })
     }
+}
+
+impl<T: Clone> Tree<T> {
+    /// Visits at least one item from `rank` on, if there is one, and leaves that after the last. `visit` gives an
+    /// item's replacement, if any of it has moved. Likewise, this gives the tree's.
+    pub(super) fn swept(
+        &self,
+        rank: &mut usize,
+        sweep: &mut Sweep,
+        visit: &mut impl FnMut(&T, &mut Sweep) -> Option<T>,
+    ) -> Option<Tree<T>> {
+        if *rank >= self.len {
+            return None;
+        }
+        let node = match &self.node {
+            Node::Leaf(items) => {
+                let mut copy = (*rank == 0).then(|| moved_if_asked(items, sweep)).flatten();
+                loop {
+                    if let Some(new) = visit(&items[*rank].1, sweep) {
+                        copy.get_or_insert_with(|| moved(items, sweep)).make_mut()[*rank].1 = new;
+                    }
+                    *rank += 1;
+                    if *rank == self.len || sweep.is_spent() {
+                        break Node::Leaf(copy?);
+                    }
+                }
+            }
+            Node::Branch(children) => {
+                let mut copy = (*rank == 0).then(|| moved_if_asked(children, sweep)).flatten();
+                loop {
+                    let (at, mut within) = locate(children, *rank);
+                    let start = *rank - within;
+                    if let Some(new) = children[at].swept(&mut within, sweep, visit) {
+                        copy.get_or_insert_with(|| moved(children, sweep)).make_mut()[at] = new;
+                    }
+                    *rank = start + within;
+                    if *rank == self.len || sweep.is_spent() {
+                        break Node::Branch(copy?);
+                    }
+                }
+            }
+        };
+        Some(Tree { node, ..*self })
+    }
+
+    /// Likewise, for a tree whose items have no allocations, or are swept elsewhere.
+    pub(super) fn swept_nodes(&self, rank: &mut usize, sweep: &mut Sweep) -> Option<Tree<T>> {
+        self.swept(rank, sweep, &mut |_, sweep| {
+            sweep.pass();
+            None
+        })
+    }
+}
+
+fn block<T>(node: &EcoVec<T>) -> Block {
+    // Before its items are a count of references and the capacity.
+    let spare_bytes = (node.capacity() - node.len()) * size_of::<T>() + 2 * size_of::<usize>();
+    Block::around(node.as_slice(), spare_bytes)
+}
+
+fn moved_if_asked<T: Clone>(node: &EcoVec<T>, sweep: &mut Sweep) -> Option<EcoVec<T>> {
+    sweep.should_move(block(node)).then(|| moved(node, sweep))
+}
+
+fn moved<T: Clone>(node: &EcoVec<T>, sweep: &mut Sweep) -> EcoVec<T> {
+    let mut copy = EcoVec::with_capacity(node.capacity());
+    copy.extend_from_slice(node);
+    sweep.note_move(block(node), block(&copy));
+    copy
 }
 
 impl<T: Clone + Send + Sync + 'static> Tree<T> {

@@ -9,4 +9,5 @@ mod replication;
 mod routing;
 mod scripts;
 mod support;
+mod sweeps;
 mod transactions;

@@ -37,6 +37,8 @@ pub struct ServerFigures {
     pub clients: Option<Clients>,
     /// The share of the time for which it has lately been stalled, from 0 to 1.
     pub stalled: Option<f64>,
+    /// The memory that its process holds.
+    pub resident_bytes: Option<u64>,
     /// How long its certificate has left.
     pub certificate_lasts_s: Option<i64>,
 }
@@ -100,6 +102,7 @@ impl ServerFigures {
             traffic: Traffic::at(vitals),
             clients: vitals.and_then(|it| it.clients),
             stalled: vitals.map(Vitals::stalled_share),
+            resident_bytes: vitals.and_then(|it| it.resident_bytes),
             certificate_lasts_s: vitals.and_then(|it| it.certificate_lasts_s),
         }
     }

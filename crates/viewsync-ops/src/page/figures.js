@@ -74,6 +74,7 @@ export function serverColumns(overview) {
       ["Failures/s", "number", mark(["failing_requests"], ({ traffic }) => (traffic ? amount(traffic.failed_per_s) : "–"))],
       ["p99", "number", ({ traffic }) => within(traffic?.p99_ms)],
     ] : []),
+    ["Memory", "number", ({ resident_bytes }) => (resident_bytes ? size(resident_bytes) : "–")],
     ["Stalled", "number", mark(["stalled"], ({ stalled }) => (stalled == null ? "–" : `${Math.round(100 * stalled)}%`))],
     ["Certificate", "number", mark(["certificate", "renewal"], (it) => lasting(it.certificate_lasts_s))],
   ];

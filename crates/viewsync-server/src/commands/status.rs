@@ -100,7 +100,7 @@ pub fn say_servers(overview: &Overview, group: &GroupOverview) {
     };
     let headings = ["SERVER", "ROLE", "IN VIEW", "LAG", "MEMORY", "BUILD", "NOTES"];
     let table = Table::new(headings, group.servers.iter().map(row));
-    say(format_args!("\n{}: {place}{}\n{table}", group.group, figures(group)));
+    say(format_args!("\n{}: {place}{}\n{table}", group.group, figures(overview, group)));
 }
 
 fn build_of(overview: &Overview, server: &Name) -> String {
@@ -122,7 +122,8 @@ fn say_builds(overview: &Overview) {
     }
 }
 
-fn figures(GroupOverview { figures, agreed, .. }: &GroupOverview) -> String {
+fn figures(overview: &Overview, group: &GroupOverview) -> String {
+    let GroupOverview { figures, agreed, .. } = group;
     let mut parts = Vec::from_iter(agreed.iter().map(|it| format!("format {}", it.format)));
     parts.extend(figures.owner.iter().map(|it| format!("owner {it}")));
     if let (Some(keys), Some(bytes), Some(limit)) =
@@ -136,6 +137,12 @@ fn figures(GroupOverview { figures, agreed, .. }: &GroupOverview) -> String {
         ));
     } else if figures.is_size_unknown {
         parts.push("its keys are not loaded, so their number is not known".into());
+    }
+    let held = overview.by_server.iter().filter(|it| group.roster.contains(&it.server));
+    if let Some((bytes, server)) =
+        held.filter_map(|it| Some((it.resident_bytes?, &it.server))).max()
+    {
+        parts.push(format!("the largest process is {server}'s, of {}", size(bytes)));
     }
     if let Some(traffic) = figures.traffic {
         parts.push(format!("{:.0} requests/s", traffic.per_s));

@@ -224,7 +224,7 @@ fn info(cx: &Context, handshake: &Handshake) -> String {
     let (net, clients, last_clusterdown) =
         (&cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown);
     let (mode, is_cluster) = (handshake.mode(), u8::from(handshake.is_cluster));
-    let (mut groups, mut loading, mut used) = (String::new(), 0, 0);
+    let (mut groups, mut loading, mut used, mut limit) = (String::new(), 0, 0, 0_usize);
     for group in net.groups.all() {
         let Some(membership) = &group.membership else { continue };
         let summary = membership.summary;
@@ -239,6 +239,7 @@ fn info(cx: &Context, handshake: &Handshake) -> String {
         let (keys, bytes, owns) = (summary.keys, summary.memory_bytes, u8::from(summary.is_owner));
         loading += usize::from(state == "loading");
         used += bytes;
+        limit = limit.saturating_add(summary.max_memory_bytes);
         let _ = write!(
             groups,
             "group_{}:state={state},view={view},members={members},keys={keys},bytes={bytes},owns={owns}\r\n",
@@ -250,7 +251,8 @@ fn info(cx: &Context, handshake: &Handshake) -> String {
     format!(
         "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:{mode}\r\nviewsync_version:{}\r\n\
          server_name:{}\r\nprocess_id:{}\r\n\r\n# Clients\r\nconnected_clients:{clients}\r\n\r\n\
-         # Persistence\r\nloading:{}\r\n\r\n# Memory\r\nused_memory:{used}\r\nmaxmemory_policy:noeviction\r\n\r\n\
+         # Persistence\r\nloading:{}\r\n\r\n# Memory\r\nused_memory:{used}\r\nused_memory_rss:{}\r\n\
+         maxmemory:{limit}\r\nmaxmemory_policy:noeviction\r\n\r\n\
          # Replication\r\nrole:master\r\nconnected_slaves:0\r\n\r\n\
          # Cluster\r\ncluster_enabled:{is_cluster}\r\nlast_clusterdown:{last_clusterdown}\r\n\r\n\
          # Groups\r\n{groups}",
@@ -258,5 +260,6 @@ fn info(cx: &Context, handshake: &Handshake) -> String {
         net.config.server,
         net.config.process_id,
         u8::from(loading),
+        cx.stats.resident_bytes,
     )
 }
