@@ -88,4 +88,8 @@ pub enum Mistake {
     LogsFoundUnasked,
     /// Rule 9: a recovery with no witness asks only the servers that it knows of.
     GuessesUnasked,
+    /// Rule 10: a member delivers a send that is neither synced there nor committed.
+    DeliversUncommitted,
+    /// Rule 10: a chunk is freed once it is stable, although some disks lack it.
+    FreesUnsynced,
 }

@@ -47,6 +47,9 @@ pub struct Options {
     /// Any view change may turn `durable` on or off.
     #[arg(long)]
     pub switches: bool,
+    /// In a durable view of so many, a member delivers a committed send before it has synced it (rule 10).
+    #[arg(long, default_value_t = 5)]
+    pub early_from: u32,
     /// Nothing is sent, which leaves room for more of the rest.
     #[arg(long)]
     pub no_send: bool,

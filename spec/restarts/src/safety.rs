@@ -17,7 +17,7 @@ pub enum Violation {
     NumberReused,
     /// A primary lacks a stable send, and has not said so.
     StableLost,
-    /// A primary lacks a committed send, and has not said so.
+    /// A primary lacks a send that was committed, or that a majority delivered, and has not said so.
     CommittedLost,
     /// A majority that has never restarted cannot flush by itself.
     FlushStalls,
@@ -51,7 +51,7 @@ impl State {
         let findings = [
             (Violation::TwoPrimaries, view.successor.is_some() || view.epoch < self.epoch),
             (Violation::StableLost, hides_loss && self.is_stable()),
-            (Violation::CommittedLost, hides_loss && self.is_committed()),
+            (Violation::CommittedLost, hides_loss && self.is_delivered_by_majority()),
         ];
         findings
             .into_iter()

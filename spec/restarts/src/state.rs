@@ -83,6 +83,8 @@ pub enum Holding {
     Nothing,
     /// It has the chunk only for the sake of a cut.
     Fetched,
+    /// Rule 10: it has delivered the chunk, which its disk lacks.
+    Unsynced,
     Delivered,
 }
 
@@ -129,7 +131,10 @@ pub struct Send {
     pub view: Option<ViewId>,
     /// Its sender, if a disk may be restored, and so forget it.
     pub sender: Set,
+    /// Those who have synced and delivered it.
     pub acknowledged: Set,
+    /// Those who have delivered it, and have yet to say that it is synced.
+    pub early: Set,
     /// Its chunk can no longer be fetched.
     pub is_freed: bool,
 }
@@ -152,6 +157,19 @@ impl Replica {
     pub fn member_of(view: ViewId, has_send: bool) -> Replica {
         let holding = Holding::delivered_if(has_send);
         Replica { view: Some(view), in_place: true, holding, ..Replica::default() }
+    }
+
+    /// What a power cut leaves of it.
+    pub fn on_disk(self) -> Replica {
+        let is_synced = self.holding != Holding::Unsynced;
+        Replica { holding: if is_synced { self.holding } else { Holding::Nothing }, ..self }
+    }
+
+    /// A vote is synced with all that came before it.
+    pub fn sync(&mut self) {
+        if self.holding == Holding::Unsynced {
+            self.holding = Holding::Delivered;
+        }
     }
 
     pub fn spent(self) -> Replica {

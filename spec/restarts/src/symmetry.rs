@@ -22,9 +22,9 @@ impl Hash for State {
             }
         };
 
-        let Send { view, sender, acknowledged, is_freed } = *send;
+        let Send { view, sender, acknowledged, early, is_freed } = *send;
         (epoch, faults_left, violation, byte(view), is_freed, views.len()).hash(hasher);
-        add(&[sender, acknowledged]);
+        add(&[sender, acknowledged, early]);
         for &view in views {
             let View {
                 epoch,

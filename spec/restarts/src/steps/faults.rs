@@ -79,7 +79,7 @@ impl State {
             }
             Fault::CopyRunning => {
                 use_one(&mut self.faults_left.images);
-                it.image = Some((if logs { it.replica } else { it.file }, it.note));
+                it.image = Some((if logs { it.replica.on_disk() } else { it.file }, it.note));
             }
             Fault::CopyStopped => {
                 use_one(&mut self.faults_left.images);
@@ -112,6 +112,7 @@ impl State {
         // Only a crash ever reads a spent file.
         let has_file = options.crashes > 0 && !self.logs(server);
         let it = &mut self.servers[server];
+        it.replica = it.replica.on_disk();
         let file = if options.makes(Mistake::Unspent) { it.replica } else { it.replica.spent() };
         it.file = if has_file { file } else { Replica::default() };
         it.is_active = false;

@@ -198,6 +198,7 @@ impl State {
                     Value::Fresh(change) => self.add_proposal(options, view, promisers, change),
                 };
                 for server in promisers.iter() {
+                    self.servers[server].replica.sync();
                     self.servers[server].replica.promised = round;
                     self.servers[server].is_active = false;
                 }
@@ -234,7 +235,7 @@ impl State {
             ..old
         });
         // A learner has the least that it could be admitted with.
-        let holding = Holding::delivered_if(old.has_send || has_send && self.is_stable());
+        let holding = Holding::delivered_if(old.has_send || has_send && self.is_released());
         let ready =
             Replica { view: Some(view), holding, ready_for: Some(next), ..Replica::default() };
         for server in joiners.iter() {
@@ -249,6 +250,7 @@ impl State {
         let (old, fetches) = (self[view], self[value].has_send && !self.send.is_freed);
         let it = &mut self.servers[server];
         it.is_active = false;
+        it.replica.sync();
         // An acceptor keeps the first value that it was given under one ballot.
         if it.replica.accepted.is_none_or(|(last, _)| last != round) {
             (it.replica.promised, it.replica.accepted) = (round, Some((round, value)));
@@ -273,7 +275,9 @@ impl State {
 
     fn install(&mut self, options: &Options, server: ServerId, id: ViewId) {
         match (self.replica(server).holding, self[id].has_send) {
-            (Holding::Delivered, false) => self.report(options, Violation::StatesDiffer),
+            (Holding::Delivered | Holding::Unsynced, false) => {
+                self.report(options, Violation::StatesDiffer)
+            }
             (Holding::Nothing, true) if self.send.is_freed => {
                 self.report(options, Violation::StableLost);
             }

@@ -10,6 +10,7 @@ use crate::state::{Holding, State, View, ViewId};
 pub enum Step {
     Send(ServerId),
     Acknowledge(ServerId),
+    DeliverEarly(ServerId),
     Free,
 }
 
@@ -18,6 +19,9 @@ impl Step {
         match self {
             Step::Send(server) => format!("{} sends", Set::only(server)),
             Step::Acknowledge(server) => format!("{} acknowledges the send", Set::only(server)),
+            Step::DeliverEarly(server) => {
+                format!("{} delivers the send unsynced", Set::only(server))
+            }
             Step::Free => "the send is stable, and its chunk is freed".into(),
         }
     }
@@ -41,11 +45,24 @@ impl State {
         if self.send.is_freed && !holders.is_empty() { holders } else { servers }
     }
 
-    pub fn is_committed(&self) -> bool {
+    fn is_committed(&self) -> bool {
         self.send.view.is_some_and(|id| self.send.acknowledged.is_majority_of(self[id].members))
     }
 
+    fn deliverers(&self) -> Set {
+        self.send.acknowledged | self.send.early
+    }
+
+    /// An owner's takeover rests on such a send as on a committed one.
+    pub fn is_delivered_by_majority(&self) -> bool {
+        self.send.view.is_some_and(|id| self.deliverers().is_majority_of(self[id].members))
+    }
+
     pub fn is_stable(&self) -> bool {
+        self.send.is_freed || self.send.view.is_some_and(|id| self.deliverers() == self[id].members)
+    }
+
+    pub fn is_released(&self) -> bool {
         self.send.is_freed
             || self.send.view.is_some_and(|id| self.send.acknowledged == self[id].members)
     }
@@ -61,6 +78,12 @@ impl State {
                 || options.makes(Mistake::LoneSends);
             let is_here = self.send.view == Some(id);
             let active = self.active(id);
+            let may_be_early = is_here
+                && self[id].is_durable
+                && self[id].members.len() >= options.early_from
+                && (self.is_committed() || options.makes(Mistake::DeliversUncommitted));
+            let unsynced = active.filter(|it| self.replica(it).holding == Holding::Unsynced);
+            unsynced.iter().for_each(|server| offer(Step::Acknowledge(server)));
             for server in (active - self.holders(active)).iter() {
                 let has_forgotten = is_here && self.send.sender.has(server);
                 if may_seal && (self.send.view.is_none() || has_forgotten) {
@@ -69,12 +92,17 @@ impl State {
                 if is_here {
                     offer(Step::Acknowledge(server));
                 }
+                if may_be_early {
+                    offer(Step::DeliverEarly(server));
+                }
             }
         }
         let all_began_with_it = |id: ViewId| {
             self[id].has_send && self[id].members.len() > 1 && self.in_place(id) == self[id].members
         };
-        if !self.send.is_freed && (self.is_stable() || self.view_ids().any(all_began_with_it)) {
+        let may_free =
+            self.is_released() || self.is_stable() && options.makes(Mistake::FreesUnsynced);
+        if !self.send.is_freed && (may_free || self.view_ids().any(all_began_with_it)) {
             offer(Step::Free);
         }
     }
@@ -95,6 +123,11 @@ impl State {
             Step::Acknowledge(server) => {
                 self.servers[server].replica.holding = Holding::Delivered;
                 self.send.acknowledged.insert(server);
+                self.send.early.remove(server);
+            }
+            Step::DeliverEarly(server) => {
+                self.servers[server].replica.holding = Holding::Unsynced;
+                self.send.early.insert(server);
             }
             Step::Free => self.send.is_freed = true,
         }
