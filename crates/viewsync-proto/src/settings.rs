@@ -63,7 +63,7 @@ impl Settings {
         self.group_budget_bytes.saturating_add((members + in_queues) * MAX_MESSAGE_BYTES)
     }
 
-    /// Unstable chunks of one view. A flush can leave two views' worth: half of the budget.
+    /// Unreleased chunks of one view. A flush can leave two views' worth: half of the budget.
     pub(crate) fn window_bytes(&self) -> u64 {
         self.group_budget_bytes as u64 / 4
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::forced::Forced;
 use crate::configuration::{Configuration, Identity, MAX_MEMBERS};
+use crate::format::Format;
 use crate::name::Name;
 use crate::ranks::Ranks;
 
@@ -135,7 +136,7 @@ pub struct View {
     /// What operators' `force` orders have left, if anything.
     #[cbor(n(6), with = "crate::tagged::optional_arc")]
     pub(crate) forced: Option<Arc<Forced>>,
-    /// Unstable bytes that all senders together may have out: what the smallest member can hold.
+    /// Unreleased bytes that all senders together may have out: what the smallest member can hold.
     #[n(7)]
     pub(crate) window_bytes: u64,
 }
@@ -177,7 +178,14 @@ impl View {
         self.configuration.durable && self.members.len() > 1 || self.awaits_second_disk()
     }
 
-    /// How many bytes all senders together may have sent that are not yet stable. It is a quarter of the
+    /// Whether a member may deliver a committed chunk that it has yet to sync, so that stable waits for only a
+    /// majority of the disks. In a smaller view that would gain little, and a stable send could be on only two.
+    pub(crate) fn delivers_unsynced(&self) -> bool {
+        let Configuration { durable, format, .. } = *self.configuration;
+        durable && format >= Format::V8 && self.members.len() >= 5
+    }
+
+    /// How many bytes all senders together may have sent that some member has yet to deliver or sync. It is a quarter of the
     /// smallest budget among the members.
     pub fn window_bytes(&self) -> u64 {
         self.window_bytes

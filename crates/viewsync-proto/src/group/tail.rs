@@ -1,4 +1,4 @@
-//! The chunks in a learner's state that may not be stable yet.
+//! The chunks in a learner's state that may not be released yet.
 //!
 //! A learner can be ahead of a member, which would found the next epoch if the others crashed. That
 //! founder must be able to fetch what it lacks, as it could from another member.
@@ -178,10 +178,10 @@ impl Tails {
     }
 
     /// Every member has delivered the chunks up to these, so no founder that was one lacks them.
-    pub fn release(&mut self, stable: &[u64]) {
+    pub fn release(&mut self, released: &[u64]) {
         let Some(tail) = self.views.back_mut() else { return };
-        for (sender, &stable) in stable.iter().enumerate().take(tail.logs.len()) {
-            while tail.discarded[sender] < stable
+        for (sender, &released) in released.iter().enumerate().take(tail.logs.len()) {
+            while tail.discarded[sender] < released
                 && let Some(cost) = tail.discard(sender)
             {
                 self.bytes -= cost;
@@ -207,14 +207,14 @@ impl Tails {
         self.bytes -= tail.overhead_bytes() + tail.chunks().map(Chunk::cost).sum::<usize>();
     }
 
-    /// A view's unstable chunks fit, with the start of the next. This bounds what a faulty donor can add.
+    /// A view's unreleased chunks fit, with the start of the next. This bounds what a faulty donor can add.
     fn fit(&mut self) {
         let senders = self.views.iter().map(|tail| tail.logs.len()).max().unwrap_or(0);
         while self.bytes > self.room_bytes + (senders + 1) * self.largest_bytes {
             let is_last = self.views.len() == 1;
             let Some(tail) = self.views.front_mut() else { return };
             if !std::mem::replace(&mut tail.is_short, true) {
-                debug!("a learner has no room for all the chunks that are not stable");
+                debug!("a learner has no room for all the chunks that are not released");
             }
             let longest = (0..tail.logs.len()).max_by_key(|&sender| tail.logs[sender].len());
             match longest.and_then(|sender| tail.discard(sender)) {

@@ -417,7 +417,7 @@ pub(crate) struct Witness {
     pub member: Member,
     #[n(1)]
     pub basis: Basis,
-    /// Whether its application had come as far as this view. It then has every stable message, and
+    /// Whether its application had come as far as this view. It then has every released message, and
     /// the state that any other application entered the view with, and may have answered from.
     #[n(2)]
     pub complete: bool,

@@ -28,6 +28,7 @@ mod leftovers;
 mod long_cuts;
 mod lossy_members;
 mod lost_packets;
+mod majority_of_disks;
 mod memory;
 mod minority;
 mod needless_halts;

@@ -57,7 +57,7 @@ impl Sequencer {
 
 /// What follows the chunks that have been queued, if its place is final and it may be delivered.
 pub(crate) fn next_run(streams: &Streams) -> Option<Run> {
-    let last_safe = |sender| streams.agreed(sender).committed.min(streams.synced(sender));
+    let last_safe = |sender| streams.agreed(sender).committed.min(streams.deliverable(sender));
     let number = Some(streams.queued(SEQUENCER) + 1).filter(|&it| it <= last_safe(SEQUENCER))?;
     let is_new = |&(sender, last): &Run| streams.queued(sender) < last;
     let (sender, last) = runs_of(streams, number).find(is_new)?;
@@ -139,7 +139,7 @@ mod tests {
         for first in [0, 2] {
             let mut streams = ordered_twice();
             for (sender, run) in [(first, None), (2 - first, Some((2, 2)))] {
-                streams.agree(sender, Agreed { committed: 4, stable: 0 });
+                streams.agree(sender, Agreed::new(4, 0));
                 assert_eq!(next_run(&streams), run);
             }
         }

@@ -88,7 +88,7 @@ impl ClosedView {
     }
 
     /// Until the next view is stable, each sender has only its `base_bytes` there. So its first chunk in
-    /// that view shows which of those that it sent in this one were stable, and need not be kept beside it.
+    /// that view shows which of those that it sent in this one were released, and need not be kept beside it.
     pub fn make_room(&mut self, next: &Streams, base_bytes: usize) {
         let Some(streams) = self.streams.as_mut().filter(|it| it.overshoots()) else { return };
         let members = self.decision.next.members.iter().enumerate();

@@ -1,6 +1,6 @@
-//! The chunks inside a snapshot that were not stable when it began, until they have been fed.
+//! The chunks inside a snapshot that were not released when it began, until they have been fed.
 //!
-//! They are fed even if they become stable meanwhile. Another learner's snapshot may lack them, and
+//! They are fed even if they are released meanwhile. Another learner's snapshot may lack them, and
 //! if every member crashes, whichever founds the next epoch must be able to fetch the other's.
 
 use crate::chunk::Chunk;
@@ -12,8 +12,8 @@ pub(super) struct Earlier {
     /// Each with its sender. The last is fed first.
     chunks: Vec<(Rank, Chunk)>,
     bytes: usize,
-    /// [`Streams::stable_bytes`], when the snapshot began.
-    stable_bytes_at_first: u64,
+    /// [`Streams::released_bytes`], when the snapshot began.
+    released_bytes_at_first: u64,
     retained_bytes: usize,
 }
 
@@ -21,12 +21,17 @@ impl Earlier {
     pub fn of(streams: &Streams) -> Earlier {
         let mut chunks = Vec::new();
         for (sender, queued) in streams.all_queued().into_iter().enumerate().rev() {
-            let numbers = streams.agreed(sender).stable + 1..=queued;
+            let numbers = streams.agreed(sender).released + 1..=queued;
             chunks
                 .extend(numbers.filter_map(|it| Some((sender, streams.get(sender, it)?.clone()))));
         }
         let bytes = chunks.iter().map(|(_, chunk)| chunk.cost()).sum();
-        Earlier { chunks, bytes, stable_bytes_at_first: streams.stable_bytes(), retained_bytes: 0 }
+        Earlier {
+            chunks,
+            bytes,
+            released_bytes_at_first: streams.released_bytes(),
+            retained_bytes: 0,
+        }
     }
 
     /// Each sender's come newest first.
@@ -39,7 +44,7 @@ impl Earlier {
     }
 
     pub fn review(&mut self, streams: &Streams) {
-        let freed = streams.stable_bytes().saturating_sub(self.stable_bytes_at_first);
+        let freed = streams.released_bytes().saturating_sub(self.released_bytes_at_first);
         self.retained_bytes = freed.min(self.bytes as u64) as usize;
     }
 

@@ -22,7 +22,7 @@ const PART: u8 = START + 1;
 const END: u8 = START + 2;
 const DECIDED: u8 = START + 3;
 const EARLIER: u8 = START + 4;
-const STABLE: u8 = START + 5;
+const RELEASED: u8 = START + 5;
 const RETURN: u8 = START + 6;
 
 /// An item's tag and its bytes.
@@ -37,11 +37,11 @@ pub(super) enum Item {
     Chunk(Rank, Chunk),
     /// All of the view's chunks have been fed, and this is its successor.
     Decided(Box<Proposal>),
-    /// A chunk that the snapshot reflects, and that is not known to be stable. Each sender's come
+    /// A chunk that the snapshot reflects, and that is not known to be released. Each sender's come
     /// newest first, and all before `End`.
     Earlier(Rank, Chunk),
-    /// For each sender, the last chunk that is known to be stable.
-    Stable(Vec<u64>),
+    /// For each sender, the last chunk that is known to be released.
+    Released(Vec<u64>),
     /// In place of `Start` and the snapshot: the feed goes on from the position that the learner gave.
     Return,
 }
@@ -70,7 +70,7 @@ impl Item {
             Item::Earlier(sender, chunk) => {
                 (EARLIER, [&[*sender as u8], &chunk.bytes()[..]].concat().into())
             }
-            Item::Stable(stable) => (STABLE, encoded(stable)),
+            Item::Released(released) => (RELEASED, encoded(released)),
         }
     }
 
@@ -93,7 +93,7 @@ impl Item {
             EARLIER => bytes.split_first().and_then(|(&sender, chunk)| {
                 Some(Item::Earlier(sender.into(), Chunk::parse(chunk, Bytes::copy_from_slice)?))
             }),
-            STABLE => minicbor::decode(bytes).ok().map(Item::Stable),
+            RELEASED => minicbor::decode(bytes).ok().map(Item::Released),
             _ => None,
         };
         item.ok_or(Malformed("an item of a feed does not decode"))

@@ -1,6 +1,6 @@
 //! What a member retains after another is dropped, so that the other can return without a snapshot.
 //!
-//! Nothing becomes stable without a member, so the view that drops it still has all that it lacks. The retained log
+//! Nothing is released without a member, so the view that drops it still has all that it lacks. The retained log
 //! is those chunks, and then all that a feed would carry. A group that has dropped nobody keeps none.
 
 use std::collections::VecDeque;
@@ -108,7 +108,7 @@ impl RetainedLog {
         }
     }
 
-    /// A view has ended, and all its chunks have been queued. `streams` has those that are not stable.
+    /// A view has ended, and all its chunks have been queued. `streams` has those that are not released.
     pub fn handle_decision(
         &mut self,
         cx: &Context,

@@ -46,6 +46,9 @@ impl Membership {
     pub fn handle_synced(&mut self, lasts: &[u64]) {
         let Some(disk) = &mut self.disk else { return };
         self.streams.mark_synced(lasts);
+        if self.view.delivers_unsynced() {
+            self.streams.deliver_unsynced();
+        }
         if disk.view_unsynced_since.take().is_some() && self.has_taken_view {
             self.streams.mark_view_delivered();
         }

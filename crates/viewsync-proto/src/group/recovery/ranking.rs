@@ -24,8 +24,8 @@ enum Share {
         beyond_reach: Reverse<u64>,
         chunks: u64,
     },
-    /// A member's. Nobody lets go of a chunk before every member has delivered it.
-    AllStable,
+    /// A member's. Nobody lets go of a chunk before every member has delivered and synced it.
+    AllReleased,
 }
 
 impl<'a> Answers<'a> {
@@ -48,7 +48,7 @@ impl<'a> Answers<'a> {
     pub(super) fn progress_of(&self, it: &Standing) -> Option<Progress> {
         let view = it.state_as_of()?;
         let Some(own) = self.part_held_by(it) else {
-            return Some(Progress { view, share: Share::AllStable });
+            return Some(Progress { view, share: Share::AllReleased });
         };
         let others = self.iter().filter(|it| it.state_as_of() == Some(view));
         let others = Vec::from_iter(others.filter_map(|it| self.part_held_by(it)));
@@ -63,7 +63,7 @@ impl<'a> Answers<'a> {
         Some(Progress { view, share: Share::Part { is_whole, beyond_reach, chunks } })
     }
 
-    /// The chunks that it has of its state's view, unless it is a member that has every stable one.
+    /// The chunks that it has of its state's view, unless it is a member that has every released one.
     fn part_held_by<'b>(&self, it: &'b Standing) -> Option<&'b [Span]> {
         let state = it.state()?;
         if !state.as_member {

@@ -175,8 +175,9 @@ impl Loader {
                     }
                     all.iter().for_each(|&(sender, marks)| streams.restore_marks(sender, marks));
                 }
-                let is_stable = |(_, it): &(Rank, StreamMarks)| it.discarded > Streams::VIEW_CHUNK;
-                if matches!(loaded.place, Some(Place::Member(..))) && all.iter().any(is_stable) {
+                let is_released =
+                    |(_, it): &(Rank, StreamMarks)| it.discarded > Streams::VIEW_CHUNK;
+                if matches!(loaded.place, Some(Place::Member(..))) && all.iter().any(is_released) {
                     loaded.closed.iter_mut().for_each(ClosedView::release_at_once);
                 }
             }

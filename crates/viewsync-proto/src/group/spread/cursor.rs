@@ -84,7 +84,7 @@ pub(super) fn write(
     frame.reserve(load.bytes.min(FRAME_BYTES));
     for (sender, numbers) in load.runs {
         for number in numbers {
-            let chunk = streams.get(sender, number).expect("an unstable chunk is kept");
+            let chunk = streams.get(sender, number).expect("an unreleased chunk is kept");
             frame.push(sender as u8, number, chunk.bytes());
         }
     }

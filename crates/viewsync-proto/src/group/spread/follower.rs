@@ -152,7 +152,8 @@ impl Follower {
         let answered = self.tree.answered_by(self.awaited);
         let is_first = answered > self.answered;
         let has_progressed = || !self.progress(streams).eq(self.told.progress.iter().copied());
-        let is_syncing = |it: Rank| streams.synced(it) < streams.held(it).min(self.tree.last[it]);
+        let is_syncing =
+            |it: Rank| streams.deliverable(it) < streams.held(it).min(self.tree.last[it]);
         let is_wanted = match is_first {
             // A slow disk holds an answer back only until the next wave. It does not make a member a poor relay.
             true => {
@@ -212,7 +213,7 @@ impl Follower {
             self.has_told_all = senders
                 .iter()
                 .zip(&progress)
-                .all(|(sender, it)| it.held.min(it.delivered) == self.tree.last[sender]);
+                .all(|(sender, it)| it.finished() == self.tree.last[sender]);
             self.told = Ack { members: Ranks::only(self.me), stamp, senders, progress };
             self.gather(self.told.clone());
             (self.answered, self.held_since) = (self.tree.answered_by(self.awaited), None);

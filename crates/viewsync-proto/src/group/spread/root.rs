@@ -33,6 +33,8 @@ pub(super) struct Root {
     adopted: Ranks,
     /// For each stream, the last commit that a wave has told of.
     announced: Vec<u64>,
+    /// Since when a later commit has been kept from members that may need it to deliver before they have synced.
+    unannounced_since: Time,
     /// What each sender has been told, and those for whom there may be more.
     told: Vec<(Agreed, u64)>,
     untold: Ranks,
@@ -51,6 +53,7 @@ impl Root {
             followed_until: Time::default(),
             adopted: Ranks::NONE,
             announced: vec![Streams::VIEW_CHUNK; size],
+            unannounced_since: Time::NEVER,
             told: vec![Default::default(); size],
             untold: Ranks::NONE,
         }
@@ -67,17 +70,17 @@ impl Root {
 
     /// How many of those have reached this stage at a member.
     pub fn reached(&self, streams: &Streams, member: Rank, stage: fn(Progress) -> u64) -> u64 {
-        let of = |it| stage(self.tally.progress(it, member)).max(streams.agreed(it).stable);
+        let of = |it| stage(self.tally.progress(it, member)).max(streams.agreed(it).released);
         self.tree.senders.iter().map(|it| of(it).min(self.tree.last[it])).sum()
     }
 
     /// A count that grows only when this member acknowledges more, and not when a new sender comes.
     pub fn acknowledged_by(&self, member: Rank) -> u64 {
-        self.tree.senders.iter().map(|it| self.tally.progress(it, member).delivered).sum()
+        self.tree.senders.iter().map(|it| self.tally.progress(it, member).finished()).sum()
     }
 
-    pub fn has_unstable(&self, streams: &Streams) -> bool {
-        self.tree.senders.iter().any(|it| streams.agreed(it).stable < self.tree.last[it])
+    pub fn has_unreleased(&self, streams: &Streams) -> bool {
+        self.tree.senders.iter().any(|it| streams.agreed(it).released < self.tree.last[it])
     }
 
     pub fn is_settled(&self, streams: &Streams) -> bool {
@@ -131,7 +134,7 @@ impl Root {
 
     /// Answers may have been lost, and a wave has them all given again.
     pub fn ask_again(&mut self, streams: &Streams) {
-        self.is_pressed |= self.has_unstable(streams);
+        self.is_pressed |= self.has_unreleased(streams);
     }
 
     /// Adds up the acknowledgements, this member's own among them.
@@ -161,6 +164,21 @@ impl Root {
             view.configuration.delivery == Delivery::Safe && senders.iter().any(is_news);
     }
 
+    /// A member whose disk is slow delivers a chunk once it hears that it is committed. Most need no such word, and
+    /// the next wave has it anyway, so it gets a wave of its own only if the chunk stays unstable for a round.
+    pub fn press_for_slow_disks(&mut self, cx: &mut Context, streams: &Streams, round: Duration) {
+        let is_awaited = |it: Rank| {
+            let Agreed { committed, stable, .. } = streams.agreed(it);
+            committed.min(self.tree.last[it]) > self.announced[it].max(stable)
+        };
+        if self.tree.header.is_followed || !self.tree.senders.iter().any(is_awaited) {
+            self.unannounced_since = Time::NEVER;
+        } else {
+            self.unannounced_since = self.unannounced_since.min(cx.now);
+            self.is_pressed |= cx.has_come(self.unannounced_since + round);
+        }
+    }
+
     /// Whether to begin a wave now. If this member `has_sends` for it, they are sealed first.
     pub fn is_wave_due(
         &mut self,
@@ -172,7 +190,8 @@ impl Root {
         let (header, posters) = (self.tree.header, self.tree.posters());
         let is_wanted = has_sends || self.is_pressed || header.is_followed || !posters.is_empty();
         // A sender that has not answered a wave may not have had the outcome that went with it.
-        if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unstable(streams) {
+        if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unreleased(streams)
+        {
             let timeout = self.timeout(cx, batching);
             let fails_at = self.routes.next_failure(timeout).max(self.crossed_by(cx.now, streams));
             if cx.now >= fails_at {
@@ -217,10 +236,10 @@ impl Root {
             + THIN_PATH_TAKES_FOR_A_BYTE * bytes as u32
     }
 
-    /// Has the next wave carry the unstable chunks of these senders, so that it counts who holds them.
+    /// Has the next wave carry the unreleased chunks of these senders, so that it counts who holds them.
     pub fn adopt(&mut self, streams: &Streams, senders: Ranks) {
         self.adopted =
-            senders.iter().filter(|&it| streams.agreed(it).stable < streams.held(it)).collect();
+            senders.iter().filter(|&it| streams.agreed(it).released < streams.held(it)).collect();
         self.adopted.iter().for_each(|sender| self.tree.post(sender, streams.held(sender)));
     }
 
@@ -293,7 +312,8 @@ impl Root {
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
         self.tree.transmit(cx, view, streams);
         // One frame usually says both "committed" and "stable".
-        if self.tree.header.is_followed || !self.routes.is_answered() && self.has_unstable(streams)
+        if self.tree.header.is_followed
+            || !self.routes.is_answered() && self.has_unreleased(streams)
         {
             return;
         }

@@ -20,7 +20,7 @@ impl Scene {
         rig.wait(1_000);
         let (mut streams, view) = (rig.streams(&[]), rig.view.clone());
         streams.mark_view_delivered();
-        streams.agree(me, Agreed { committed: 1, stable: 1 });
+        streams.agree(me, Agreed::new(1, 1));
         let (shares, spread) =
             (Shares::new(rig.now, &streams, me), Spread::new(&rig.cx(), view, me));
         let offer = Offer { has_sends: false, waiting_bytes: 0, busy_since: None };
@@ -129,7 +129,7 @@ fn chunks_are_taken_only_in_order_and_only_within_their_senders_share() {
     scene.hear(C, Data::Greeted, &[(B, 0), (B, 3), (B, 2), (B, 2), (B, 4)]).unwrap();
     assert_eq!(scene.streams.held(B), 2);
 
-    let room = scene.shares.allowed(B) - scene.streams.unstable_bytes(B);
+    let room = scene.shares.allowed(B) - scene.streams.unreleased_bytes(B);
     scene.streams.push(B, chunk(room - chunk(0).cost()));
     assert!(scene.hear(B, Data::Greeted, &[(B, 4)]).is_err());
 }
@@ -139,9 +139,7 @@ fn an_acknowledgement_or_an_outcome_of_a_chunk_that_was_never_sent_is_ignored() 
     let mut scene = Scene::of(4, A);
     scene.send();
     scene.acknowledge(&[B, C, D], u64::MAX);
-    scene
-        .hear(B, Data::Outcome(News::new(A, 9, Agreed { committed: 9, stable: 9 }, 9)), &[])
-        .unwrap();
+    scene.hear(B, Data::Outcome(News::new(A, 9, Agreed::new(9, 9), 9)), &[]).unwrap();
     scene.acknowledge(&[B], 2);
     scene.poll();
     assert_eq!([B, C].map(|it| scene.spread.held_by(&scene.streams, it)), [2, 1]);

@@ -1,5 +1,5 @@
-//! The steady state: each sender's numbered chunks, when they are committed and stable, and how many
-//! may be unstable.
+//! The steady state: each sender's numbered chunks, when they are committed, stable and released, and how
+//! many may be unreleased.
 
 mod blocks;
 mod shares;

@@ -1,6 +1,6 @@
-//! Flow control: how many unstable bytes each sender may have out, so that all fit in the view's window.
+//! Flow control: how many unreleased bytes each sender may have out, so that all fit in the view's window.
 //!
-//! While a member is stalled nothing becomes stable, and senders go on until their shares are full. With
+//! While a member is stalled nothing is released, and senders go on until their shares are full. With
 //! equal shares the busiest would stop long before the window was. So only half of the window is shared
 //! equally. A busy sender *requests* a part of the other half, in proportion to its part of the traffic.
 //!
@@ -68,14 +68,14 @@ impl Shares {
         self.extra_bytes as usize
     }
 
-    /// A sender with this many unstable bytes cannot rightly have sealed another chunk.
+    /// A sender with this many unreleased bytes cannot rightly have sealed another chunk.
     pub fn allowed(&self, sender: Rank) -> usize {
         (self.base_bytes + self.granted[sender].1) as usize
     }
 
     /// Whether some sender may be waiting for room. Half of its share can be on the way to this member.
     pub fn may_be_full(&self, streams: &Streams) -> bool {
-        (0..streams.len()).any(|it| 2 * streams.unstable_bytes(it) >= self.allowed(it))
+        (0..streams.len()).any(|it| 2 * streams.unreleased_bytes(it) >= self.allowed(it))
     }
 
     /// Returns what the sender is granted.
@@ -86,8 +86,8 @@ impl Shares {
         request: ShareRequest,
     ) -> u64 {
         if request.number > self.granted[from].0 {
-            // A smaller share is enough for it only because these chunks are stable.
-            streams.agree(from, Agreed { committed: request.stable, stable: request.stable });
+            // A smaller share is enough for it only because these chunks are released.
+            streams.agree(from, Agreed::new(request.released, request.released));
             // What is in use is not granted again, even if its sender says that it has given it back.
             let taken_by = |it: Rank| self.granted[it].1.max(self.in_use(streams, it));
             let to_others = (0..streams.len()).filter(|&it| it != from).map(taken_by).sum();
@@ -124,12 +124,12 @@ impl Shares {
         }
         self.counted = counted;
         // Until the view is stable, a stuck application may still hold a window of earlier ones.
-        let stable = streams.agreed(self.me).stable;
-        if self.pending.is_none() && stable >= Streams::VIEW_CHUNK {
+        let released = streams.agreed(self.me).released;
+        if self.pending.is_none() && released >= Streams::VIEW_CHUNK {
             let bytes = self.needed_bytes(cx, streams);
             if bytes.abs_diff(self.extra_bytes) > self.extra_bytes / 4 {
                 debug!("asked for another share of the window");
-                let request = ShareRequest { number: self.granted[self.me].0 + 1, bytes, stable };
+                let request = ShareRequest { number: self.granted[self.me].0 + 1, bytes, released };
                 self.extra_bytes = self.extra_bytes.min(bytes);
                 let unanswered = Ranks::all(streams.len());
                 self.pending = Some(Pending { request, unanswered, least_granted: bytes });
@@ -153,9 +153,9 @@ impl Shares {
         part.max(self.in_use(streams, self.me).min(self.extra_bytes))
     }
 
-    /// How much of the pool a sender's unstable chunks take.
+    /// How much of the pool a sender's unreleased chunks take.
     fn in_use(&self, streams: &Streams, sender: Rank) -> u64 {
-        (streams.unstable_bytes(sender) as u64).saturating_sub(self.base_bytes)
+        (streams.unreleased_bytes(sender) as u64).saturating_sub(self.base_bytes)
     }
 }
 
@@ -201,14 +201,14 @@ mod tests {
 
         fn stabilise(&mut self, sender: Rank) {
             let last = self.streams.held(sender);
-            self.streams.agree(sender, Agreed { committed: last, stable: last });
+            self.streams.agree(sender, Agreed::new(last, last));
         }
 
-        fn request(&mut self, from: Rank, number: u64, bytes: u64, stable: u64) -> u64 {
+        fn request(&mut self, from: Rank, number: u64, bytes: u64, released: u64) -> u64 {
             self.shares.handle_request(
                 &mut self.streams,
                 from,
-                ShareRequest { number, bytes, stable },
+                ShareRequest { number, bytes, released },
             )
         }
 
@@ -272,7 +272,7 @@ mod tests {
         scene.request(B, 1, POOL, 0);
         let last = scene.hold(B, 2 * BASE);
         scene.request(B, 2, 0, last);
-        assert_eq!(scene.streams.unstable_bytes(B), 0);
+        assert_eq!(scene.streams.unreleased_bytes(B), 0);
     }
 
     #[test]
@@ -301,7 +301,7 @@ mod tests {
     fn it_asks_for_its_part_of_recent_traffic_and_for_nothing_once_it_is_quiet() {
         let mut scene = Scene::new();
         let first = scene.review(&[400 * KIB, 0, 400 * KIB]).unwrap();
-        assert_eq!((first.number, first.bytes, first.stable), (1, POOL / 2, 2));
+        assert_eq!((first.number, first.bytes, first.released), (1, POOL / 2, 2));
         scene.grant(first);
         assert!(scene.review(&[400 * KIB, 200 * KIB]).is_none(), "a small change is not worth it");
 
@@ -343,7 +343,7 @@ mod tests {
         let mut scene = Scene::unsettled();
         scene.hold(A, 400 * KIB);
         assert!(scene.review(&[]).is_none());
-        scene.streams.agree(A, Agreed { committed: 1, stable: Streams::VIEW_CHUNK });
+        scene.streams.agree(A, Agreed::new(1, Streams::VIEW_CHUNK));
         assert!(scene.review(&[]).is_some());
     }
 }

@@ -1,8 +1,8 @@
 //! Keeping a cut within the budget.
 //!
-//! A wedged member is no longer told what is stable, so it may hold a large chunk that is, and fetch the next beside
-//! it. But a sender seals a chunk only while less than its share is unstable. So each chunk that arrives shows that
-//! whatever is held beyond that share was stable, and can be freed.
+//! A wedged member is no longer told what is released, so it may hold a large chunk that is, and fetch the next beside
+//! it. But a sender seals a chunk only while less than its share is unreleased. So each chunk that arrives shows that
+//! whatever is held beyond that share was released, and can be freed.
 
 use super::Streams;
 use crate::chunk::Chunk;
@@ -20,12 +20,12 @@ impl Streams {
     pub fn note_sealed(&mut self, sender: Rank) {
         let Some(&share) = self.final_shares.get(sender) else { return };
         let stream = &mut self.streams[sender];
-        stream.implied_stable = stream.implied_stable.max(self.agreed[sender].stable);
-        while stream.unstable_bytes - stream.implied_bytes >= share
-            && stream.implied_stable < self.progress[sender].delivered
+        stream.implied_released = stream.implied_released.max(self.agreed[sender].released);
+        while stream.unreleased_bytes - stream.implied_bytes >= share
+            && stream.implied_released < self.progress[sender].delivered
         {
-            stream.implied_stable += 1;
-            stream.implied_bytes += stream.get(stream.implied_stable).map_or(0, Chunk::cost);
+            stream.implied_released += 1;
+            stream.implied_bytes += stream.get(stream.implied_released).map_or(0, Chunk::cost);
         }
     }
 
@@ -37,15 +37,16 @@ impl Streams {
         }
     }
 
-    /// Whether one more chunk of this cut fits. A joiner may have been promised the chunks that must be stable,
+    /// Whether one more chunk of this cut fits. A joiner may have been promised the chunks that must be released,
     /// so they are freed only if there is no other room.
     pub fn make_room(&mut self, cut: &[u64], chunk_bytes: usize, largest_bytes: usize) -> bool {
         if self.bytes + chunk_bytes > self.most_bytes(largest_bytes) {
             for (sender, &last) in cut.iter().enumerate() {
-                // Only a forged cut ends before what is stable.
-                let stable = self.streams[sender].implied_stable.min(last);
-                self.record(sender, Agreed { committed: stable, stable });
-                (self.streams[sender].implied_stable, self.streams[sender].implied_bytes) = (0, 0);
+                // Only a forged cut ends before what is released.
+                let released = self.streams[sender].implied_released.min(last);
+                self.record(sender, Agreed::new(released, released));
+                (self.streams[sender].implied_released, self.streams[sender].implied_bytes) =
+                    (0, 0);
             }
         }
         // A joiner may lack a whole window, and a history too.

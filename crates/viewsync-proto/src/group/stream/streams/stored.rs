@@ -60,7 +60,7 @@ impl Streams {
             && let Some(chunk) = stream.log.pop_front()
         {
             stream.discarded += 1;
-            stream.unstable_bytes -= chunk.cost();
+            stream.unreleased_bytes -= chunk.cost();
             self.bytes -= chunk.cost();
         }
     }
