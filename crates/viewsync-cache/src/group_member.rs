@@ -20,7 +20,9 @@ use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
 use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
 use viewsync_owners::Input;
-use viewsync_replica::{Batch, Config, Moment, Replica, SharedLongRequests, Surroundings, Trouble};
+use viewsync_replica::{
+    Batch, Config, Moment, Replica, Run, SharedLongRequests, Surroundings, Trouble,
+};
 
 use crate::fleet_clocks::FleetClocks;
 use crate::metrics::GroupGauges;
@@ -138,9 +140,18 @@ impl GroupMember {
     }
 
     pub fn submit(&mut self, token: u64, batch: Batch) {
+        self.note_batch(token);
+        self.replica().submit(token, batch);
+    }
+
+    pub fn try_locally(&mut self, token: u64, runs: Vec<Run>) {
+        self.note_batch(token);
+        self.replica().try_locally(token, runs);
+    }
+
+    fn note_batch(&mut self, token: u64) {
         self.busy_until_us = clock::steady_us() + BUSY_FOR_US;
         self.meter().note_batch(token);
-        self.replica().submit(token, batch);
     }
 
     pub fn is_busy(&self) -> bool {

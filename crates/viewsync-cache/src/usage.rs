@@ -21,7 +21,7 @@ type Figures = BTreeMap<Name, (Summary, CommandStats)>;
 #[derive(Clone, Default)]
 pub struct Published(Arc<Mutex<Figures>>);
 
-/// Times the batches that one replica answers as its group's owner.
+/// Times the batches that one replica answers, as its group's owner or for its own server.
 pub struct Meter {
     group: Name,
     published: Published,
@@ -76,10 +76,15 @@ impl Meter {
     }
 
     pub fn note_output(&mut self, output: &Output) {
-        let Output::Answer(token, answer) = output else { return };
+        let (token, replies) = match output {
+            Output::Answer(token, Answer::Replies(replies, _)) => (token, Some(replies)),
+            Output::Answer(token, _) => (token, None),
+            Output::Local(token, answer) => (token, answer.as_ref().map(|it| &it.replies)),
+            _ => return,
+        };
         let index = self.unanswered.iter().position(|(it, _)| it == token);
         if let Some((_, since)) = index.and_then(|index| self.unanswered.remove(index))
-            && let Answer::Replies(replies, ..) = answer
+            && let Some(replies) = replies
         {
             self.answered.observe_many(replies.count(), clock::now() - since);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::commands::{Command, Words};
 use crate::data::{Keyspace, Kind, UndoLog};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::format::{self, FormatError, edit::Edit, effects::Cause};
 use crate::limits::{
     BYTES_PER_STEP, Budget, MAX_WRITE_BYTES, OUT_OF_MEMORY, REPLY_TOO_LARGE, STEPS_PER_EDIT,
@@ -19,6 +19,8 @@ use crate::{Context, Host};
 pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
 /// So many of a range are removed between two looks at the time.
 const MEMBERS_PER_SLICE: usize = 1000;
+/// No client is given this.
+const NEEDS_OWNER: Error = Error::new("ERR only the owner can run this request");
 
 pub struct Call {
     /// With every edit applied, whether or not it is settled.
@@ -33,6 +35,8 @@ pub struct Call {
     sealed_version: u64,
     pub host: Arc<dyn Host>,
     pub scripting: Scripting,
+    /// A request has been refused by [`Call::require_owner`].
+    pub needs_owner: bool,
 
     // The rest begins anew with each request.
     pub context: Context,
@@ -54,6 +58,7 @@ impl Call {
             sealed_version: 0,
             host: host.clone(),
             scripting: Scripting::default(),
+            needs_owner: false,
             context: Context::at(0),
             reply: Reply::default(),
             budget: Budget::new(host),
@@ -124,6 +129,15 @@ impl Call {
         (ended.edits.start, ended.event) = (next, event);
     }
 
+    /// Call it before anything that only the owner may do, or can know.
+    pub fn require_owner(&mut self) -> Result {
+        if self.context.is_owner {
+            return Ok(());
+        }
+        self.needs_owner = true;
+        Err(self.budget.refuse(NEEDS_OWNER))
+    }
+
     pub fn now_ms(&self) -> i64 {
         i64::try_from(self.context.now_ms).unwrap_or(i64::MAX)
     }
@@ -152,6 +166,7 @@ impl Call {
     }
 
     fn record(&mut self, edit: Edit) -> Result {
+        self.require_owner()?;
         self.budget.spend(STEPS_PER_EDIT)?;
         format::append(edit, &mut self.edits);
         if self.written_bytes() > MAX_WRITE_BYTES {

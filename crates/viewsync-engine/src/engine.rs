@@ -80,6 +80,12 @@ impl Engine {
         std::mem::take(&mut self.call.budget.has_timed_out)
     }
 
+    /// Whether a request has been refused because this is [not the owner](Context::is_owner), since the last call.
+    /// It did nothing, and its reply is for nobody.
+    pub fn take_need_of_owner(&mut self) -> bool {
+        std::mem::take(&mut self.call.needs_owner)
+    }
+
     /// The engine's part of `WATCH`. Like a reply, the version may be used only once all before it is settled.
     ///
     /// # Errors

@@ -28,6 +28,8 @@ pub struct Context {
     pub step_limit: usize,
     /// Any number, which comes back in the [effects](crate::effects) of this request. It is for `NOLOOP`.
     pub author: Option<u64>,
+    /// Any other member changes nothing. A request that would [is left](crate::Engine::take_need_of_owner) to the owner.
+    pub is_owner: bool,
 }
 
 impl Context {
@@ -40,13 +42,14 @@ impl Context {
             protocol: Protocol::Resp2,
             max_memory_bytes: 1 << 30,
             author: None,
+            is_owner: true,
             time_limit: Duration::from_millis(80),
             step_limit: MAX_STEPS,
         }
     }
 }
 
-/// What the engine has to ask in the middle of a request. Only the owner asks, so servers need not agree.
+/// What the engine has to ask in the middle of a request. Only the member that runs it asks, so servers need not agree.
 pub trait Host: Send + Sync {
     /// The time since any fixed moment. It is read only during scripts and long requests, and only to
     /// refuse them. A simulator can give a constant, and a count of steps still ends every request.

@@ -17,6 +17,9 @@ pub(super) struct Log {
     pub opened_at: u64,
     pub settled: u64,
     pub applied: u64,
+    /// The last entry that was to be applied on delivery, and so may not be settled in truth. It is not stored,
+    /// since only a member needs it, and a member's log began empty.
+    pub on_delivery: u64,
     /// From the index after `applied`.
     entries: VecDeque<Entry>,
     /// Their cost. It is exact only in a log that began empty, as every member's did.
@@ -110,6 +113,9 @@ impl Log {
             self.keep(term, place, payload);
         } else if term == self.term && place.index == self.len() + 1 {
             self.settled = self.settled.max(place.settled);
+            if place.settled >= place.index {
+                self.on_delivery = place.index;
+            }
             let entry = Entry { payload, pieces: place.pieces };
             self.unapplied_bytes += cost(&entry);
             self.entries.push_back(entry);

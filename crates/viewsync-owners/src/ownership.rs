@@ -167,6 +167,38 @@ impl Ownership {
         }
     }
 
+    /// At the owner, begins the checks for a *mark*, by which other members may answer the reads that they had before
+    /// this call. Poll afterwards, and call [`Ownership::mark`] once it is `Ok`.
+    pub fn begin_mark(
+        &mut self,
+        network: &mut dyn Network,
+        now: Time,
+        term: Term,
+    ) -> Option<Decision> {
+        self.owns(term).then_some(())?;
+        self.with_partition(network, term, |it, _, out| Some(it.tenure()?.begin_mark(out, now)))?
+    }
+
+    /// At the owner, how far this term's log is settled.
+    pub fn mark(&self, term: Term) -> Option<u64> {
+        self.partition(term)?.0.mark()
+    }
+
+    /// At another member, lets as much of the log be applied as it has, up to this mark. Take what is settled afterwards.
+    pub fn settle_to(&mut self, term: Term, mark: u64) {
+        if self.partition(term).is_some() {
+            let log = &mut self.logs.by_partition[usize::from(term.partition)];
+            log.settled = log.settled.max(mark.min(log.len()));
+        }
+    }
+
+    /// Whether this member has applied all that a mark covers. With `None` the mark is of no use: its term is over
+    /// here, or the member may have applied something that is not settled.
+    pub fn has_reached(&self, term: Term, mark: u64) -> Option<bool> {
+        let (_, log) = self.partition(term)?;
+        (log.on_delivery <= mark).then_some(log.applied >= mark && self.ready.is_empty())
+    }
+
     /// The message that every member is given as an [`Update::Announcement`] of these bytes.
     pub fn announcement(payload: &[u8]) -> Vec<u8> {
         Header::Announcement.encode_with(payload)

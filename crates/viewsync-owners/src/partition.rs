@@ -109,6 +109,10 @@ impl Partition {
         self.tenure.as_mut()
     }
 
+    pub fn mark(&self) -> Option<u64> {
+        self.tenure.as_ref().map(Tenure::mark)
+    }
+
     pub fn unapplied<'a>(&'a self, log: &'a Log) -> impl DoubleEndedIterator<Item = &'a Bytes> {
         let own = self.tenure.iter().flat_map(|tenure| tenure.beyond(log.len()));
         log.unapplied().chain(own).filter(|entry| !entry.is_empty())

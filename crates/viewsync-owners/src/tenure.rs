@@ -16,6 +16,8 @@ use crate::wire::{Header, Kind, MAX_DECISION_BYTES, Notice, Outlet, Place};
 /// An owner that has sent nothing for this long sends an empty decision, if the others have yet to hear
 /// that its last is settled, or if a confirmation may have been lost. It repeats a read's question as often.
 const REMIND_AFTER: Duration = Duration::from_millis(100);
+/// For so long after a mark is asked for, nothing is applied on delivery. A member could not read past such an entry.
+const READERS_LAST: Duration = Duration::from_secs(1);
 
 /// A decision, which takes one entry of the log for each message that it spans.
 struct Sent {
@@ -54,7 +56,7 @@ fn pieces(payload: &[u8]) -> usize {
     payload.len().div_ceil(MAX_DECISION_BYTES).max(1)
 }
 
-/// It may be answered once the entries that it saw are settled, and both the view and the term are known to
+/// It may be answered once the entries that it rests on are settled, and both the view and the term are known to
 /// have been current after it was made.
 struct Read {
     after: u64,
@@ -68,9 +70,10 @@ pub(super) struct Tenure {
     term: Term,
     membership: Membership,
     panel: Panel,
-    /// Both until they may be answered.
+    /// All until they may be answered. Marks wait for fewer entries than the owner's own reads, so they queue apart.
     sent: VecDeque<Sent>,
     reads: VecDeque<Read>,
+    marks: VecDeque<Read>,
     /// The last entry that has gone out, and when.
     last_index: u64,
     sent_at: Time,
@@ -86,6 +89,9 @@ pub(super) struct Tenure {
     opened_for: u128,
     /// The last entry that must not be applied before it is settled.
     held_back: u64,
+    /// The last entry that is to be applied on delivery, and until when there will be no more.
+    on_delivery: u64,
+    has_readers_until: Time,
     /// The last index settled that the others need to apply too, the last that they need at once, and the last
     /// that they were told to.
     worth_telling: u64,
@@ -102,6 +108,7 @@ impl Tenure {
             panel,
             sent: VecDeque::new(),
             reads: VecDeque::new(),
+            marks: VecDeque::new(),
             last_index: log.opened_at,
             sent_at: now,
             settled: 0,
@@ -111,6 +118,8 @@ impl Tenure {
             checked: unasked,
             opened_for: 0,
             held_back: 0,
+            on_delivery: 0,
+            has_readers_until: Time::default(),
             worth_telling: log.opened_at,
             urgent: 0,
             told: 0,
@@ -128,18 +137,31 @@ impl Tenure {
         // At stable, a first entry that is stable shows that the views before are too.
         let is_proven = self.membership.settle_at == Stage::Committed || self.last_index > 0;
         if payload.is_empty() && is_proven {
-            return Ok(self.read(out, now));
+            let (read, decision) = self.begin_read(out, self.end(), now);
+            self.reads.push_back(read);
+            return Ok(decision);
         }
         self.append(out, payload, apply, now)
     }
 
-    fn read(&mut self, out: &mut impl Outlet, now: Time) -> Decision {
+    /// Once it is `Ok`, [`Tenure::mark`] covers whatever any member had answered or applied before this call.
+    pub fn begin_mark(&mut self, out: &mut impl Outlet, now: Time) -> Decision {
+        self.has_readers_until = now + READERS_LAST;
+        let first = u64::from(self.membership.settle_at == Stage::Stable);
+        let (read, decision) = self.begin_read(out, self.on_delivery.max(first), now);
+        self.marks.push_back(read);
+        decision
+    }
+
+    pub fn mark(&self) -> u64 {
+        self.settled
+    }
+
+    fn begin_read(&mut self, out: &mut impl Outlet, after: u64, now: Time) -> (Read, Decision) {
         self.checks += 1;
         self.ask_followers(out, now);
-        let (after, decision) = (self.end(), Decision::pending());
-        let (barrier, check) = (out.barrier(), self.checks);
-        self.reads.push_back(Read { after, barrier, check, decision: decision.clone() });
-        decision
+        let (barrier, check, decision) = (out.barrier(), self.checks, Decision::pending());
+        (Read { after, barrier, check, decision: decision.clone() }, decision)
     }
 
     /// The last index, once every piece has gone out.
@@ -181,7 +203,8 @@ impl Tenure {
             let (index, start) = (self.last_index + 1, last.receipts.len() * MAX_DECISION_BYTES);
             let is_held_back = self.membership.settle_at == Stage::Committed
                 || last.apply != Apply::OnDelivery
-                || self.held_back > self.settled;
+                || self.held_back > self.settled
+                || now < self.has_readers_until;
             let settled = if is_held_back { self.settled } else { index };
             let pieces = if index == last.index { last.pieces() as u32 } else { 0 };
             let place = Place { index, settled, kind: Kind::Decision, pieces };
@@ -194,6 +217,9 @@ impl Tenure {
             (self.last_index, self.sent_at, self.told) = (index, now, self.told.max(settled));
             if last.apply != Apply::OnDelivery {
                 self.held_back = index;
+            }
+            if !is_held_back {
+                self.on_delivery = index;
             }
         }
         Ok(())
@@ -253,13 +279,15 @@ impl Tenure {
             }
             sent.decision.give(Ok(()));
         }
-        while let Some(read) = self.reads.front_mut()
-            && read.barrier.has_reached(Stage::Committed, waker)
-            && read.check <= self.checked
-            && read.after <= done
-        {
-            read.decision.give(Ok(()));
-            self.reads.pop_front();
+        for reads in [&mut self.reads, &mut self.marks] {
+            while let Some(read) = reads.front_mut()
+                && read.barrier.has_reached(Stage::Committed, waker)
+                && read.check <= self.checked
+                && read.after <= done
+            {
+                read.decision.give(Ok(()));
+                reads.pop_front();
+            }
         }
     }
 
@@ -273,13 +301,16 @@ impl Tenure {
         if let Some((at, index, why)) = refusal {
             (self.last_index, self.told) = (index - 1, 0);
             self.held_back = self.held_back.min(self.last_index);
+            self.on_delivery = self.on_delivery.min(self.last_index);
             self.sent.drain(at..).for_each(|it| refuse(&it.decision, why));
         }
-        self.reads.retain(|read| {
-            let rests_on = refusal.filter(|&(_, index, _)| read.after >= index);
-            let why = rests_on.map(|(.., why)| why).or_else(|| read.barrier.refusal());
-            why.inspect(|&why| refuse(&read.decision, why)).is_none()
-        });
+        for reads in [&mut self.reads, &mut self.marks] {
+            reads.retain(|read| {
+                let rests_on = refusal.filter(|&(_, index, _)| read.after >= index);
+                let why = rests_on.map(|(.., why)| why).or_else(|| read.barrier.refusal());
+                why.inspect(|&why| refuse(&read.decision, why)).is_none()
+            });
+        }
     }
 
     /// Sends what is left of a large decision, and whatever may have been lost. Returns when to call it again.
@@ -289,7 +320,8 @@ impl Tenure {
         if self.last_index > before {
             self.drop_refused();
         }
-        let is_unchecked = self.reads.back().is_some_and(|last| last.check > self.checked);
+        let mut latest = self.reads.back().into_iter().chain(self.marks.back());
+        let is_unchecked = latest.any(|read| read.check > self.checked);
         if is_unchecked && now >= self.asked_at + REMIND_AFTER {
             self.ask_followers(out, now);
         }
@@ -316,7 +348,7 @@ impl Tenure {
     /// Those who wait are told, though the decisions may yet be settled.
     pub fn doubt(&mut self) {
         self.drop_refused();
-        let reads = self.reads.iter().map(|read| &read.decision);
+        let reads = self.reads.iter().chain(&self.marks).map(|read| &read.decision);
         for decision in self.sent.iter().map(|sent| &sent.decision).chain(reads) {
             decision.give(Err(Uncommitted::InDoubt));
         }

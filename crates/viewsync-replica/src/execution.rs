@@ -1,4 +1,4 @@
-//! Runs one batch at the owner: what a group lets each caller do, and the replies.
+//! Runs one batch, at the owner or by [a mark](crate::marks): what a group lets each caller do, and the replies.
 
 use std::time::Duration;
 
@@ -26,8 +26,8 @@ const QUICK_REQUESTS_UNTIMED: usize = 16;
 pub const BRIEF: Duration = Duration::from_micros(300);
 pub const BRIEF_STEPS: usize = 200_000;
 /// Likewise.
-const TRIAL: Duration = Duration::from_millis(8);
-const TRIAL_STEPS: usize = 2_000_000;
+pub const TRIAL: Duration = Duration::from_millis(8);
+pub const TRIAL_STEPS: usize = 2_000_000;
 
 /// What has come of a batch, beside the edits in the engine.
 pub struct Executed {
@@ -37,7 +37,8 @@ pub struct Executed {
     /// Nothing more may be run until this has been applied.
     pub order: Option<Order>,
     pub took: Duration,
-    pub has_put_off: bool,
+    /// The runs that stopped at a request which got no reply.
+    pub put_off: Vec<usize>,
 }
 
 pub struct Execution<'a> {
@@ -62,6 +63,8 @@ enum Bar {
     Refused(String),
     /// It gets no reply, since its router has yet to hear of the group's era.
     OtherEra,
+    /// It is the operator's, and this is not the owner.
+    NotOwner,
 }
 
 impl<'a> Execution<'a> {
@@ -94,24 +97,25 @@ impl<'a> Execution<'a> {
         let mut requests =
             numbered.flat_map(|(at, run)| Request::all(&run.requests).map(move |it| (at, it)));
         let (mut counts, mut lasting, mut edits) = (vec![0; runs.len()], Vec::new(), Vec::new());
-        let (mut next, mut put_off) = (Vec::new(), None);
+        let (mut next, mut put_off) = (Vec::new(), Vec::new());
         'batch: loop {
             next.clear();
             next.extend(requests.by_ref().take(PREFETCH_BATCH));
             self.state.engine.prefetch(next.iter().filter_map(|(_, it)| it.likely_key()));
             for &(at, ref request) in &next {
                 let version = self.state.engine.version();
-                if put_off == Some(at) {
+                if put_off.last() == Some(&at) {
                     continue;
-                } else if put_off.is_some()
+                } else if !put_off.is_empty()
+                    && self.context.is_owner
                     && self.long_requests.lock().awaits_its_turn(digest(request))
                 {
                     // Even brief tries of many would take the whole batch's time.
-                    put_off = Some(at);
+                    put_off.push(at);
                 } else if self.answer(&runs[at].caller, request) {
                     counts[at] += 1;
                 } else {
-                    put_off = Some(at);
+                    put_off.push(at);
                 }
                 if self.state.engine.version() != version || self.order.is_some() {
                     lasting.resize(at + 1, 0);
@@ -137,7 +141,7 @@ impl<'a> Execution<'a> {
         let replies = Replies { counts, lengths, bytes, edits: Some(edits) };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
         let took = self.state.host.stopwatch().saturating_sub(began);
-        Executed { replies, lasting, order: self.order, took, has_put_off: put_off.is_some() }
+        Executed { replies, lasting, order: self.order, took, put_off }
     }
 
     fn time_allowed(&self) -> Duration {
@@ -158,10 +162,14 @@ impl<'a> Execution<'a> {
                 self.bytes.splice(start..start, touched.encode());
             }
             Ok(command) => self.carry_out(request, command),
-            Err(Bar::Refused(why)) => self.write_error(&why),
-            Err(Bar::OtherEra) => return false,
+            Err(Bar::Refused(why)) if self.context.is_owner => self.write_error(&why),
+            Err(_) => return false,
         }
-        if self.state.engine.take_timeout() && self.context.time_limit <= TRIAL {
+        let has_timed_out = self.state.engine.take_timeout();
+        if self.state.engine.take_need_of_owner() {
+            self.bytes.truncate(start);
+            return false;
+        } else if has_timed_out && self.context.time_limit <= TRIAL {
             self.bytes.truncate(start);
             return self.context.time_limit == BRIEF && self.answer_on_trial(caller, request);
         } else if self.context.time_limit > TRIAL && !self.state.engine.was_quick() {
@@ -209,6 +217,9 @@ impl<'a> Execution<'a> {
         caller: &Caller,
         request: &Request,
     ) -> Result<Option<&'static Command>, Bar> {
+        if caller.operator.is_some() && !self.context.is_owner {
+            return Err(Bar::NotOwner);
+        }
         let (state, refuse) =
             (&*self.state, |why: fn(&Name) -> String| Err(Bar::Refused(why(self.group))));
         let (mut writes, mut is_served, mut last) = (false, true, None);

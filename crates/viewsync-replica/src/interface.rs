@@ -7,7 +7,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Configuration, Epoch, Name, Time};
 
-use crate::{Answer, GroupSettings, Route, SharedLongRequests};
+use crate::{Answer, GroupSettings, LocalAnswer, Route, SharedLongRequests};
 
 /// What a replica starts with.
 pub struct Config {
@@ -47,6 +47,9 @@ pub trait Surroundings: Send + Sync {
 pub enum Output {
     /// For the batch that was submitted with this token. Each gets exactly one.
     Answer(u64, Answer),
+    /// For the runs that were [tried here](crate::Replica::try_locally) with this token. Each gets exactly one.
+    /// With `None`, they are all for the owner.
+    Local(u64, Option<LocalAnswer>),
     /// [`Replica::route`](crate::Replica::route) has changed to this.
     Route(Route),
     /// The data has changed. Every member says so, in the same order.
@@ -89,6 +92,8 @@ pub struct Summary {
     pub is_halted: bool,
     /// Whether it is the owner, in a view whose majority it can reach.
     pub is_owner: bool,
+    /// Whether it is worth [trying](crate::Replica::try_locally) requests here.
+    pub answers_locally: bool,
     /// How many keys it holds.
     pub keys: usize,
     /// What they count against the limit.

@@ -2,13 +2,15 @@
 //!
 //! A group has one owner at a time. Routers give it [`Batch`]es of requests. It runs them on the engine at once, and
 //! gathers their edits into *rounds*. A round with edits is one decision, which is broadcast. A round with none is one
-//! barrier. Either way its replies are held until it is settled. The other members only apply decisions.
+//! barrier. Either way its replies are held until it is settled. The other members apply decisions, and
+//! answer their own routers' requests that make no edit.
 //!
 //! ```text
 //! replica.rs     the interface: handle_* and submit in, poll, poll_output out
 //! owner.rs       the owner's rounds, and expiry
 //! batching.rs    how far apart those rounds begin
 //! execution.rs   one batch: what may be run, and the replies
+//! marks.rs       how another member learns that its state is recent enough to answer from
 //! state.rs       what is the same on every member, and applying a decision to it
 //! reply_cache.rs the replies to each session's latest write, so that a batch happens once
 //! format.rs      decisions and snapshots, as they are sent and stored
@@ -27,6 +29,7 @@ mod group_time;
 mod host;
 mod interface;
 mod long_requests;
+mod marks;
 mod owner;
 pub mod refusal;
 mod replica;
@@ -46,6 +49,7 @@ pub use era::{EraAge, KnownEra, Operator, halt_number};
 pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};
 pub use long_requests::SharedLongRequests;
+pub use marks::LocalAnswer;
 pub use replica::Replica;
 pub use request::Watch;
 pub use route::{Placement, Route};

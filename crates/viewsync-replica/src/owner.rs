@@ -19,12 +19,13 @@ use crate::format::{self, Decision, Order, Record, Stamp};
 use crate::group_time::{GroupTime, Moment, Now};
 use crate::interface::Output;
 use crate::long_requests::SharedLongRequests;
+use crate::marks::MarkTime;
 use crate::reply_cache::{Fate, reply_bytes};
 use crate::request::Request;
 use crate::state::State;
 
 /// One poll begins no more work after this long, so that the server's other tasks run.
-const TURN: Duration = Duration::from_millis(1);
+pub const TURN: Duration = Duration::from_millis(1);
 /// A round of this size is full: it takes no more, and waits for no earlier one.
 const ROUND_BYTES: usize = 128 << 10;
 const MOST_ROUNDS: usize = 32;
@@ -37,7 +38,7 @@ const MOST_SESSIONS: usize = 1 << 20;
 /// Covers a decision's own fields, and each record's.
 const OVERHEAD_BYTES: usize = 64;
 
-/// What an owner works with, for one poll.
+/// What a replica works with, for one poll.
 pub struct Turn<'a> {
     pub group: &'a Name,
     pub seed: u64,
@@ -262,6 +263,19 @@ impl Owner {
         }
     }
 
+    /// The time for a mark, which has none if no key has a deadline. `None` until it is known, and whatever has
+    /// brought the deadlines into line with it is settled.
+    pub fn time_for_mark(&mut self, turn: &mut Turn) -> Option<Option<MarkTime>> {
+        if self.must_catch_up || self.deadlines.is_postponing() {
+            return None;
+        } else if turn.state.engine.next_deadline_ms().is_none() {
+            return Some(None);
+        }
+        let Context { now_ms, expired_before_ms, .. } = self.context(turn, None)?;
+        let stamp_ms = turn.time.of_deadlines(Now { latest_ms: now_ms as i64, ..Now::default() });
+        Some(Some(MarkTime { now_ms, expired_before_ms, stamp_ms }))
+    }
+
     /// `None` until more clocks have been heard from, and the deadlines are in line with them. `since` is when the
     /// requests had come, if they may set a deadline.
     fn context(&mut self, turn: &mut Turn, since: Option<Time>) -> Option<Context> {
@@ -396,7 +410,7 @@ impl Owner {
             now,
             batch.session,
             executed.took,
-            executed.has_put_off,
+            !executed.put_off.is_empty(),
         );
         executed
     }

@@ -8,13 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_engine::{Pages, SweepCursor};
 use viewsync_owners::{Apply, Decision, Input, Network, Ownership, Policy, Receipt, Term, Update};
-use viewsync_proto::{Name, Time, View, ViewId};
+use viewsync_proto::{Format, Name, Time, View, ViewId};
 
-use crate::batch::{Answer, Batch};
+use crate::batch::{Answer, Batch, Run};
 use crate::clocks::Clocks;
 use crate::format::{self, Announcement};
 use crate::group_time::Moment;
 use crate::interface::{Config, Output, Summary, Trouble};
+use crate::marks::{self, Notice, Tickets};
 use crate::owner::{Owner, Turn};
 use crate::route::{Placement, Route};
 use crate::settings::GroupSettings;
@@ -41,6 +42,9 @@ pub struct Replica {
     route: Route,
     /// While the term is this member's.
     owner: Option<Owner>,
+    /// Its part in marks: as the owner, and as any other member.
+    asks: marks::Asks,
+    tickets: Tickets,
     is_in_minority: bool,
     has_caught_up: bool,
     is_loaded: bool,
@@ -72,6 +76,8 @@ impl Replica {
             clocks: Clocks::new(now),
             route: Route::Loading,
             owner: None,
+            asks: marks::Asks::default(),
+            tickets: Tickets::default(),
             is_in_minority: false,
             has_caught_up: false,
             is_loaded: false,
@@ -92,6 +98,12 @@ impl Replica {
             }
             _ => self.outputs.push_back(Output::Answer(token, Answer::NotOwner)),
         }
+    }
+
+    /// Takes runs from this server's router, to answer as far as they make no edit. An [`Output::Local`] with this
+    /// token follows. No earlier request of their connections may still be able to take effect.
+    pub fn try_locally(&mut self, token: u64, runs: Vec<Run>) {
+        self.tickets.add(token, runs);
     }
 
     /// Says that a batch has waited 10 ms for this term's owner. Call it at the successor, and again while the batch waits.
@@ -118,8 +130,11 @@ impl Replica {
         notice: &[u8],
         is_behind: bool,
     ) {
-        if !self.clocks.handle_notice(network, now, from, notice) {
-            self.ownership.handle_notice(network, now.steady(), from, notice, is_behind);
+        match Notice::decode(notice) {
+            Some(Notice::Ask(ticket)) => self.asks.add(from, ticket),
+            Some(Notice::Reply(ticket, mark)) => self.tickets.hear(ticket, mark),
+            None if self.clocks.handle_notice(network, now, from, notice) => {}
+            None => self.ownership.handle_notice(network, now.steady(), from, notice, is_behind),
         }
     }
 
@@ -148,25 +163,34 @@ impl Replica {
         if let Some(term) = self.suspected.take() {
             self.ownership.suspect(network, steady, term);
         }
+        self.tickets.pass_on(&mut self.ownership);
         let mut again_at = self.settle(network, steady);
         self.answer(steady);
+        let giver_of_marks = self.giver_of_marks().cloned();
+        let turn = &mut Turn {
+            group: &self.config.group,
+            seed: self.config.seed,
+            long_requests: &self.config.long_requests,
+            now,
+            state: &mut self.state,
+            time: &mut self.clocks.time,
+            ownership: &mut self.ownership,
+            network,
+            outputs: &mut self.outputs,
+        };
+        let tickets_at = self.tickets.poll(turn, giver_of_marks.as_ref());
         if let Some(owner) = self.owner.as_mut().filter(|_| !self.is_in_minority) {
-            let work_at = owner.work(&mut Turn {
-                group: &self.config.group,
-                seed: self.config.seed,
-                long_requests: &self.config.long_requests,
-                now,
-                state: &mut self.state,
-                time: &mut self.clocks.time,
-                ownership: &mut self.ownership,
-                network,
-                outputs: &mut self.outputs,
-            });
+            // Marks wait for no work, but the work may be what they were waiting for.
+            self.asks.serve(turn, owner);
+            let work_at = owner.work(turn).min(self.asks.serve(turn, owner));
             again_at = self.settle(network, steady).min(work_at);
-            if self.answer(steady) {
+            if self.answer(steady) || self.asks.are_checked() {
                 again_at = steady;
             }
+        } else {
+            self.asks.refuse_all(network);
         }
+        again_at = again_at.min(tickets_at);
         if self.state.engine.next_deadline_ms().is_none() {
             self.clocks.time.forget_steps(now);
         }
@@ -229,6 +253,7 @@ impl Replica {
             is_loaded: self.is_loaded,
             is_halted: self.state.is_halted,
             is_owner: self.owner.is_some() && !self.is_in_minority,
+            answers_locally: self.giver_of_marks().is_some(),
             keys: self.state.engine.key_count(),
             memory_bytes: self.state.engine.memory_bytes(),
             max_memory_bytes: self.settings.max_memory_bytes(),
@@ -266,6 +291,13 @@ impl Replica {
     /// The servers whose clocks are far from this one's, and by how many seconds each is ahead.
     pub fn skewed(&self, now: Moment) -> impl Iterator<Item = (&Name, f64)> {
         self.clocks.time.skewed(now)
+    }
+
+    /// The owner to ask, if this member may answer by marks. One that is halted may be the only one that is.
+    fn giver_of_marks(&self) -> Option<&Placement> {
+        let Route::Primary(placement) = &self.route else { return None };
+        let has_marks = placement.view().configuration.format >= Format::V8;
+        (has_marks && self.owner.is_none() && !self.state.is_halted).then_some(placement)
     }
 
     /// Applies all that has become settled. Returns when [`Ownership`] has more to do.

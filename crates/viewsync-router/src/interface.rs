@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Configuration, Name};
-use viewsync_replica::{Batch, GroupSettings, Term};
+use viewsync_replica::{Batch, GroupSettings, Run, Term};
 
 /// A connection to the client port, as `CLIENT ID` gives it.
 pub type ClientId = u64;
@@ -114,6 +114,8 @@ pub enum Action {
     Reply(u64, Bytes),
     /// Call `submit` on this group's replica, with this token.
     Submit(Name, u64, Batch),
+    /// Call `try_locally` on this group's replica, with this token.
+    TryLocally(Name, u64, Vec<Run>),
     /// Call `suspect` on this group's replica.
     Suspect(Name, Term),
     /// This server, which the file lacks, is said to have this address.

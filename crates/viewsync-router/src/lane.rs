@@ -9,12 +9,17 @@
 //!
 //! A request that has been given up on is never sent again. Its batch goes on without any requests, only to learn what
 //! became of the others. If it had writes, no other batch begins until its session has been answered.
+//!
+//! At a member other than the owner, what is likely to make no edit is first tried [locally](local).
+
+mod local;
 
 use std::collections::VecDeque;
 
 use viewsync_proto::Time;
-use viewsync_replica::{Answer, Batch, LocalReplies, Replies};
+use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Replies};
 
+use self::local::Local;
 use crate::client::Clients;
 use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, STALE_CONFIRMATIONS, TURN_BYTES};
 use crate::net::{GroupId, Net};
@@ -24,7 +29,8 @@ use crate::{AskFailure, ClientId};
 
 pub struct Lane {
     id: GroupId,
-    /// The clients that have requests to send, with the next to be served first.
+    local: Local,
+    /// The clients that have requests for the owner, with the next to be served first.
     waiting: VecDeque<ClientId>,
     sessions: [Session; SESSIONS],
     /// An owner answers only so much of a batch, so little more than that is sent.
@@ -59,15 +65,55 @@ impl Lane {
         let session =
             |_| Session { id: net.random.u64(..), number: 0, trip: None, needs_fence: false };
         let sessions = std::array::from_fn(session);
-        Lane { id, waiting: VecDeque::new(), sessions, batch_bytes: BATCH_BYTES, stall: None }
+        let (local, waiting) = Default::default();
+        Lane { id, local, waiting, sessions, batch_bytes: BATCH_BYTES, stall: None }
     }
 
     pub fn enlist(&mut self, client: ClientId) {
-        self.waiting.push_back(client);
+        self.local.waiting.push_back(client);
     }
 
     /// Returns whether it has anything left to do.
     pub fn poll(&mut self, net: &mut Net, clients: &mut Clients) -> bool {
+        if self.may_try_locally(net) {
+            let connections = self.connections();
+            self.waiting.extend(self.local.send(self.id, net, clients, connections));
+        } else {
+            self.waiting.append(&mut self.local.waiting);
+        }
+        self.local.watch(self.id, net) | self.forward(net, clients)
+    }
+
+    /// A write that was given up on could take effect after a later read, unless the owner has been told.
+    fn may_try_locally(&self, net: &Net) -> bool {
+        net.groups[self.id].membership.as_ref().is_some_and(|it| it.summary.answers_locally)
+            && !self.sessions.iter().any(|it| it.needs_fence)
+    }
+
+    fn connections(&self) -> usize {
+        let under_way = self.trips().map(|it| it.clients.len()).sum::<usize>();
+        self.local.connections() + self.waiting.len() + under_way
+    }
+
+    pub fn handle_local_answer(
+        &mut self,
+        net: &mut Net,
+        clients: &mut Clients,
+        token: u64,
+        answer: Option<LocalAnswer>,
+    ) {
+        self.waiting.extend(self.local.handle_answer(self.id, net, clients, token, answer));
+    }
+
+    /// This server's replica will answer nothing more.
+    pub fn handle_departure(&mut self, net: &mut Net, clients: &mut Clients) {
+        for token in self.local.tokens() {
+            self.handle_local_answer(net, clients, token, None);
+        }
+    }
+
+    /// Returns whether anything is waiting for the owner.
+    fn forward(&mut self, net: &mut Net, clients: &mut Clients) -> bool {
         if self.waiting.is_empty() && self.sessions.iter().all(|it| it.trip.is_none()) {
             return false;
         }
@@ -154,6 +200,8 @@ impl Lane {
             return false;
         };
         let clients_each = self.waiting.len().div_ceil(SESSIONS - self.trips().count());
+        // Alone, a connection's pipeline is never split.
+        let company = if self.may_try_locally(net) { self.connections() } else { 0 };
         let session = &mut self.sessions[session];
         let mut batch = Batch::new(session.id, session.number + 1, term, Vec::new());
         batch.local_replies = Some(LocalReplies::default());
@@ -172,7 +220,8 @@ impl Lane {
             && trip.bytes + clients.backlog_bytes(client, self.id).min(turn) <= self.batch_bytes
         {
             self.waiting.pop_front();
-            if let Some((run, has_writes)) = clients.take_run(net, client, self.id, turn) {
+            let count = clients.forwarded_run(client, self.id, company);
+            if let Some((run, has_writes)) = clients.take_run(net, client, self.id, turn, count) {
                 trip.bytes += run.requests.len();
                 trip.has_writes |= has_writes;
                 trip.batch.runs.push(run);
@@ -248,7 +297,7 @@ impl Lane {
                 passed_over.push(client);
             } else {
                 answered_bytes += clients.answer(net, client, self.id, replies);
-                self.waiting.extend(clients.unsend(client, self.id).then_some(client));
+                self.local.waiting.extend(clients.unsend(client, self.id).then_some(client));
             }
         }
         self.take_apart(clients, passed_over);

@@ -29,6 +29,8 @@ pub(crate) const UNREAD_PUSH_BYTES: usize = 32 << 20;
 
 /// A batch stops growing at this size, so that it fits one message between servers.
 pub(crate) const BATCH_BYTES: usize = 192 << 10;
+/// The same for one that is tried at this server's own member. Its replies are then likely to fit one answer.
+pub(crate) const LOCAL_BATCH_BYTES: usize = 16 << 10;
 /// The least that a connection may add to a batch at its turn.
 pub(crate) const TURN_BYTES: usize = 4 << 10;
 /// The batches that one server has under way for one group, and how many of them may be less than half full.

@@ -216,6 +216,7 @@ impl Router {
             self.net.set_reach(id, Reach::Loading);
         }
         self.sources.entry(id).and_modify(Source::forget);
+        self.lanes.entry(id).and_modify(|it| it.handle_departure(&mut self.net, &mut self.clients));
         let tokens = self.in_hand.iter().filter(|(_, it)| it.group == Some(id)).map(|it| *it.0);
         for token in Vec::from_iter(tokens) {
             self.conclude(token, Answer::InDoubt);
@@ -227,6 +228,10 @@ impl Router {
         let id = self.net.groups.add(group);
         match output {
             Output::Answer(token, answer) => self.conclude(token, answer),
+            Output::Local(token, answer) => {
+                let lane = self.lanes.get_mut(&id).expect("a lane is never removed");
+                lane.handle_local_answer(&mut self.net, &mut self.clients, token, answer);
+            }
             Output::Changed(changes) => self.sources.entry(id).or_default().handle_changes(changes),
             Output::Gap => self.sources.entry(id).or_default().forget(),
             Output::Route(route) => {

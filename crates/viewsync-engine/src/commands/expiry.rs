@@ -118,6 +118,9 @@ pub fn expire(call: &mut Call, words: &Words, unit: Unit) -> Result {
     if gt && lt {
         return fail("ERR GT and LT options at the same time are not compatible");
     }
+    if gt || lt {
+        call.require_owner()?;
+    }
     let new = unit.deadline(call, words, integer(words[2])?)?;
     let is_allowed = call.keys.get(words[1]).is_some_and(|entry| match entry.deadline_ms() {
         None => !xx && !gt,

@@ -145,6 +145,18 @@ impl Command {
         fixed.chain(counted.into_iter().flatten()).map(AsRef::as_ref)
     }
 
+    /// Whether a command is all but sure to [need the owner](crate::Engine::take_need_of_owner), whatever the data
+    /// is. Nothing but speed depends on it.
+    pub fn always_needs_owner(&self, words: &Words) -> bool {
+        match self.name {
+            "set" => !words[3..].iter().any(|it| strings::is_condition(it)),
+            "setex" | "psetex" | "mset" | "getset" | "append" | "setrange" | "incr" | "decr"
+            | "incrby" | "decrby" | "incrbyfloat" | "hset" | "hmset" | "hincrby" | "zincrby"
+            | "lpush" | "rpush" | "publish" | "spublish" | "script" | "time" => true,
+            _ => false,
+        }
+    }
+
     /// Redis's flags, for `COMMAND INFO`.
     pub const fn flags(&self) -> &'static [&'static str] {
         match (self.writes, self.key_count_at.is_some()) {

@@ -33,7 +33,9 @@ pub fn evalsha(call: &mut Call, words: &Words, access: Access) -> Result {
     let digest = parse_digest(words[1]).ok_or(NO_SCRIPT)?;
     let (keys, arguments) = keys_and_arguments(words)?;
     if !call.scripting.has_compiled(&call.keys, &digest) {
-        let source = call.keys.script(&digest).ok_or(NO_SCRIPT)?.clone();
+        let Some(source) = call.keys.script(&digest).cloned() else {
+            return call.require_owner().and(Err(NO_SCRIPT));
+        };
         compile(call, &source)?;
     }
     script::run(call, &digest, keys, arguments, access)
@@ -44,11 +46,16 @@ fn compile(call: &mut Call, source: &[u8]) -> Result<Digest> {
     let digest = digest(source);
     if !call.scripting.has_compiled(&call.keys, &digest) {
         script::compile(call, &digest, source)?;
+        // The owner must have it too, for a later `EVALSHA` that writes.
+        if call.keys.script(&digest).is_none() {
+            call.require_owner()?;
+        }
     }
     Ok(digest)
 }
 
 pub fn script(call: &mut Call, words: &Words) -> Result {
+    call.require_owner()?;
     match (&lower(words[1])[..], &words[2..]) {
         (b"load", [source]) => {
             let digest = compile(call, source)?;

@@ -7,6 +7,7 @@ use crate::error::{Error, Result};
 use crate::format::edit::Edit;
 
 pub fn publish(call: &mut Call, words: &Words, is_sharded: bool) -> Result {
+    call.require_owner()?;
     call.budget.time_item()?;
     call.reply.integer(call.host.subscribers(words[1], is_sharded));
     call.edit(Edit::Publish { channel: words[1], message: words[2], is_sharded })
@@ -21,7 +22,9 @@ pub fn ping(call: &mut Call, words: &Words) -> Result {
     Ok(())
 }
 
+/// Only the owner reads the clocks afresh.
 pub fn time(call: &mut Call, _: &Words) -> Result {
+    call.require_owner()?;
     call.reply.array(2);
     for part in [call.context.now_ms / 1000, call.context.now_ms % 1000 * 1000] {
         call.reply.bulk(itoa::Buffer::new().format(part).as_bytes());

@@ -98,6 +98,12 @@ impl<'a> Condition<'a> {
     }
 }
 
+/// Whether an option of `SET` names a [`Condition`].
+pub fn is_condition(option: &[u8]) -> bool {
+    let start = option.get(..2).unwrap_or_default();
+    [b"nx", b"xx", b"if"].iter().any(|it| start.eq_ignore_ascii_case(*it))
+}
+
 /// Those of `SET`, `MSETEX` and `GETEX`.
 #[derive(Default)]
 struct Options<'a> {

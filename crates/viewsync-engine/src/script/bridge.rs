@@ -144,11 +144,15 @@ fn run(running: &mut Running, words: &[Word]) -> Result {
     let call = &mut running.call;
     command.check_sizes(&words).map_err(|why| call.budget.refuse(why))?;
     if !command.keys(&words).all(|key| call.host.serves(key)) {
+        call.require_owner()?;
         return Err(call.budget.refuse(CROSS_SLOT));
     }
-    if command.route == Route::EveryGroup && !call.host.serves_all(&prefix_of_keys(command, &words))
-    {
-        return Err(call.budget.refuse(SEVERAL_GROUPS));
+    if command.route == Route::EveryGroup {
+        // Only the owner keeps asking whether the fleet has got another group.
+        call.require_owner()?;
+        if !call.host.serves_all(&prefix_of_keys(command, &words)) {
+            return Err(call.budget.refuse(SEVERAL_GROUPS));
+        }
     }
     call.run(command, &words)
 }

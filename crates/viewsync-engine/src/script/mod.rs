@@ -1,4 +1,4 @@
-//! Lua scripts. Only an owner runs them, and their commands make edits like any others.
+//! Lua scripts. One member runs each, and its commands make edits like any others.
 
 mod bridge;
 mod library;
@@ -25,7 +25,7 @@ pub enum Access {
 /// What this server keeps for scripts. None of it is replicated.
 #[derive(Default)]
 pub struct Scripting {
-    /// Made for the first script, so a member that has never been an owner has none.
+    /// Made for the first script.
     machine: Option<Box<Machine>>,
     /// What the machine has compiled counts only until the next `SCRIPT FLUSH`, whichever owner runs that.
     script_flushes: u64,

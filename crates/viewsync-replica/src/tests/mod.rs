@@ -132,6 +132,7 @@ struct Group {
     stopwatch: Arc<Stopwatch>,
     tokens: u64,
     answers: BTreeMap<u64, Answer>,
+    local_answers: BTreeMap<u64, Option<LocalAnswer>>,
     /// How many decisions each has told its router of.
     changes: [usize; 3],
 }
@@ -169,6 +170,7 @@ impl Group {
             stopwatch,
             tokens,
             answers,
+            local_answers: BTreeMap::new(),
             changes,
         };
         group.agree_on("64");
@@ -247,6 +249,9 @@ impl Group {
             match output {
                 Output::Answer(token, answer) => {
                     assert!(self.answers.insert(token, answer).is_none())
+                }
+                Output::Local(token, answer) => {
+                    assert!(self.local_answers.insert(token, answer).is_none())
                 }
                 Output::Changed(_) => self.changes[at] += 1,
                 Output::Route(_) | Output::Gap => {}

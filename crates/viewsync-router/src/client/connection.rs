@@ -3,6 +3,7 @@
 mod backlog;
 mod cluster;
 mod dispatch;
+mod habits;
 mod listening;
 pub mod memory;
 mod orders;
@@ -23,6 +24,7 @@ use viewsync_resp::{CUT_SHORT, Handshake, Request as Parsed, RequestParser, Valu
 
 use self::backlog::{Backlog, Kind, Request};
 use self::cluster::Redirects;
+use self::habits::Habits;
 use self::listening::Listening;
 use self::memory::Usage;
 use self::orders::Orders;
@@ -86,6 +88,7 @@ pub struct Connection {
     pub held_since: Option<Time>,
     pub lag: Lag,
     pub place: Place,
+    pub habits: Habits,
     pub read_at: Time,
     /// When the client last took some output, or had none to take.
     pub written_at: Time,
@@ -134,6 +137,7 @@ impl Connection {
             held_since,
             lag,
             place: Place::default(),
+            habits: Habits::default(),
             read_at,
             written_at,
             slow_lookup_at,
@@ -325,6 +329,11 @@ impl Connection {
             arrived: self.lag.arrived,
             started: cx.net.clock.now,
             writes,
+            needs_owner: match kind {
+                Kind::Command(command) => command.always_needs_owner(words),
+                Kind::Watch => false,
+                Kind::Order => true,
+            },
         }
     }
 

@@ -168,7 +168,7 @@ impl Clients {
     }
 }
 
-/// For a lane. [`backlog`] says what each does.
+/// For a lane. [`backlog`] and [`habits`] say what each does.
 impl Clients {
     pub fn has_writes(&self, id: ClientId) -> bool {
         self.connections.get(&id).is_some_and(|it| it.unanswered_writes > 0)
@@ -183,6 +183,22 @@ impl Clients {
         backlog.map_or(0, |it| it.encoded.len())
     }
 
+    pub fn local_run(&self, id: ClientId, group: GroupId, connections: usize) -> usize {
+        let count = |it: &Connection| {
+            let backlog = it.backlogs.get(&group).filter(|_| !it.handshake.is_operator())?;
+            Some(it.habits.local_run(&backlog.requests, connections))
+        };
+        self.connections.get(&id).and_then(|it| count(it)).unwrap_or(0)
+    }
+
+    pub fn forwarded_run(&self, id: ClientId, group: GroupId, connections: usize) -> usize {
+        let count = |it: &Connection| {
+            let backlog = it.backlogs.get(&group).filter(|_| !it.handshake.is_operator())?;
+            Some(it.habits.forwarded_run(&backlog.requests, connections))
+        };
+        self.connections.get(&id).and_then(|it| count(it)).unwrap_or(usize::MAX)
+    }
+
     /// With `None`, the lane hears of the connection again when it has something to send.
     pub fn take_run(
         &mut self,
@@ -190,6 +206,7 @@ impl Clients {
         id: ClientId,
         group: GroupId,
         most_bytes: usize,
+        most_requests: usize,
     ) -> Option<(Run, bool)> {
         let connection = self.connections.get_mut(&id)?;
         let before = connection.queued_bytes;
@@ -201,7 +218,7 @@ impl Clients {
             self.parked.push((group, id));
             return None;
         }
-        connection.take_run(net, group, most_bytes)
+        connection.take_run(net, group, most_bytes, most_requests)
     }
 
     pub fn answer(

@@ -255,6 +255,9 @@ impl CacheServer {
                 Action::Submit(_, token, batch) => {
                     replica.expect("it has joined").submit(token, batch)
                 }
+                Action::TryLocally(_, token, runs) => {
+                    replica.expect("it has joined").try_locally(token, runs)
+                }
                 Action::Suspect(_, term) => replica.into_iter().for_each(|it| it.suspect(term)),
                 Action::Wake(_) | Action::Introduce(..) | Action::Correct(..) => {}
             }

@@ -37,6 +37,8 @@ pub struct Request {
     pub arrived: Time,
     pub started: Time,
     pub writes: bool,
+    /// It is not worth trying at any other member.
+    pub needs_owner: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -68,10 +70,16 @@ impl Backlog {
 
 impl Connection {
     /// Also says whether any of them writes. They stay in the backlog until they are answered.
-    pub fn take_run(&mut self, net: &Net, id: GroupId, most_bytes: usize) -> Option<(Run, bool)> {
+    pub fn take_run(
+        &mut self,
+        net: &Net,
+        id: GroupId,
+        most_bytes: usize,
+        most_requests: usize,
+    ) -> Option<(Run, bool)> {
         let backlog = self.backlogs.get_mut(&id)?;
         let (mut count, mut bytes, mut has_writes) = (0, 0, false);
-        for request in &backlog.requests {
+        for request in backlog.requests.iter().take(most_requests) {
             if count > 0 && bytes + request.encoded_bytes as usize > most_bytes {
                 break;
             }
@@ -109,7 +117,9 @@ impl Connection {
             writes += usize::from(request.writes);
             self.finish(net, stats, id, request, reply);
         }
-        self.place.note_replies(replies.lengths.len(), replies.edits.unwrap_or(writes));
+        let edits = replies.edits.unwrap_or(writes);
+        self.place.note_replies(replies.lengths.len(), edits);
+        self.habits.note_replies(replies.lengths.len(), writes, edits);
         let answered = before - backlog.encoded.len();
         self.backlogs.insert(id, backlog);
         answered
