@@ -133,6 +133,9 @@ impl Collector for OfClients {
         let help = "Connections closed because they were too far behind";
         out.encode_descriptor("closed_for_overload", help, None, MetricType::Counter)?
             .encode_counter::<NoLabelSet, _, u64>(&stats.closed_for_overload, None)?;
+        let help = "Requests that this server answered from its own copy, in place of an owner";
+        out.encode_descriptor("answered_locally", help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&stats.answered_locally, None)?;
         let help = "Open connections to the client port";
         out.encode_descriptor("connections", help, None, MetricType::Gauge)?
             .encode_gauge(&connections)

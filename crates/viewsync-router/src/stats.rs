@@ -39,6 +39,8 @@ pub struct Stats {
     pub closed_for_overload: u64,
     /// The process's resident memory.
     pub(crate) resident_bytes: usize,
+    /// The requests that this server's own members have answered in place of an owner.
+    pub answered_locally: u64,
     /// Why the latest `CLUSTERDOWN` was answered.
     pub(crate) last_clusterdown: String,
 }
@@ -60,6 +62,7 @@ impl Default for Stats {
             errors: Default::default(),
             closed_for_overload: 0,
             resident_bytes: 0,
+            answered_locally: 0,
             last_clusterdown: String::new(),
         }
     }

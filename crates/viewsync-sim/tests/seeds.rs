@@ -72,6 +72,7 @@ fn the_cache_keeps_its_promises_to_buyers() {
         let campaign = Campaign::run(0..200, threads, 3, options);
         assert!(campaign.failures.is_empty(), "with {options:?}:\n{campaign}");
         assert!(campaign.reached.contains_key("some keys have a new owner"), "{campaign}");
+        assert!(campaign.reached.contains_key("answered requests by a mark"), "{campaign}");
         (0..5).for_each(|seed| assert_eq!(run(seed, options), run(seed, options)));
     }
 }

@@ -16,6 +16,7 @@ mod layout;
 mod limits;
 mod links;
 mod listening;
+mod member_reads;
 mod misconfigured;
 mod moving;
 mod operator_port;

@@ -105,6 +105,7 @@ impl Local {
         };
         let (mut for_owner, mut passed_over) = (Vec::new(), Vec::new());
         let mut stopped = answer.for_owner.iter().peekable();
+        clients.stats.answered_locally += u64::from(answer.replies.count());
         net.groups[id].answer_is_after = Some(answer.position);
         for (at, (client, replies)) in
             tried.clients.into_iter().zip(answer.replies.runs()).enumerate()

@@ -16,8 +16,12 @@ use crate::violation::{Checked, broken};
 const ORDER: &str = "local place = redis.call('RPUSH', 'orders', ARGV[1]) \
     redis.call('SET', 'ballast', string.rep('x', ARGV[2])) redis.call('DEL', 'ballast') \
     return {place, redis.call('INCR', 'count')}";
+const CLAIM: &str = "return redis.call('SET', KEYS[1], ARGV[1], 'NX', 'GET')";
 /// The seats on sale move on by one in so many requests, so that each is both contested and read.
 const REQUESTS_PER_SEAT: u64 = 12;
+/// Likewise for those that are held, each of which is taken again and again.
+const REQUESTS_PER_HOLD: u64 = 200;
+const HOLD_MS: u64 = 150;
 const MOST_AWAITED: usize = 30;
 
 pub struct Buyer {
@@ -60,7 +64,7 @@ impl Buyer {
             return;
         }
         let id = history.next_request();
-        let seat = id as u64 / REQUESTS_PER_SEAT + dice.between(0, 2);
+        let seat = seat_on_sale(history) + dice.between(0, 2);
         let (id, key) = (&*id.to_string(), &*format!("seat:{seat}"));
         let ballast = if dice.one_in(40) { most_bytes } else { dice.spread(1, 100) }.to_string();
         let (request, words): (_, &[&str]) = match dice.below(16) {
@@ -75,10 +79,46 @@ impl Buyer {
                 self.write(None, &["INCR", "count"]);
                 (Request::Order, &["EXEC"])
             }
-            11 => (Request::Other, &["SET", id, "held", "PX", "150"]),
+            11 => return self.hold(history, era),
             _ => return self.read_orders(history, era),
         };
         self.make(history, era, request, words);
+    }
+
+    /// Nearly all its claims lose, so its own server's member gets to answer them.
+    pub fn come_late(&mut self, history: &mut History, era: usize, dice: &mut Dice) {
+        if self.awaited.len() >= self.most_awaited {
+            return;
+        }
+        let seat = seat_on_sale(history).saturating_sub(dice.between(0, 3));
+        let (id, key) = (&*history.next_request().to_string(), &*format!("seat:{seat}"));
+        match dice.below(8) {
+            0..3 => {
+                self.make(history, era, Request::Claim { seat }, &["SET", key, id, "NX", "GET"])
+            }
+            3 => self.make(history, era, Request::Claim { seat }, &["EVAL", CLAIM, "1", key, id]),
+            4..6 => self.hold(history, era),
+            _ => self.browse(history, era, dice),
+        }
+    }
+
+    pub fn browse(&mut self, history: &mut History, era: usize, dice: &mut Dice) {
+        if self.awaited.len() >= self.most_awaited || !dice.one_in(3) {
+            return self.read_orders(history, era);
+        }
+        let hold = history.next_request() as u64 / REQUESTS_PER_HOLD;
+        let key = &*format!("hold:{hold}");
+        self.write(None, &["MULTI"]);
+        self.write(None, &["GET", key]);
+        self.write(None, &["PTTL", key]);
+        self.make(history, era, Request::ReadHold { hold }, &["EXEC"]);
+    }
+
+    fn hold(&mut self, history: &mut History, era: usize) {
+        let (id, ms) = (history.next_request(), &*HOLD_MS.to_string());
+        let hold = id as u64 / REQUESTS_PER_HOLD;
+        let words = ["SET", &format!("hold:{hold}"), &id.to_string(), "NX", "GET", "PX", ms];
+        self.make(history, era, Request::Hold { hold }, &words);
     }
 
     pub fn read_orders(&mut self, history: &mut History, era: usize) {
@@ -169,17 +209,23 @@ impl Buyer {
     }
 }
 
-/// `None` until the reply is whole. No value here has a line break in it.
-fn parse(text: &str) -> Option<(Reply, &str)> {
+pub fn seat_on_sale(history: &History) -> u64 {
+    history.next_request() as u64 / REQUESTS_PER_SEAT
+}
+
+/// `None` until the reply is whole. No value here has a line break in it. A seat's name is taken for its number.
+pub fn parse(text: &str) -> Option<(Reply, &str)> {
     let (line, mut rest) = text.split_once("\r\n")?;
-    let number = |text: &str| text.parse().map_or(Reply::Text, Reply::Number);
+    let number =
+        |text: &str| text.trim_start_matches("seat:").parse().map_or(Reply::Text, Reply::Number);
     let reply = match line.split_at(1) {
-        ("$" | "*", "-1") => Reply::Nil,
+        ("$" | "*", "-1") | ("_", _) => Reply::Nil,
         ("-", error) => Reply::Error(error.into()),
         ("$", _) => return rest.split_once("\r\n").map(|(value, rest)| (number(value), rest)),
-        ("*", count) => {
+        (kind @ ("*" | ">" | "%"), count) => {
+            let count = count.parse::<usize>().ok()? << u8::from(kind == "%");
             let item = |_| parse(rest).inspect(|(_, after)| rest = after).map(|(item, _)| item);
-            Reply::List((0..count.parse().ok()?).map(item).collect::<Option<_>>()?)
+            Reply::List((0..count).map(item).collect::<Option<_>>()?)
         }
         (_, simple) => number(simple),
     };

@@ -23,6 +23,14 @@ pub enum Request {
     ReadSeat {
         seat: u64,
     },
+    /// Like a claim, for a key that soon expires.
+    Hold {
+        hold: u64,
+    },
+    /// Its holder, and the time that it has left.
+    ReadHold {
+        hold: u64,
+    },
     /// Pushes its id onto the list, and counts that in another key, atomically.
     Order,
     /// The list's length, and its last few orders.
@@ -55,6 +63,7 @@ struct Era {
     may_be_open: bool,
     /// Each seat's holder, with the number of the reply that first showed it.
     holders: BTreeMap<u64, (RequestId, usize)>,
+    holds: BTreeMap<u64, Vec<Holder>>,
     /// Places count from 1.
     order_at: BTreeMap<usize, RequestId>,
     /// By connection and request.
@@ -62,6 +71,15 @@ struct Era {
     /// How long the list was known to be after each reply, and to each connection.
     length_after: BTreeMap<usize, usize>,
     length_for: BTreeMap<u64, usize>,
+    /// How long each request found it, by connection.
+    found_by: BTreeMap<(u64, RequestId), usize>,
+}
+
+/// One of those that have had a hold, with the numbers of the replies that first showed that, and that it was over.
+struct Holder {
+    id: RequestId,
+    seen: usize,
+    gone: Option<usize>,
 }
 
 #[derive(Default)]
@@ -137,6 +155,13 @@ impl History {
             (Request::Claim { seat } | Request::ReadSeat { seat }, &Reply::Number(holder)) => {
                 self.see_holder(id, seat, Some(holder))
             }
+            (Request::Hold { hold }, Reply::Nil) => self.see_hold(id, hold, Some(id)),
+            (Request::Hold { hold }, &Reply::Number(it)) => self.see_hold(id, hold, Some(it)),
+            (Request::ReadHold { hold }, Reply::List(results)) => match results[..] {
+                [Reply::Nil, Reply::Text] => self.see_hold(id, hold, None),
+                [Reply::Number(it), Reply::Number(_)] => self.see_hold(id, hold, Some(it)),
+                _ => broken!("cache-errors", "r{id} gets {results:?}"),
+            },
             (Request::Order, Reply::List(results)) => {
                 let [Reply::Number(place), .., Reply::Number(count)] = results[..] else {
                     broken!("cache-errors", "r{id} gets {results:?}");
@@ -193,6 +218,28 @@ impl History {
         self.see(holder)
     }
 
+    pub fn is_sold(&self, era: usize, seat: u64) -> bool {
+        self.eras.get(&era).is_some_and(|it| it.holders.contains_key(&seat))
+    }
+
+    /// A hold is over once a request that was made after it was seen has missed it. So a stale read is caught here too.
+    fn see_hold(&mut self, id: RequestId, hold: u64, holder: Option<RequestId>) -> Checked {
+        let Made { era, after_replies, .. } = self.requests[id];
+        let holders = self.eras.entry(era).or_default().holds.entry(hold).or_default();
+        for it in holders.iter_mut().filter(|it| it.seen <= after_replies) {
+            if Some(it.id) != holder {
+                it.gone.get_or_insert(self.replies);
+            } else if it.gone.is_some_and(|reply| reply <= after_replies) {
+                broken!("cache-expires-once", "r{id} finds the hold of r{}, which was over", it.id);
+            }
+        }
+        let Some(holder) = holder else { return Ok(()) };
+        if holders.iter().all(|it| it.id != holder) {
+            holders.push(Holder { id: holder, seen: self.replies, gone: None });
+        }
+        self.see(holder)
+    }
+
     /// The request found the list with one length, and left it with another.
     fn see_length(&mut self, id: RequestId, found: usize, left: usize) -> Checked {
         let Made { era, after_replies, connection, .. } = self.requests[id];
@@ -210,6 +257,13 @@ impl History {
             "cache-in-order",
             "r{id} overtakes an earlier request of its connection"
         );
+        let earlier = era.place_of.range((connection, 0)..(connection, id)).next_back();
+        require!(
+            earlier.is_none_or(|it| *it.1 <= found),
+            "cache-in-order",
+            "r{id} misses an earlier order of its connection"
+        );
+        era.found_by.insert((connection, id), found);
         era.length_after.insert(self.replies, now.max(left));
         Ok(())
     }
@@ -230,6 +284,8 @@ impl History {
         let earlier = era.place_of.range((key.0, 0)..key).next_back();
         let later = era.place_of.range(key..(key.0 + 1, 0)).nth(1);
         let fits = earlier.is_none_or(|it| *it.1 < place) && later.is_none_or(|it| *it.1 > place);
+        let next = era.found_by.range((key.0, order + 1)..(key.0 + 1, 0)).next();
+        let fits = fits && next.is_none_or(|it| *it.1 >= place);
         require!(fits, "cache-in-order", "r{order} is out of its connection's order");
         self.see(order)
     }

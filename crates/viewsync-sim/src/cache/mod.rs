@@ -2,9 +2,11 @@
 //! real replica. Buyers speak RESP to them, and all that they are told is checked.
 
 mod buyer;
+mod console;
 mod direct;
 mod flood;
 mod history;
+mod near_cache;
 mod server;
 
 pub(crate) use history::History;

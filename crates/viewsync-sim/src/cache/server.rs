@@ -1,5 +1,6 @@
 //! One process's router, replica and buyers, joined as the cache's program joins them.
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,14 +8,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_owners::{Input, Network, Receipt, Stage};
 use viewsync_proto::{Configuration, GroupId, Name, Origin, SendError, Time, ViewId};
-use viewsync_replica::{GroupSettings, Moment, Replica, Route};
+use viewsync_replica::{GroupSettings, Moment, Output, Replica, Route};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::{Action, FiledGroup, Router};
 
-use super::buyer::Buyer;
+use super::buyer::{Buyer, seat_on_sale};
+use super::console::Console;
 use super::direct::{self, Questions};
 use super::flood::Flood;
 use super::history::{History, RequestId};
+use super::near_cache::NearCache;
 use crate::app::{App, Surroundings, Tapped};
 use crate::oracle::Oracle;
 use crate::violation::{Checked, require};
@@ -32,6 +35,8 @@ pub struct CacheServer {
     wall_offset_us: i64,
     /// Its buyers only read. A write would hold up the reads of an owner that has been replaced, and so hide them.
     only_reads: bool,
+    /// Or else they mostly lose their claims.
+    is_late: bool,
     /// Its replica suspects the owner, and says that it is itself behind, for no reason. So owners change often.
     is_fickle: bool,
     router: Router,
@@ -40,6 +45,9 @@ pub struct CacheServer {
     questions: Questions,
     buyers: Vec<Buyer>,
     pub flood: Flood,
+    near_cache: Option<NearCache>,
+    /// For stories.
+    consoles: BTreeMap<usize, Console>,
 }
 
 struct Timeless;
@@ -93,12 +101,15 @@ impl CacheServer {
             budget_bytes,
             wall_offset_us,
             only_reads: seed.is_multiple_of(3),
+            is_late: seed % 4 == 1,
             is_fickle: seed % 5 < 3,
             router,
             replica,
             questions,
             buyers,
             flood: Flood::default(),
+            near_cache: None,
+            consoles: BTreeMap::new(),
         }
     }
 
@@ -119,13 +130,30 @@ impl CacheServer {
         {
             replica.suspect(placement.term());
         }
-        let (only_reads, buyer) = (self.only_reads, self.some_buyer(at, history));
+        if self.only_reads {
+            let mut open = || Console::open(&mut self.router, at.clock, history.connect());
+            let near_cache = self.near_cache.take().unwrap_or_else(|| NearCache::new(open()));
+            self.near_cache.insert(near_cache).read(seat_on_sale(history) + at.dice.between(0, 2));
+        }
+        let (kind, buyer) = ((self.only_reads, self.is_late), self.some_buyer(at, history));
         for _ in 0..requests {
-            match only_reads {
-                true => buyer.read_orders(history, era(at.oracle)),
-                false => buyer.shop(history, era(at.oracle), at.dice, most_bytes),
+            match kind {
+                (true, _) => buyer.browse(history, era(at.oracle), at.dice),
+                (_, true) => buyer.come_late(history, era(at.oracle), at.dice),
+                _ => buyer.shop(history, era(at.oracle), at.dice, most_bytes),
             }
         }
+    }
+
+    /// It is connected when it is first asked for.
+    pub fn console(&mut self, now: Time, history: &mut History, number: usize) -> &mut Console {
+        let open = || Console::open(&mut self.router, now, history.connect());
+        self.consoles.entry(number).or_insert_with(open)
+    }
+
+    /// A seat that has been sold, and that its near cache takes to be free.
+    pub fn stale_seat(&self, at: &Surroundings<'_>, history: &History) -> Option<u64> {
+        self.near_cache.as_ref()?.stale_seat(history, era(at.oracle))
     }
 
     pub fn begin_flood(&mut self, at: &mut Surroundings<'_>, history: &mut History) {
@@ -199,6 +227,9 @@ impl CacheServer {
                 again_at = replica.poll(&mut network, now);
                 network.checked?;
                 while let Some(output) = replica.poll_output() {
+                    if matches!(&output, Output::Local(_, Some(it)) if it.replies.count() > 0) {
+                        tracing::debug!("answered requests by a mark");
+                    }
                     self.router.handle_replica(&self.group, output);
                 }
                 self.router.handle_summary(&self.group, replica.summary());
@@ -242,6 +273,10 @@ impl CacheServer {
                 "a buyer is disconnected"
             );
             has_acted |= flow == Flow::Read && !buyer.unsent.is_empty();
+        }
+        has_acted |= self.near_cache.as_mut().is_some_and(|it| it.tend(&mut self.router, at.clock));
+        for console in self.consoles.values_mut() {
+            has_acted |= console.tend(&mut self.router, at.clock);
         }
         self.router.poll(at.clock);
         while let Some(action) = self.router.poll_action() {

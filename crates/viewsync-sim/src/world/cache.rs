@@ -45,6 +45,22 @@ impl World {
         self.touched(server);
     }
 
+    /// Sends inline commands on one of a server's connections, which no check judges.
+    pub fn say(&mut self, (server, console): (usize, usize), lines: &str) {
+        self.with_cache(server, |it, at, _, history| {
+            it.console(at.clock, history, console).say(lines)
+        });
+        self.touched(server);
+    }
+
+    /// What that connection has been sent since the last call.
+    pub fn heard(&mut self, (server, console): (usize, usize)) -> String {
+        let heard = self.with_cache(server, |cache, at, _, history| {
+            std::mem::take(&mut cache.console(at.clock, history, console).heard)
+        });
+        heard.unwrap_or_default()
+    }
+
     /// How many of those are still waiting, and how many the server has closed.
     pub fn flooders(&self, server: usize) -> (usize, usize) {
         let cache = self.servers[server].process.as_ref().and_then(|it| it.cache.as_ref());
@@ -64,7 +80,7 @@ impl World {
         tended.unwrap_or(Ok(Time::NEVER))
     }
 
-    /// In a world that has been healed, every request is answered, and every server serves.
+    /// In a world that has been healed, every request is answered, every server serves, and no near cache is stale.
     pub fn await_buyers(&mut self) -> Checked {
         let from = self.cache_history.next_request();
         await_that(self, "cache-serves", 15 * SECOND, |world| {
@@ -77,6 +93,13 @@ impl World {
             };
             let unserved = Vec::from_iter(servers.filter(is_unserved));
             unserved.first().map(|&server| format!("{} serves no buyer", server_name(server)))
+        })?;
+        await_that(self, "cache-invalidates", 15 * SECOND, |world| {
+            world.servers().find_map(|server| {
+                let seat =
+                    world.with_cache(server, |it, at, _, history| it.stale_seat(at, history))??;
+                Some(format!("a client of {} still has seat {seat} as free", server_name(server)))
+            })
         })
         .map(drop)
     }

@@ -29,6 +29,7 @@ mod long_cuts;
 mod lossy_members;
 mod lost_packets;
 mod majority_of_disks;
+mod member_reads;
 mod memory;
 mod minority;
 mod needless_halts;

@@ -1,0 +1,161 @@
+//! A cache's members answer their own clients by the owner's marks. The seeds check that such answers are current.
+//! These are the cases that need a long stall, or a wrong clock.
+
+use viewsync_owners::{Stage as AnswerAt, likely_owner};
+use viewsync_proto::{Delivery, Format};
+use viewsync_sim::{Disk, Layout, MS, Micros, SECOND};
+
+use crate::stage::Stage;
+
+const BY_MARK: &str = "answered requests by a mark";
+/// Many round trips.
+const A_WHILE: Micros = 50 * MS;
+
+/// The owner comes first. Nobody is evicted for a pause.
+fn cache(answer_at: AnswerAt, format: Format) -> (Stage, [usize; 3]) {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    (layout.cache, layout.format, layout.timeouts) = (Some(answer_at), format, vec![60 * SECOND]);
+    let (stage, _) = Stage::from::<3>(layout);
+    let cast = owner_first(&stage);
+    (stage, cast)
+}
+
+fn owner_first(stage: &Stage) -> [usize; 3] {
+    let (view, group) = (stage.view(), "g0".parse().unwrap());
+    let owner = likely_owner(&group, view.members.iter().map(|it| &it.server)).unwrap();
+    let mut ranked = stage.servers_of(&view);
+    ranked.rotate_left(view.members.iter().position(|it| it.server == *owner).unwrap());
+    ranked.try_into().unwrap()
+}
+
+fn hear(stage: &mut Stage, console: (usize, usize)) -> String {
+    stage.wait(A_WHILE);
+    stage.heard(console).trim().replace("\r\n", " ")
+}
+
+fn ask(stage: &mut Stage, console: (usize, usize), lines: &str) -> String {
+    stage.say(console, lines);
+    hear(stage, console)
+}
+
+#[test]
+fn a_member_answers_whatever_makes_no_edit_but_only_in_format_8() {
+    let cases = [AnswerAt::Stable, AnswerAt::Committed].map(|it| (it, Format::V8));
+    for (answer_at, format) in cases.into_iter().chain([(AnswerAt::Stable, Format::V7)]) {
+        let (mut stage, [owner, member, _]) = cache(answer_at, format);
+        let script = "EVAL \"return redis.call('SET', KEYS[1], 'eve', 'NX', 'GET')\" 1 seat";
+        assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann PX 60000"), "+OK");
+        // Its first write goes to the owner, which must also have seen the script.
+        assert_eq!(ask(&mut stage, (member, 0), "SETNX seat bob"), ":0");
+        assert_eq!(ask(&mut stage, (member, 0), script), "$3 ann");
+        for (request, reply) in [
+            ("GET seat", "$3 ann"),
+            ("SET seat bob NX GET PX 1000", "$3 ann"),
+            (script, "$3 ann"),
+            ("WATCH seat", "+OK"),
+            ("MULTI\nSETNX seat bob\nEXEC", "+OK +QUEUED *1 :0"),
+        ] {
+            let before = stage.count(BY_MARK);
+            assert_eq!(ask(&mut stage, (member, 0), request), reply);
+            assert_eq!(stage.count(BY_MARK) - before, u64::from(format == Format::V8), "{request}");
+        }
+        assert_eq!(
+            ask(&mut stage, (member, 0), "GET free\nSETNX free bob\nGET free"),
+            "$-1 :1 $3 bob"
+        );
+    }
+}
+
+#[test]
+fn a_watch_at_a_member_guards_a_transaction_at_the_owner() {
+    let (mut stage, [owner, member, _]) = cache(AnswerAt::Stable, Format::V8);
+    for (meanwhile, reply) in [("INCR other", "*1 :1"), ("INCR n", "*-1")] {
+        assert_eq!(ask(&mut stage, (member, 0), "WATCH n"), "+OK");
+        assert!(ask(&mut stage, (owner, 0), meanwhile).starts_with(':'));
+        assert_eq!(
+            ask(&mut stage, (member, 0), "MULTI\nINCR n\nEXEC"),
+            format!("+OK +QUEUED {reply}")
+        );
+    }
+}
+
+#[test]
+fn reads_go_on_beside_a_paused_member_and_do_not_show_the_write_that_waits_for_it() {
+    let (mut stage, [owner, member, paused]) = cache(AnswerAt::Stable, Format::V8);
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "$-1");
+    stage.pause(paused, false);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann"), "");
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "$-1");
+    stage.resume(paused);
+    assert_eq!(hear(&mut stage, (owner, 0)), "+OK");
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "$3 ann");
+}
+
+#[test]
+fn a_mark_is_of_no_use_once_a_later_write_has_been_applied_on_delivery() {
+    let (mut stage, [owner, member, paused]) = cache(AnswerAt::Stable, Format::V8);
+    stage.say((member, 0), "GET seat");
+    stage.wait(MS / 2);
+    stage.pause(member, true);
+    stage.wait(2 * SECOND);
+    stage.pause(paused, false);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann"), "");
+    stage.resume(member);
+    assert_ne!(hear(&mut stage, (member, 0)), "$3 ann", "it is not settled");
+}
+
+#[test]
+fn a_tracked_read_is_no_older_than_the_invalidations_that_have_passed() {
+    let (mut stage, [owner, member, _]) = cache(AnswerAt::Stable, Format::V8);
+    ask(&mut stage, (member, 0), "HELLO 3\nCLIENT TRACKING ON");
+    assert_eq!(ask(&mut stage, (member, 0), "GET other"), "_");
+    stage.wait(2 * SECOND);
+    stage.set_pace(member, 0, 3 * A_WHILE);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann"), "");
+    stage.say((member, 0), "GET seat");
+    stage.wait(SECOND);
+    assert_eq!(hear(&mut stage, (member, 0)), "$3 ann");
+}
+
+#[test]
+fn a_read_does_not_overtake_its_connections_write_that_was_left_in_doubt() {
+    let (mut stage, [_, member, paused]) = cache(AnswerAt::Stable, Format::V8);
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "$-1");
+    stage.pause(paused, false);
+    stage.say((member, 0), "SET seat ann");
+    stage.wait(11 * SECOND);
+    assert!(hear(&mut stage, (member, 0)).starts_with("-INDOUBT"));
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "");
+    stage.resume(paused);
+    stage.wait(SECOND);
+    assert_eq!(hear(&mut stage, (member, 0)), "$3 ann");
+}
+
+#[test]
+fn a_hold_ends_by_the_owners_time_and_only_once_its_removal_is_settled() {
+    let (mut stage, [_, slow, _]) = cache(AnswerAt::Stable, Format::V8);
+    stage.set_clock_error(slow, -600 * SECOND as i64);
+    stage.restart(slow, Disk::Kept);
+    stage.wait(100 * SECOND);
+    let [owner, second, third] = owner_first(&stage);
+    let (member, paused) = if second == slow { (second, third) } else { (third, second) };
+    assert_eq!(member, slow);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann PX 300"), "+OK");
+    let left: u64 = ask(&mut stage, (member, 0), "PTTL seat")[1..].parse().unwrap();
+    assert!((200..=300).contains(&left) && stage.count(BY_MARK) == 1, "{left}");
+    stage.pause(paused, false);
+    stage.wait(300 * MS);
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "");
+    stage.resume(paused);
+    assert_eq!(hear(&mut stage, (member, 0)), "$-1");
+}
+
+#[test]
+fn a_read_at_a_member_has_a_stalled_owner_replaced_at_committed() {
+    let (mut stage, [owner, _, member]) = cache(AnswerAt::Committed, Format::V8);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann"), "+OK");
+    stage.pause(owner, false);
+    stage.say((member, 0), "GET seat");
+    stage.wait(A_WHILE);
+    assert_eq!(hear(&mut stage, (member, 0)), "$3 ann");
+}
