@@ -96,9 +96,10 @@ fn a_mark_is_of_no_use_once_a_later_write_has_been_applied_on_delivery() {
     let (mut stage, [owner, member, paused]) = cache(AnswerAt::Stable, Format::V8);
     stage.say((member, 0), "GET seat");
     stage.wait(MS / 2);
+    // So the owner's barrier takes longer than it holds writes back, and the member does not notice.
     stage.pause(member, true);
-    stage.wait(2 * SECOND);
     stage.pause(paused, false);
+    stage.wait(2 * SECOND);
     assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann"), "");
     stage.resume(member);
     assert_ne!(hear(&mut stage, (member, 0)), "$3 ann", "it is not settled");
@@ -140,7 +141,7 @@ fn a_hold_ends_by_the_owners_time_and_only_once_its_removal_is_settled() {
     let [owner, second, third] = owner_first(&stage);
     let (member, paused) = if second == slow { (second, third) } else { (third, second) };
     assert_eq!(member, slow);
-    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann PX 300"), "+OK");
+    assert_eq!(ask(&mut stage, (owner, 0), "SET other bob EX 60\nSET seat ann PX 300"), "+OK +OK");
     let left: u64 = ask(&mut stage, (member, 0), "PTTL seat")[1..].parse().unwrap();
     assert!((200..=300).contains(&left) && stage.count(BY_MARK) == 1, "{left}");
     stage.pause(paused, false);
