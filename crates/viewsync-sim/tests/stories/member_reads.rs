@@ -1,9 +1,9 @@
 //! A cache's members answer their own clients by the owner's marks. The seeds check that such answers are current.
-//! These are the cases that need a long stall, or a wrong clock.
+//! These are the cases that need exact timing, a long stall or a wrong clock.
 
 use viewsync_owners::{Stage as AnswerAt, likely_owner};
 use viewsync_proto::{Delivery, Format};
-use viewsync_sim::{Disk, Layout, MS, Micros, SECOND};
+use viewsync_sim::{Disk, Layout, MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -12,15 +12,18 @@ const BY_MARK: &str = "answered requests by a mark";
 const A_WHILE: Micros = 50 * MS;
 
 /// The owner comes first. Nobody is evicted for a pause.
-fn cache(answer_at: AnswerAt, format: Format) -> (Stage, [usize; 3]) {
-    let mut layout = Layout::plain(3, Delivery::OnReceipt);
-    (layout.cache, layout.format, layout.timeouts) = (Some(answer_at), format, vec![60 * SECOND]);
-    let (stage, _) = Stage::from::<3>(layout);
+fn cache<const N: usize>(answer_at: AnswerAt, format: Format) -> (Stage, [usize; N]) {
+    let plain = Layout::plain(N, Delivery::OnReceipt);
+    cast(Layout { cache: Some(answer_at), format, timeouts: vec![60 * SECOND], ..plain })
+}
+
+fn cast<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
+    let (stage, _) = Stage::from::<N>(layout);
     let cast = owner_first(&stage);
     (stage, cast)
 }
 
-fn owner_first(stage: &Stage) -> [usize; 3] {
+fn owner_first<const N: usize>(stage: &Stage) -> [usize; N] {
     let (view, group) = (stage.view(), "g0".parse().unwrap());
     let owner = likely_owner(&group, view.members.iter().map(|it| &it.server)).unwrap();
     let mut ranked = stage.servers_of(&view);
@@ -159,4 +162,71 @@ fn a_read_at_a_member_has_a_stalled_owner_replaced_at_committed() {
     stage.say((member, 0), "GET seat");
     stage.wait(A_WHILE);
     assert_eq!(hear(&mut stage, (member, 0)), "$3 ann");
+}
+
+/// The owner and a member are frozen, and wake on their own after the others have gone on. The owner may then get the last
+/// answer to a barrier that it began for an earlier question.
+fn read_at_a_frozen_side(has_old_answers: bool) {
+    let plain = Layout::plain(5, Delivery::OnReceipt);
+    let (mut stage, [owner, member, a, b, c]) =
+        cast(Layout { cache: Some(AnswerAt::Stable), ..plain });
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "$-1");
+    stage.pause(member, true);
+    let wakes_at = stage.now() + 4 * SECOND;
+    stage.mute(c, &[owner, member]);
+    stage.set_path(b, owner, Path::Slow(4 * SECOND + 20 * MS));
+    if has_old_answers {
+        stage.say((a, 1), "GET seat");
+    }
+    stage.wait(20 * MS);
+    stage.pause(owner, true);
+    stage.mute(a, &[owner, member]);
+    stage.mute(b, &[member]);
+    stage.until_view_of(&[a, b, c]);
+    assert_eq!(ask(&mut stage, (a, 0), "SET seat ann"), "+OK");
+    let rest = wakes_at - stage.now();
+    stage.wait(rest);
+    stage.resume(member);
+    stage.say((member, 0), "GET seat");
+    stage.wait(5 * MS);
+    stage.resume(owner);
+    assert_ne!(hear(&mut stage, (member, 0)), "$-1");
+}
+
+#[test]
+fn an_owner_whose_view_is_over_gives_no_mark() {
+    read_at_a_frozen_side(false);
+}
+
+#[test]
+fn a_barrier_that_began_before_a_question_proves_nothing_to_it() {
+    read_at_a_frozen_side(true);
+}
+
+#[test]
+fn an_owner_whose_term_is_over_gives_no_mark() {
+    let (mut stage, [owner, successor, arbiter, member, _]) =
+        cache(AnswerAt::Committed, Format::V8);
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "$-1");
+    stage.set_paths(&[owner, member], &[successor, arbiter], Path::Cut);
+    stage.say((successor, 0), "SET seat ann");
+    // A relay will soon tell the old owner.
+    let is_sold = (0..100).any(|_| {
+        stage.wait(MS);
+        stage.heard((successor, 0)) == "+OK\r\n"
+    });
+    assert!(is_sold);
+    assert_ne!(ask(&mut stage, (member, 0), "GET seat"), "$-1");
+}
+
+#[test]
+fn a_member_that_has_yet_to_enter_the_owners_view_gets_no_mark() {
+    let (mut stage, [owner, _, _, member, other]) = cache(AnswerAt::Committed, Format::V8);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann"), "+OK");
+    assert_eq!(ask(&mut stage, (member, 0), "GET seat"), "$3 ann");
+    stage.set_pace(member, 0, 2 * SECOND);
+    stage.crash(other);
+    stage.until(|stage| stage.view().members.len() == 4);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat bob"), "+OK");
+    assert_ne!(ask(&mut stage, (member, 0), "GET seat"), "$3 ann");
 }
