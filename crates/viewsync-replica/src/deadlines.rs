@@ -9,7 +9,8 @@
 
 use std::time::Duration;
 
-use viewsync_engine::Engine;
+use minicbor::{Decode, Encode};
+use viewsync_engine::{Context, Engine};
 use viewsync_proto::Time;
 
 use crate::format::Stamp;
@@ -70,6 +71,31 @@ impl Deadlines {
         match state.engine.next_deadline_ms() {
             Some(_) if is_alone => self.stamped_at + STAMP_EVERY,
             _ => Time::NEVER,
+        }
+    }
+}
+
+/// The group's time for [a mark](crate::marks), from some moment after the question came.
+/// A member's own clock may be frozen, or wrong.
+#[derive(Debug, Clone, Copy, Encode, Decode)]
+pub struct MarkTime {
+    #[n(0)]
+    pub now_ms: u64,
+    #[n(1)]
+    pub expired_before_ms: u64,
+    /// What a decision's [`Stamp`] would have said then.
+    #[n(2)]
+    pub stamp_ms: i64,
+}
+
+impl MarkTime {
+    /// For a state whose last decision has this stamp. If that came after the mark, the time moves on with it. A hold
+    /// would otherwise seem to have longer left than it was given.
+    pub fn context(self, stamp: Option<Stamp>) -> Context {
+        let since_ms = stamp.map_or(0, |it| it.at_ms.saturating_sub(self.stamp_ms).max(0)) as u64;
+        Context {
+            expired_before_ms: self.expired_before_ms.saturating_add(since_ms),
+            ..Context::at(self.now_ms.saturating_add(since_ms))
         }
     }
 }

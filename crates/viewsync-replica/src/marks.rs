@@ -11,14 +11,13 @@ mod asks;
 mod tickets;
 
 use minicbor::{Decode, Encode};
-use viewsync_engine::Context;
 use viewsync_owners::{NOTICE_TAG, Network, Term};
 use viewsync_proto::{Name, tagged};
 
 pub use self::asks::Asks;
 pub use self::tickets::Tickets;
 use crate::batch::Replies;
-use crate::format::Stamp;
+use crate::deadlines::MarkTime;
 use crate::interface::Position;
 
 const TAG: u8 = NOTICE_TAG + 2;
@@ -60,30 +59,6 @@ pub struct Mark {
     index: u64,
     #[n(1)]
     time: Option<MarkTime>,
-}
-
-/// The group's time, at some moment after the question came. A member's own clock may be frozen, or wrong.
-#[derive(Debug, Clone, Copy, Encode, Decode)]
-pub struct MarkTime {
-    #[n(0)]
-    pub now_ms: u64,
-    #[n(1)]
-    pub expired_before_ms: u64,
-    /// What a decision's [`Stamp`] would have said then.
-    #[n(2)]
-    pub stamp_ms: i64,
-}
-
-impl MarkTime {
-    /// For a state whose last decision has this stamp. If that came after the mark, the time moves on with it. A hold
-    /// would otherwise seem to have longer left than it was given.
-    fn context(self, stamp: Option<Stamp>) -> Context {
-        let since_ms = stamp.map_or(0, |it| it.at_ms.saturating_sub(self.stamp_ms).max(0)) as u64;
-        Context {
-            expired_before_ms: self.expired_before_ms.saturating_add(since_ms),
-            ..Context::at(self.now_ms.saturating_add(since_ms))
-        }
-    }
 }
 
 impl Notice {

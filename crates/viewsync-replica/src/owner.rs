@@ -13,13 +13,12 @@ use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
 use crate::batch::{Answer, Batch, Outcome, Replies};
 use crate::batching::Batching;
-use crate::deadlines::Deadlines;
+use crate::deadlines::{Deadlines, MarkTime};
 use crate::execution::{BRIEF, BRIEF_STEPS, Executed, Execution};
 use crate::format::{self, Decision, Order, Record, Stamp};
 use crate::group_time::{GroupTime, Moment, Now};
 use crate::interface::Output;
 use crate::long_requests::SharedLongRequests;
-use crate::marks::MarkTime;
 use crate::reply_cache::{Fate, reply_bytes};
 use crate::request::Request;
 use crate::state::State;

@@ -98,7 +98,7 @@ fn a_script_that_a_member_has_run_is_known_to_the_owner_and_the_other_way_round(
     clients[1].transcript("SET seat ann => OK");
     (0..20).for_each(|_| clients[1].transcript("SETNX seat bob => :0"));
     let script = "return(redis.call('SETNX',KEYS[1],'bob'))";
-    let digest = redis::Script::new(script).get_hash().to_owned();
+    let digest = "305b2f47ae9fe9e4ebf8a5bc53e689cc9bd0c553";
     clients[1].transcript(&format!("EVAL {script} 1 seat => :0\nEVALSHA {digest} 1 free => :1"));
     (0..20).for_each(|_| clients[2].transcript("SETNX seat bob => :0"));
     clients[2].transcript(&format!("EVALSHA {digest} 1 seat => :0\nSCRIPT EXISTS {digest} => :1"));

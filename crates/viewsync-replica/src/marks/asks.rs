@@ -6,7 +6,8 @@ use std::time::Duration;
 use viewsync_owners::{Decision, Network, Term};
 use viewsync_proto::{Name, Time};
 
-use super::{Mark, MarkTime, Notice, Ticket};
+use super::{Mark, Notice, Ticket};
+use crate::deadlines::MarkTime;
 use crate::owner::{Owner, Turn};
 
 /// A round costs the owner about three messages for each member, so in a view of so many, rounds are apart.
@@ -59,7 +60,13 @@ impl Asks {
             reply(turn.network, round.askers, index.map(|index| Mark { index, time: round.time }));
         }
         let term = owner.term;
-        reply(turn.network, self.waiting.extract_if(.., |_, it| it.term != term), None);
+        self.waiting.retain(|to, ticket| {
+            let is_of_this_term = ticket.term == term;
+            if !is_of_this_term {
+                Notice::Reply(*ticket, None).tell(turn.network, to);
+            }
+            is_of_this_term
+        });
         if self.round.is_some() || self.waiting.is_empty() {
             return Time::NEVER;
         } else if now < self.next_round_at {
