@@ -1,11 +1,13 @@
 //! An exhaustive model of groups that restart from their disks. spec/README.md lists its rules.
 //!
 //! `state` is what there is, `steps` is what can happen, and `safety` and `healing` judge each state.
-//! `records` is a second model, of the fleet's consent alone, and `directory` a third, of the fleet directory.
+//! `records` is a second model, of the fleet's consent alone, `directory` a third, of the fleet directory, and `moves`
+//! a fourth, of keys that move between cache groups.
 
 mod directory;
 mod healing;
 mod mistake;
+mod moves;
 mod options;
 mod records;
 mod safety;
@@ -28,11 +30,12 @@ use crate::safety::Violation;
 const CHECKS: &str = include_str!("../checks.txt");
 const RECORD_CHECKS: &str = include_str!("../record-checks.txt");
 const DIRECTORY_CHECKS: &str = include_str!("../directory-checks.txt");
+const MOVE_CHECKS: &str = include_str!("../move-checks.txt");
 
 /// Searches every order of a few restarts, bad disks, view changes and recoveries.
 #[derive(Parser)]
 enum Command {
-    /// Run the quick searches of checks.txt, record-checks.txt and directory-checks.txt.
+    /// Run the quick searches of checks.txt and the other lists beside it.
     Quick,
     /// Run all their searches.
     Full,
@@ -42,6 +45,8 @@ enum Command {
     Records(records::Search),
     /// The same, for the model of the fleet directory.
     Directory(directory::Search),
+    /// The same, for the model of moving keys.
+    Moves(moves::Search),
 }
 
 #[derive(Parser)]
@@ -116,6 +121,18 @@ impl Run for directory::Search {
     }
 }
 
+impl Run for moves::Search {
+    type Finding = moves::Flaw;
+
+    fn must_find(&self) -> Option<moves::Flaw> {
+        self.finds
+    }
+
+    fn search(&self) -> (Option<moves::Flaw>, usize, Vec<String>) {
+        self.find_flaw()
+    }
+}
+
 /// The lines that begin with one of these words.
 fn listed<T: Run>(
     list: &'static str,
@@ -131,6 +148,7 @@ fn failures<T: Run>(list: &'static str, sets: &[&str]) -> usize {
 
 fn run_listed(sets: &[&str]) -> bool {
     failures::<directory::Search>(DIRECTORY_CHECKS, sets)
+        + failures::<moves::Search>(MOVE_CHECKS, sets)
         + failures::<records::Search>(RECORD_CHECKS, sets)
         + failures::<Check>(CHECKS, sets)
         == 0
@@ -143,6 +161,7 @@ fn main() -> ExitCode {
         Command::One(check) => check.run("", true),
         Command::Records(search) => search.run("", true),
         Command::Directory(search) => search.run("", true),
+        Command::Moves(search) => search.run("", true),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -165,6 +184,13 @@ mod tests {
         }
         for &mistake in records::Mistake::value_variants() {
             let mut searches = listed::<records::Search>(RECORD_CHECKS, &["quick", "full"]);
+            assert!(
+                searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
+                "{mistake:?}"
+            );
+        }
+        for &mistake in moves::Mistake::value_variants() {
+            let mut searches = listed::<moves::Search>(MOVE_CHECKS, &["quick", "full"]);
             assert!(
                 searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
                 "{mistake:?}"
