@@ -50,14 +50,4 @@ So the cluster port saved about a third of the CPU under load, and nothing that 
 
 ## Pieces
 
-They are not merged. [The patch](results/2027-01-09-pieces.patch) conflicts with the work on many groups in `share.rs` and `directory.rs`. This section describes it.
-
-A group's keys are now a list of pieces in its replicated state, which begins as its share. Nothing changes the list yet, and a snapshot has it only if it differs, so stored bytes are as before.
-
-The design had `SCAN` visit pieces by prefix and first slot. Today's cursors count groups by name, which is another order once there are two prefixes. A scan that passed between an old server and a new one would skip keys, so cursors would need a version, and a gate. Instead each piece keeps the name of the group whose share it came from, and pieces are visited by that and then by first slot. That is today's order, it does not change when a piece moves, and a cut only inserts. It also names the piece for a script with no key: the first.
-
-Still to do before any piece can move:
-
-- A router hears of pieces only with a view or a lead, and takes the last word, since there are no serials yet. An owner answers `CLUSTERDOWN` where it should turn a request back.
-- The map of slots, `KEYS`, `DBSIZE` and flushes go by groups, and a script with no key still goes to the first group by name.
-- A scan of one piece walks its whole group, and skips the other keys.
+They are in [the entry on moving keys](2027-01-10-moving-keys.md).

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::commands::{Command, Words};
+use crate::copy::PieceCopy;
 use crate::data::{Keyspace, Kind, UndoLog};
 use crate::error::{Error, Result};
 use crate::format::{self, FormatError, edit::Edit, effects::Cause};
@@ -37,6 +38,7 @@ pub struct Call {
     pub scripting: Scripting,
     /// A request has been refused by [`Call::require_owner`].
     pub needs_owner: bool,
+    pub copy: Option<PieceCopy>,
 
     // The rest begins anew with each request.
     pub context: Context,
@@ -59,6 +61,7 @@ impl Call {
             host: host.clone(),
             scripting: Scripting::default(),
             needs_owner: false,
+            copy: None,
             context: Context::at(0),
             reply: Reply::default(),
             budget: Budget::new(host),
@@ -92,6 +95,9 @@ impl Call {
         let mut outcome = work(self);
         if self.keys.bytes() > bytes.max(context.max_memory_bytes) {
             outcome = outcome.and(Err(OUT_OF_MEMORY));
+        }
+        if let (Ok(()), Some(copy)) = (&outcome, &mut self.copy) {
+            copy.follow(&self.edits[edits..]);
         }
         outcome.inspect_err(|error| {
             self.keys.undo(self.undo.drain(undo..), version);

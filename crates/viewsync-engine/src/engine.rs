@@ -1,15 +1,18 @@
 //! The interface: requests in, and replies and decisions out.
 
+mod pieces;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
+pub use self::pieces::HeldPiece;
 use crate::call::{Call, KEPT_BUFFER_BYTES};
-use crate::data::Undo;
+use crate::data::{Holding, Keyspace, Undo};
 use crate::format::edit::Edit;
-use crate::format::{check_sequence, decision};
+use crate::format::{append, check_sequence, decision};
 use crate::{Command, Context, Error, FormatError, Host, Loader, Pages, Snapshot, SweepCursor};
 
 /// One call of [`Engine::expire`] stops at this many bytes of edits, which is about a millisecond of work.
@@ -156,28 +159,57 @@ impl Engine {
         before - self.key_count()
     }
 
-    /// Makes the deadlines of a batch of keys later, from the key with this rank on. Gives the rank to go on from,
-    /// unless that was all. No key may be added or removed in between. The edits join the next decision.
+    /// Makes the deadlines of a batch of keys later, hidden or not, from the key with this rank on. Gives the rank to
+    /// go on from, unless that was all. No key may be added or removed in between. The edits join the next decision.
     pub fn postpone(&mut self, by_ms: u64, rank: usize) -> Option<usize> {
-        let end = self.key_count().min(rank + POSTPONED_AT_ONCE);
-        let entries = self.call.keys.entries().range(rank..end);
+        let (holdings, mut first) = (self.call.keys.holdings.all(), rank);
+        let len = |it: &Holding| it.contents.entries().len();
+        let all = holdings.iter().map(len).sum();
+        let mut is_before =
+            |it: &&Holding| first.checked_sub(len(it)).inspect(|it| first = *it).is_some();
+        let holding = holdings.iter().find(|it| !is_before(it))?;
+        let (ranks, is_hidden) =
+            (first..len(holding).min(first + POSTPONED_AT_ONCE), holding.is_hidden);
+        let entries = holding.contents.entries().range(ranks.clone());
         let held =
             Vec::from_iter(entries.filter_map(|(_, it)| Some((it.deadline_ms()?, it.clone()))));
-        let context =
-            Context { time_limit: Duration::MAX, max_memory_bytes: usize::MAX, ..Context::at(0) };
-        let batch = self.call.atomically(&context, |call| {
-            held.iter().try_for_each(|(at_ms, entry)| {
-                let deadline_ms = Some(at_ms.saturating_add(by_ms).min(i64::MAX as u64));
-                call.edit(Edit::Deadline { key: entry.key(), deadline_ms })
-            })
+        let edits = held.iter().map(|(at_ms, entry)| {
+            let deadline_ms = Some(at_ms.saturating_add(by_ms).min(i64::MAX as u64));
+            Edit::Deadline { key: entry.key(), deadline_ms }
         });
+        let batch = if is_hidden && !held.is_empty() {
+            let mut hidden = Vec::new();
+            edits.for_each(|edit| append(edit, &mut hidden));
+            self.make_edits(usize::MAX, [Edit::Hidden { edits: &hidden }])
+        } else {
+            self.make_edits(usize::MAX, edits)
+        };
         batch.expect("a batch of the longest keys is within every limit");
-        (end < self.key_count()).then_some(end)
+        Some(rank + ranks.len()).filter(|end| *end < all)
     }
 
-    /// The earliest deadline. [`Engine::expire`] has work from the millisecond after it.
+    /// Makes these edits as one request, with no limit on its time. They join the next decision.
+    ///
+    /// # Errors
+    ///
+    /// If one does not fit what is held, or they pass a limit. None is then made.
+    pub fn make_edits<'a>(
+        &mut self,
+        max_memory_bytes: usize,
+        edits: impl IntoIterator<Item = Edit<'a>>,
+    ) -> Result<(), Error> {
+        let context = Context { time_limit: Duration::MAX, max_memory_bytes, ..Context::at(0) };
+        self.call.atomically(&context, |call| edits.into_iter().try_for_each(|it| call.edit(it)))
+    }
+
+    /// The earliest deadline of a key that is served. [`Engine::expire`] has work from the millisecond after it.
     pub fn next_deadline_ms(&self) -> Option<u64> {
         self.call.keys.next_deadline_ms()
+    }
+
+    /// Whether any key has a deadline, hidden or not.
+    pub fn has_deadlines(&self) -> bool {
+        self.call.keys.holdings.all().iter().any(|it| it.contents.next_deadline_ms().is_some())
     }
 
     /// About how large a decision [`Engine::seal`] would give now.
@@ -239,6 +271,7 @@ impl Engine {
         self.call.edits.clear();
         self.call.causes.clear();
         self.in_flight.clear();
+        self.end_copy();
     }
 
     /// Applies the group's next settled decision. Any unsettled edits of this engine's own are discarded first,
@@ -264,9 +297,18 @@ impl Engine {
 
     /// The data as the settled decisions left it. This takes time for each unsettled edit, but none for each key.
     pub fn snapshot(&self) -> Snapshot {
+        Snapshot::of_all(&self.settled_keys())
+    }
+
+    /// The same with only the keys that are served, and no word of pieces. It is for backups.
+    pub fn served_snapshot(&self) -> Snapshot {
+        Snapshot::of_served(&self.settled_keys())
+    }
+
+    fn settled_keys(&self) -> Keyspace {
         let mut keys = self.call.keys.clone();
         keys.undo(self.call.undo.iter().cloned(), self.settled.version);
-        Snapshot::of(keys)
+        keys
     }
 
     /// Replaces all that is held, settled or not, with a snapshot.
@@ -300,9 +342,9 @@ impl Engine {
         Version(self.call.keys.version())
     }
 
-    /// How many keys are held, with unsettled edits counted.
+    /// How many keys are served, with unsettled edits counted.
     pub fn key_count(&self) -> usize {
-        self.call.keys.entries().len()
+        self.call.keys.key_count()
     }
 
     /// What counts against [`Context::max_memory_bytes`], with unsettled edits counted.

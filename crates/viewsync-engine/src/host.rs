@@ -1,8 +1,9 @@
 //! All that the engine is told about the world.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Protocol;
+use crate::{Piece, Protocol};
 
 /// The work of one request. A step is one instruction of Lua, or up to about 10 ns of anything else.
 pub const MAX_STEPS: usize = 10_000_000;
@@ -67,6 +68,11 @@ pub trait Host: Send + Sync {
     /// Whether no other group can hold a key that begins so. If one can, a script that lists, counts or flushes
     /// such keys is refused with `CROSSSLOT`.
     fn serves_all(&self, prefix: &[u8]) -> bool;
+
+    /// The piece that a `SCAN` in the present request is to list, if the group [has pieces](crate::Engine::note).
+    fn piece(&self) -> Option<Arc<Piece>> {
+        None
+    }
 
     /// What `PUBLISH` or `SPUBLISH` should answer.
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize;

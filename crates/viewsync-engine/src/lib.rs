@@ -2,12 +2,14 @@
 
 mod call;
 mod commands;
+mod copy;
 mod data;
 mod engine;
 mod error;
 mod format;
 mod host;
 mod limits;
+mod piece;
 mod rdb;
 mod reply;
 mod script;
@@ -15,15 +17,17 @@ mod slot;
 mod text;
 
 pub use commands::{COMMANDS, Command, Route, takes_the_time};
+pub use copy::PieceCopy;
 pub use data::{Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor};
-pub use engine::{Engine, Version};
+pub use engine::{Engine, HeldPiece, Version};
 pub use error::{CROSS_SLOT, Error};
 pub use format::FormatError;
-pub use format::edit::Edit;
+pub use format::edit::{Edit, PieceChange};
 pub use format::effects::{Effect, effects, event_class};
 pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
 pub use host::{Context, Host};
 pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};
+pub use piece::{Piece, SlottedKey};
 pub use reply::Protocol;
 pub use slot::{SLOTS, hash_tag, slot};
 pub use text::glob::matches_pattern;

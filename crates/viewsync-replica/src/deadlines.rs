@@ -32,7 +32,7 @@ pub struct Deadlines {
 impl Deadlines {
     /// The step that they have yet to follow.
     pub fn owed(&self, state: &State, time: &GroupTime, now: Now, me: u64) -> Option<Step> {
-        state.engine.next_deadline_ms()?;
+        state.engine.has_deadlines().then_some(())?;
         let is_doubtful = |it: &Stamp| {
             self.stamp.is_none() && it.by != me && (it.is_alone || time.was_always_alone)
         };
@@ -68,9 +68,9 @@ impl Deadlines {
     /// When the owner has to take the time, though no request needs it.
     pub fn due_at(&self, state: &State) -> Time {
         let is_alone = self.stamp.iter().chain(&state.stamp).any(|it| it.is_alone);
-        match state.engine.next_deadline_ms() {
-            Some(_) if is_alone => self.stamped_at + STAMP_EVERY,
-            _ => Time::NEVER,
+        match is_alone && state.engine.has_deadlines() {
+            true => self.stamped_at + STAMP_EVERY,
+            false => Time::NEVER,
         }
     }
 }

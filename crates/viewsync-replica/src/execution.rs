@@ -9,7 +9,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::batch::{Caller, Replies, Run};
 use crate::era::{Operator, halt_reply};
 use crate::format::Order;
+use crate::handover::obey;
 use crate::long_requests::SharedLongRequests;
+use crate::reach::Reach;
 use crate::refusal;
 use crate::request::{Request, Watch, Words};
 use crate::state::State;
@@ -65,6 +67,8 @@ enum Bar {
     OtherEra,
     /// It is the operator's, and this is not the owner.
     NotOwner,
+    /// It gets none either, while its piece is paused for a move.
+    Paused,
 }
 
 impl<'a> Execution<'a> {
@@ -220,23 +224,37 @@ impl<'a> Execution<'a> {
         if caller.operator.is_some() && !self.context.is_owner {
             return Err(Bar::NotOwner);
         }
+        let is_unassigned = self.state.awaits_pieces().is_some();
         let (state, refuse) =
             (&*self.state, |why: fn(&Name) -> String| Err(Bar::Refused(why(self.group))));
-        let (mut writes, mut is_served, mut last) = (false, true, None);
+        let (mut writes, mut reach, mut last) = (false, Reach::new(state), None);
         let mut look_at = |words: &Words| {
             // The engine has the error for one that cannot be resolved.
             if let Ok(command) = Command::resolve(words) {
                 last = Some(command);
                 writes |= command.writes;
-                is_served &= command.keys(words).all(|key| state.host.holds(key));
+                reach.add_command(command, words);
             }
         };
         match request {
-            Request::Command(words) => look_at(words),
-            Request::Transaction { commands, .. } => commands.iter().for_each(look_at),
-            Request::Watch(keys) => is_served = keys.iter().all(|key| state.host.holds(key)),
+            Request::Command(words) | Request::Scan(_, words) => look_at(words),
+            Request::Transaction { commands, watched } => {
+                commands.iter().for_each(look_at);
+                watched.iter().for_each(|(key, _)| reach.add_key(key));
+            }
+            Request::Watch(keys) => keys.iter().for_each(|key| reach.add_key(key)),
+            Request::Order(..) if is_unassigned => return refuse(refusal::unassigned),
             Request::Order(order, epoch) => {
                 return self.check_order(caller, *order, *epoch).map(|()| None);
+            }
+            Request::Instruction(_)
+                if !state.is_managed || state.skipped.may_differ_from_others() =>
+            {
+                return refuse(refusal::unmanaged);
+            }
+            Request::Instruction(_) => {
+                self.may_write = false;
+                return Ok(None);
             }
         }
         self.may_write = writes;
@@ -244,8 +262,12 @@ impl<'a> Execution<'a> {
             return refuse(refusal::halted);
         } else if state.is_halted && !writes && !caller.is_trusted_operator() {
             return refuse(refusal::from_outside);
-        } else if !is_served {
-            return refuse(refusal::foreign_key);
+        } else if is_unassigned {
+            return refuse(refusal::unassigned);
+        } else if let Err(why) = reach.confine(request, last) {
+            return Err(Bar::Refused(why));
+        } else if reach.must_wait {
+            return Err(Bar::Paused);
         } else if writes && self.is_disk_full {
             return refuse(refusal::disk_full);
         }
@@ -315,7 +337,7 @@ impl<'a> Execution<'a> {
         let (engine, context) = (&mut self.state.engine, &self.context);
         let epoch_nonce = self.state.epoch.unwrap_or_default().nonce;
         let reply = match request {
-            Request::Command(words) => match command {
+            Request::Command(words) | Request::Scan(_, words) => match command {
                 Some(command) => engine.execute_resolved(context, command, words),
                 None => engine.execute(context, words),
             },
@@ -332,6 +354,10 @@ impl<'a> Execution<'a> {
                 let watched =
                     Vec::from_iter(watched.iter().map(|(key, watch)| (*key, watch.version)));
                 engine.transact(context, &watched, commands)
+            }
+            Request::Instruction(instruction) => {
+                let report = obey(self.state, context, instruction);
+                &minicbor::to_vec(report).expect("writing to a Vec cannot fail")
             }
             Request::Order(order, _) => {
                 self.order = Some(*order);
@@ -357,9 +383,11 @@ impl<'a> Execution<'a> {
 /// Stands for its last commands' names and first arguments.
 fn digest(request: &Request) -> u64 {
     let (commands, seed) = match request {
-        Request::Command(words) | Request::Watch(words) => (std::slice::from_ref(words), 0),
+        Request::Command(words) | Request::Watch(words) | Request::Scan(_, words) => {
+            (std::slice::from_ref(words), 0)
+        }
         Request::Transaction { commands, .. } => (&commands[..], 1),
-        Request::Order(..) => return 0,
+        Request::Order(..) | Request::Instruction(_) => return 0,
     };
     let words = commands.iter().rev().take(16).flat_map(|words| words.iter().take(16));
     words.fold(seed, |so_far, word| xxh3_64_with_seed(word, so_far))

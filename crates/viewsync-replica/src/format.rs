@@ -120,6 +120,9 @@ pub enum Part<'a> {
         counts_halts: Option<bool>,
         #[n(12)]
         stamp: Option<Stamp>,
+        /// Only in a managed group, and so from format 8 on.
+        #[n(14)]
+        unsure_since: Option<Epoch>,
     },
     #[n(1)]
     Record(#[n(0)] ViewId, #[n(1)] Record),

@@ -4,17 +4,26 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
+use viewsync_engine::Piece;
+
 use crate::interface::Surroundings;
 use crate::share::Share;
 use crate::touched::Touched;
 
 pub struct Host {
     pub surroundings: Arc<dyn Surroundings>,
-    /// The keys that the group serves. They are those of its first view, whatever later ones say.
+    /// The keys that the group serves until it has pieces. They are those of its first view, whatever later ones say.
     pub share: OnceLock<Share>,
+    /// For the present script or scan, in a group that has pieces.
+    confinement: Mutex<Option<Confinement>>,
     has_published: AtomicBool,
     /// While they are wanted, the keys that the engine has asked about, which it does only for scripts.
     touched: Mutex<Option<Touched>>,
+}
+
+pub struct Confinement {
+    pub piece: Arc<Piece>,
+    pub is_the_only_piece: bool,
 }
 
 impl Host {
@@ -22,6 +31,7 @@ impl Host {
         Host {
             surroundings,
             share: OnceLock::new(),
+            confinement: Mutex::default(),
             has_published: AtomicBool::new(false),
             touched: Mutex::default(),
         }
@@ -29,6 +39,10 @@ impl Host {
 
     pub fn touched(&self) -> MutexGuard<'_, Option<Touched>> {
         self.touched.lock().expect("nothing panics while holding this lock")
+    }
+
+    pub fn confinement(&self) -> MutexGuard<'_, Option<Confinement>> {
+        self.confinement.lock().expect("nothing panics while holding this lock")
     }
 
     pub fn holds(&self, key: &[u8]) -> bool {
@@ -52,12 +66,19 @@ impl viewsync_engine::Host for Host {
 
     fn serves(&self, key: &[u8]) -> bool {
         self.touched().iter_mut().for_each(|touched| touched.add(key));
-        self.holds(key)
+        self.confinement().as_ref().map_or_else(|| self.holds(key), |it| it.piece.contains(key))
     }
 
     fn serves_all(&self, prefix: &[u8]) -> bool {
-        self.share.get().is_some_and(|share| share.contains_all(prefix))
-            || self.surroundings.has_one_group()
+        let (has_all, is_alone) = match &*self.confinement() {
+            Some(it) => (it.piece.contains_all(prefix), it.is_the_only_piece),
+            None => (self.share.get().is_some_and(|it| it.piece("").contains_all(prefix)), true),
+        };
+        has_all || is_alone && self.surroundings.has_one_group()
+    }
+
+    fn piece(&self) -> Option<Arc<Piece>> {
+        self.confinement().as_ref().map(|it| it.piece.clone())
     }
 
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {

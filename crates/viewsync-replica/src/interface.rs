@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use viewsync_engine::Piece;
 use viewsync_proto::{Configuration, Epoch, Name, Time};
 
-use crate::{Answer, GroupSettings, LocalAnswer, Route, SharedLongRequests};
+use crate::{Answer, GroupSettings, Instruction, LocalAnswer, Route, Serial, SharedLongRequests};
 
 /// What a replica starts with.
 pub struct Config {
@@ -52,6 +53,10 @@ pub enum Output {
     Local(u64, Option<LocalAnswer>),
     /// [`Replica::route`](crate::Replica::route) has changed to this.
     Route(Route),
+    /// A managed group has had these since this move or assignment. It may since have given some away.
+    Pieces(Serial, Vec<Arc<Piece>>),
+    /// For the owner of this other group. Give its report to [`Replica::handle_report`](crate::Replica::handle_report).
+    Instruct(Name, Instruction),
     /// The data has changed. Every member says so, in the same order.
     Changed(Changes),
     /// The data has been replaced, or some may have been lost, so subscribers and tracking clients may have missed something.

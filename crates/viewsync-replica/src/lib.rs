@@ -11,6 +11,8 @@
 //! batching.rs    how far apart those rounds begin
 //! execution.rs   one batch: what may be run, and the replies
 //! marks.rs       how another member learns that its state is recent enough to answer from
+//! reach.rs       whether a request's keys are this group's
+//! handover/      moving a piece to another group, by the instructions in moves.rs
 //! state.rs       what is the same on every member, and applying a decision to it
 //! reply_cache.rs the replies to each session's latest write, so that a batch happens once
 //! format.rs      decisions and snapshots, as they are sent and stored
@@ -26,11 +28,14 @@ mod era;
 mod execution;
 mod format;
 mod group_time;
+mod handover;
 mod host;
 mod interface;
 mod long_requests;
 mod marks;
+mod moves;
 mod owner;
+mod reach;
 pub mod refusal;
 mod replica;
 mod reply_cache;
@@ -50,10 +55,12 @@ pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};
 pub use long_requests::SharedLongRequests;
 pub use marks::LocalAnswer;
+pub use moves::{Assignment, Instruction, Move, MoveRecord, Progress, Report, Role, Serial};
 pub use replica::Replica;
 pub use request::Watch;
 pub use route::{Placement, Route};
 pub use settings::{GroupSettings, OnLoss};
 pub use share::Share;
 pub use touched::Touched;
+pub use viewsync_engine::Piece;
 pub use viewsync_owners::{Stage, Term, likely_owner};

@@ -17,6 +17,7 @@ use crate::deadlines::{Deadlines, MarkTime};
 use crate::execution::{BRIEF, BRIEF_STEPS, Executed, Execution};
 use crate::format::{self, Decision, Order, Record, Stamp};
 use crate::group_time::{GroupTime, Moment, Now};
+use crate::handover::{Leave, Sender};
 use crate::interface::Output;
 use crate::long_requests::SharedLongRequests;
 use crate::reply_cache::{Fate, reply_bytes};
@@ -111,6 +112,9 @@ pub struct Owner {
     batching: Batching,
     next_sweep_at: Time,
     deadlines: Deadlines,
+    /// Where the last round that it has settled ends.
+    settled: Version,
+    pub sender: Sender,
 }
 
 impl Owner {
@@ -141,6 +145,8 @@ impl Owner {
             batching: Batching::new(members),
             next_sweep_at,
             deadlines: Deadlines::default(),
+            settled: Version(0),
+            sender: Sender::default(),
         }
     }
 
@@ -183,6 +189,7 @@ impl Owner {
         let undone = unsent.chain(self.waiting.drain(..).map(|it| it.token));
         outputs.extend(undone.map(|token| Output::Answer(token, Answer::NotOwner)));
         self.deadlines.take_back();
+        self.sender.reset(state);
     }
 
     /// Answers the rounds that are settled. Nothing may be built on one that has failed, so call it before any work.
@@ -193,7 +200,7 @@ impl Owner {
         while self.rounds.front().and_then(outcome) == Some(Ok(()))
             && let Some(round) = self.rounds.pop_front()
         {
-            self.has_settled_a_round = !round.spans_a_pause;
+            (self.has_settled_a_round, self.settled) = (!round.spans_a_pause, round.end);
             if let Some(began) = round.paced_at {
                 self.batching.end_round(began, now, round.held.len() + self.open.held.len());
             }
@@ -230,6 +237,7 @@ impl Owner {
             new.seen_at = Some(turn.now.steady());
         }
         let stamp_at = self.keep_time(turn);
+        let moves_at = self.move_keys(turn);
         let mut again_at = self.sweep(turn);
         let is_nearly_full = turn.state.max_memory_bytes.unwrap_or_default()
             < turn.state.engine.memory_bytes() + MAX_WRITE_BYTES;
@@ -254,7 +262,7 @@ impl Owner {
                 break;
             }
         }
-        again_at = again_at.min(stamp_at).min(self.send(turn));
+        again_at = again_at.min(stamp_at).min(moves_at).min(self.send(turn));
         if self.deadlines.is_postponing() && !self.is_full(turn) {
             turn.now.steady()
         } else {
@@ -278,10 +286,10 @@ impl Owner {
     /// `None` until more clocks have been heard from, and the deadlines are in line with them. `since` is when the
     /// requests had come, if they may set a deadline.
     fn context(&mut self, turn: &mut Turn, since: Option<Time>) -> Option<Context> {
-        let mut time = match (since, turn.state.engine.next_deadline_ms()) {
+        let mut time = match (since, turn.state.engine.has_deadlines()) {
             (Some(since), _) => turn.time.after(since, turn.now)?,
-            (None, Some(_)) => turn.time.now(turn.now)?,
-            (None, None) => return Some(turn.context(turn.time.guess(turn.now))),
+            (None, true) => turn.time.now(turn.now)?,
+            (None, false) => return Some(turn.context(turn.time.guess(turn.now))),
         };
         match self.deadlines.owed(turn.state, turn.time, time, turn.seed) {
             None => {
@@ -319,6 +327,20 @@ impl Owner {
         Some(self.deadlines.due_at(turn.state)).filter(|at| *at > now).unwrap_or(Time::NEVER)
     }
 
+    /// Goes on with a move of which this group is the source. Returns when it has more to do.
+    fn move_keys(&mut self, turn: &mut Turn) -> Time {
+        if !turn.state.is_managed {
+            return Time::NEVER;
+        }
+        let needs_time = self.sender.has_report() && self.may_write_unasked(turn);
+        let now_ms = needs_time.then(|| self.context(turn, None)).flatten().map(|it| it.now_ms);
+        let leave = Leave { may_edit: self.may_write_unasked(turn), settled: self.settled, now_ms };
+        let (again_at, needs_decision) =
+            self.sender.poll(turn.state, turn.outputs, turn.now.steady(), leave);
+        self.open.needs_stamp |= needs_decision;
+        again_at
+    }
+
     fn may_write_unasked(&self, turn: &Turn) -> bool {
         // What it has skipped may have given a key a longer life.
         let may_differ = turn.state.skipped.may_differ_from_others();
@@ -335,7 +357,7 @@ impl Owner {
 
     /// Removes some keys whose time is up. Returns when more will be due.
     fn sweep(&mut self, turn: &mut Turn) -> Time {
-        if !self.may_write_unasked(turn) {
+        if !self.may_write_unasked(turn) || turn.state.paused_piece.is_some() {
             return Time::NEVER;
         }
         let now = turn.now.steady();
@@ -457,7 +479,7 @@ impl Owner {
             std::mem::take(&mut self.open);
         let (bytes, edits) = (state.engine.unsealed_bytes() + record_bytes, state.engine.seal());
         let exclusive_halt = state.exclusive_halt_after(order);
-        let stamp = state.engine.next_deadline_ms().and(self.deadlines.stamp.or(state.stamp));
+        let stamp = self.deadlines.stamp.or(state.stamp).filter(|_| state.engine.has_deadlines());
         let encoded = match edits.is_some() || order.is_some() || needs_stamp {
             true => format::encode(
                 &Decision { edits: edits.as_deref(), records, order, exclusive_halt, stamp },

@@ -70,3 +70,15 @@ pub(crate) fn disk_full(group: &Name) -> String {
         "MISCONF group {group} takes no writes, since a disk is full: see `viewsync status {group}`"
     )
 }
+
+pub(crate) fn other_pieces(group: &Name) -> String {
+    format!("CLUSTERDOWN group {group} has other pieces than this server has heard of")
+}
+
+pub(crate) fn unassigned(group: &Name) -> String {
+    format!("CLUSTERDOWN group {group} has yet to be told which keys it holds")
+}
+
+pub(crate) fn unmanaged(group: &Name) -> String {
+    format!("ERR group {group} cannot take part in a move")
+}

@@ -16,6 +16,7 @@ use crate::format::{self, Announcement};
 use crate::group_time::Moment;
 use crate::interface::{Config, Output, Summary, Trouble};
 use crate::marks::{self, Notice, Tickets};
+use crate::moves::{Report, Serial};
 use crate::owner::{Owner, Turn};
 use crate::route::{Placement, Route};
 use crate::settings::GroupSettings;
@@ -54,6 +55,8 @@ pub struct Replica {
     unreadable_snapshot: Option<String>,
     /// Its latest [`Announcement`], with the view and the digest.
     announced: Option<(ViewId, u64, Box<dyn Receipt>)>,
+    /// That of the last [`Output::Pieces`].
+    told_of_pieces: Option<Serial>,
     outputs: VecDeque<Output>,
     old_states: Vec<State>,
 }
@@ -70,7 +73,7 @@ impl Replica {
         Replica {
             ownership: Ownership::new(config.group.clone(), budget_bytes, policy)
                 .spreading_owners(),
-            state: State::new(config.surroundings.clone()),
+            state: State::new(config.group.clone(), config.surroundings.clone()),
             config,
             settings: GroupSettings::default(),
             clocks: Clocks::new(now),
@@ -85,6 +88,7 @@ impl Replica {
             suspected: None,
             unreadable_snapshot: None,
             announced: None,
+            told_of_pieces: None,
             outputs: VecDeque::new(),
             old_states: Vec::new(),
         }
@@ -104,6 +108,13 @@ impl Replica {
     /// token follows. No earlier request of their connections may still be able to take effect.
     pub fn try_locally(&mut self, token: u64, runs: Vec<Run>) {
         self.tickets.add(token, runs);
+    }
+
+    /// Takes another group's reply to an [`Output::Instruct`].
+    pub fn handle_report(&mut self, from: &Name, report: Report) {
+        if let Some(owner) = &mut self.owner {
+            owner.sender.handle_report(from, report);
+        }
     }
 
     /// Says that a batch has waited 10 ms for this term's owner. Call it at the successor, and again while the batch waits.
@@ -191,12 +202,13 @@ impl Replica {
             self.asks.refuse_all(network);
         }
         again_at = again_at.min(tickets_at);
-        if self.state.engine.next_deadline_ms().is_none() {
+        if !self.state.engine.has_deadlines() {
             self.clocks.time.forget_steps(now);
         }
         if matches!(self.route, Route::Primary(_)) {
             self.clocks.poll(network, now);
             self.announce_what_is_skipped(network);
+            self.tell_of_pieces();
         }
         self.state.reply_cache.drop_replies(steady);
         // Rounded, so that a server's groups share one wake-up.
@@ -231,9 +243,9 @@ impl Replica {
         self.ownership.decide(network, now.steady(), term, Bytes::new(), Apply::OnDelivery).ok()
     }
 
-    /// The keys and scripts, as the decisions that have been applied here left them.
+    /// The keys that are served and the scripts, as the decisions that have been applied here left them.
     pub fn data(&self) -> viewsync_engine::Snapshot {
-        self.state.engine.snapshot()
+        self.state.engine.served_snapshot()
     }
 
     /// [Sweeps](viewsync_engine::Engine::sweep) a little of the data. No poll is needed afterwards.
@@ -360,7 +372,7 @@ impl Replica {
                 self.outputs.push_back(Output::Gap);
             }
             Update::Reset => {
-                let empty = State::new(self.config.surroundings.clone());
+                let empty = State::new(self.config.group.clone(), self.config.surroundings.clone());
                 self.old_states.push(std::mem::replace(&mut self.state, empty));
                 (self.unreadable_snapshot, self.is_loaded) = (None, false);
                 self.outputs.push_back(Output::Gap);
@@ -440,6 +452,17 @@ impl Replica {
             self.state.skipped.add(why.as_bytes());
             self.state.is_halted = true;
             self.ownership.refuse_snapshot(network, why);
+        }
+    }
+
+    /// This need not be settled. Whatever gives a group a piece rests on a settled gift, or on the directory.
+    fn tell_of_pieces(&mut self) {
+        if self.state.is_managed && self.state.awaits_pieces().is_none() {
+            let serial = self.state.move_record().gained;
+            if self.told_of_pieces.replace(serial) != Some(serial) {
+                let served = self.state.held_pieces().into_iter().filter(|it| !it.is_hidden);
+                self.outputs.push_back(Output::Pieces(serial, served.map(|it| it.piece).collect()));
+            }
         }
     }
 

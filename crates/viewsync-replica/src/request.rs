@@ -5,16 +5,19 @@
 
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
-use viewsync_engine::{Version, takes_the_time};
+use viewsync_engine::{Piece, Version, takes_the_time};
 use viewsync_proto::Epoch;
 
 use crate::format::Order;
+use crate::moves::Instruction;
 
 const COMMAND: u8 = 0;
 const WATCH: u8 = 1;
 const TRANSACTION: u8 = 2;
 const RESUME: u8 = 3;
 const HALT: u8 = 4;
+const SCAN: u8 = 5;
+const INSTRUCTION: u8 = 6;
 /// A length from here up is this byte, and then four more.
 const LONG: u8 = u8::MAX;
 
@@ -22,6 +25,19 @@ const LONG: u8 = u8::MAX;
 pub fn command(out: &mut impl BufMut, words: &[impl AsRef<[u8]>]) {
     out.put_u8(COMMAND);
     put_words(out, words);
+}
+
+/// `SCAN`, of one piece. Like the next, it is only for a [managed](crate::GroupSettings::is_managed) group.
+pub fn scan(out: &mut impl BufMut, piece: &Piece, words: &[impl AsRef<[u8]>]) {
+    out.put_u8(SCAN);
+    put_word(out, &piece.encode());
+    put_words(out, words);
+}
+
+/// A step of a move. Give its reply to [`Report::from_reply`](crate::Report::from_reply).
+pub fn instruction(out: &mut impl BufMut, instruction: &Instruction) {
+    out.put_u8(INSTRUCTION);
+    put_word(out, &minicbor::to_vec(instruction).expect("writing to a Vec cannot fail"));
 }
 
 /// `WATCH`. Give its reply to [`Watch::from_reply`].
@@ -99,6 +115,8 @@ pub(crate) enum Request<'a> {
     Watch(Words<'a>),
     Transaction { watched: Vec<(&'a [u8], Watch)>, commands: Vec<Words<'a>> },
     Order(Order, Epoch),
+    Scan(Box<Piece>, Words<'a>),
+    Instruction(Box<Instruction>),
 }
 
 impl<'a> Request<'a> {
@@ -112,6 +130,7 @@ impl<'a> Request<'a> {
         match self {
             Request::Command(words) => takes_the_time(words),
             Request::Transaction { commands, .. } => commands.iter().any(|it| takes_the_time(it)),
+            Request::Instruction(it) => matches!(**it, Instruction::Part(..)),
             _ => false,
         }
     }
@@ -131,6 +150,8 @@ impl<'a> Request<'a> {
             },
             RESUME => Request::Order(Order::Resume, take_epoch(bytes)?),
             HALT => Request::Order(Order::Halt, take_epoch(bytes)?),
+            SCAN => Request::Scan(Piece::decode(take_word(bytes)?)?.into(), take_words(bytes)?),
+            INSTRUCTION => Request::Instruction(minicbor::decode(take_word(bytes)?).ok()?),
             _ => return None,
         })
     }

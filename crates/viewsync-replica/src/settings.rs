@@ -26,6 +26,12 @@ pub struct GroupSettings {
     pub deadline_ms: u64,
     /// Not for operators to write: the server fills it in.
     pub share: Share,
+    // Gains: the group can take part in moves, and a new one begins with no keys. Off because no
+    // directory gives such a group its pieces yet, so no `app` table can set it. Turn it on with
+    // the commands that move keys. See journal/2027-01-10-moving-keys.md.
+    /// From format 8 on, it serves what the fleet's directory [assigns](crate::Assignment) to it.
+    #[serde(skip)]
+    pub is_managed: bool,
 }
 
 /// What a group does when it is recovered and may have lost data.
@@ -51,6 +57,7 @@ impl Default for GroupSettings {
             answer_at,
             deadline_ms,
             share,
+            is_managed: false,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, de};
-use viewsync_engine::{SLOTS, hash_tag, slot};
+use viewsync_engine::{Piece, SLOTS, slot};
 use viewsync_proto::{Name, Scope};
 
 /// Far more groups than any fleet has. It keeps the sums of a share that came from a peer in range.
@@ -79,11 +79,10 @@ impl Share {
         first_of(self.before)..first_of(self.before + 1)
     }
 
-    /// Whether it holds every key that begins so.
-    pub(crate) fn contains_all(&self, prefix: &[u8]) -> bool {
-        self.contains(prefix)
-            && (self.parts() == 1 || hash_tag(prefix).is_some())
-            && !self.except.iter().any(|it| it.as_bytes().starts_with(prefix))
+    /// The same keys, as the one piece that this group begins with.
+    pub fn piece(&self, group: &str) -> Piece {
+        let (prefix, except) = (self.prefix.clone(), self.except.clone());
+        Piece { origin: group.into(), prefix, except, slots: self.slots() }
     }
 
     /// Whether the key belongs to this group or to another with the same prefix.
@@ -164,16 +163,20 @@ mod tests {
             }
             for (place, share) in shares.iter().enumerate() {
                 assert!(!shares[..place].iter().any(|other| other.overlaps(share)), "{shares:?}");
+                assert!(
+                    !shares[..place].iter().any(|it| it.piece("g").overlaps(&share.piece("h")))
+                );
             }
         }
     }
 
     #[test]
-    fn a_share_has_exactly_the_keys_of_its_slots() {
+    fn a_share_and_its_piece_have_the_same_keys() {
         let keys = Vec::from_iter((0..100_000).map(|it: u32| it.to_string().into_bytes()));
         for (before, after) in [(0, 0), (0, 2), (1, 1), (2, 0), (6, 3), (70, 79)] {
             let share = Share { before, after, ..Share::default() };
-            assert!(keys.iter().all(|it| share.contains(it) == share.slots().contains(&slot(it))));
+            let piece = share.piece("g");
+            assert!(keys.iter().all(|it| share.contains(it) == piece.contains(it)));
         }
     }
 
@@ -190,7 +193,7 @@ mod tests {
                         .all(|it| share.contains(format!("{start}{it}{end}").as_bytes()))
                 };
                 assert_eq!(
-                    share.contains_all(start.as_bytes()),
+                    share.piece("g").contains_all(start.as_bytes()),
                     ends.iter().all(has),
                     "{start} in {share:?}"
                 );
@@ -209,6 +212,7 @@ mod tests {
         for (one, other) in shares.iter().flat_map(|one| shares.iter().map(move |it| (one, it))) {
             let is_in_both = |key: &[u8]| one.contains(key) && other.contains(key);
             let have_a_key = keys.iter().any(|key| is_in_both(key.as_bytes()));
+            assert!(one.piece("g").overlaps(&other.piece("h")) || !have_a_key);
             assert!(one.overlaps(other) || !have_a_key, "{one:?} and {other:?}");
         }
     }

@@ -5,13 +5,14 @@ use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use viewsync_engine::{Engine, Loader, Version};
-use viewsync_proto::{Epoch, Origin, Time, View, ViewId};
+use viewsync_engine::{Engine, HeldPiece, Loader, Piece, Version};
+use viewsync_proto::{Epoch, Format, Name, Origin, Time, View, ViewId};
 
 use crate::era::Era;
 use crate::format::{self, Decision, Order, Part, Stamp};
 use crate::host::Host;
 use crate::interface::{Changes, Position, Surroundings};
+use crate::moves::MoveRecord;
 use crate::reply_cache::{ReplyCache, reply_bytes};
 use crate::settings::{GroupSettings, OnLoss};
 use crate::skipped::Skipped;
@@ -21,6 +22,15 @@ pub type Unreadable = Box<dyn Error>;
 pub struct State {
     pub engine: Engine,
     pub host: Arc<Host>,
+    pub group: Name,
+    /// Whether the present view lets it take part in moves.
+    pub is_managed: bool,
+    /// The latest epoch in which, being managed, it began or may have lost data.
+    unsure_since: Option<Epoch>,
+    /// The engine's note, and what that says.
+    move_record: (Vec<u8>, MoveRecord),
+    /// At the owner, a piece whose requests get no reply for now.
+    pub paused_piece: Option<Arc<Piece>>,
     pub reply_cache: ReplyCache,
     /// Data may have been lost, and no operator has yet said to go on.
     pub is_halted: bool,
@@ -48,11 +58,16 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(surroundings: Arc<dyn Surroundings>) -> State {
+    pub fn new(group: Name, surroundings: Arc<dyn Surroundings>) -> State {
         let host = Arc::new(Host::new(surroundings));
         State {
             engine: Engine::new(host.clone()),
             host,
+            group,
+            is_managed: false,
+            unsure_since: None,
+            move_record: Default::default(),
+            paused_piece: None,
             reply_cache: ReplyCache::default(),
             is_halted: false,
             era: Era::default(),
@@ -72,6 +87,32 @@ impl State {
 
     pub fn position(&self) -> Position {
         Position { epoch: self.epoch.unwrap_or_default(), edits: self.applied.0 }
+    }
+
+    pub fn move_record(&mut self) -> &MoveRecord {
+        let note = self.engine.note().unwrap_or_default();
+        if note != self.move_record.0 {
+            self.move_record = (note.into(), minicbor::decode(note).unwrap_or_default());
+        }
+        &self.move_record.1
+    }
+
+    /// The epoch for which it has yet to be told what it holds. Until then it may have forgotten a gift.
+    pub fn awaits_pieces(&mut self) -> Option<Epoch> {
+        self.unsure_since.filter(|it| Some(*it) != self.move_record().assigned_in)
+    }
+
+    /// Its share, until the engine has pieces.
+    pub fn first_piece(&self) -> Option<Piece> {
+        let share = self.host.share.get().filter(|_| self.engine.note().is_none());
+        share.map(|it| it.piece(&self.group))
+    }
+
+    pub fn held_pieces(&self) -> Vec<HeldPiece> {
+        let keys = self.engine.key_count();
+        let first =
+            self.first_piece().map(|it| HeldPiece { piece: it.into(), is_hidden: false, keys });
+        first.into_iter().chain(self.engine.pieces()).collect()
     }
 
     /// The epoch that the operator must name: the view's, with a higher nonce after each `HALT`.
@@ -97,6 +138,11 @@ impl State {
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);
+        self.is_managed =
+            settings.is_some_and(|it| it.is_managed) && view.configuration.format >= Format::V8;
+        if recovered && view.origin != Origin::NothingLost && self.is_managed {
+            self.unsure_since = self.epoch;
+        }
         // An old note may say to carry on although every file has since been changed to halt.
         let halts =
             settings.is_none_or(|it| it.on_loss == OnLoss::Halt) || view.app_settings_in_doubt;
@@ -190,6 +236,7 @@ impl State {
             reply_cache_covers_from: self.reply_cache.covers_from,
             ancestors: Some(self.reply_cache.ancestors.clone()).filter(|it| !it.is_empty()),
             stamp: self.stamp,
+            unsure_since: self.unsure_since,
         };
         let records = self.reply_cache.records().into_iter().map(|(view, record)| {
             let bytes = reply_bytes(&record);
@@ -215,6 +262,7 @@ impl State {
                 exclusive_halt,
                 counts_halts,
                 stamp,
+                unsure_since,
             } => {
                 if let Some(share) = share {
                     let share = Some(share).filter(|it| it.is_possible());
@@ -229,7 +277,7 @@ impl State {
                 self.skipped.inherit(&skipped);
                 self.reply_cache.covers_from = reply_cache_covers_from;
                 self.reply_cache.ancestors = ancestors.unwrap_or_default();
-                self.stamp = stamp;
+                (self.stamp, self.unsure_since) = (stamp, unsure_since);
             }
             Part::Record(view, record) => self.reply_cache.insert(view, record, now),
             Part::Data(part) => self.loader.add(part)?,

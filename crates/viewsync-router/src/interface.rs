@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Configuration, Name};
-use viewsync_replica::{Batch, GroupSettings, Run, Term};
+use viewsync_replica::{Batch, GroupSettings, Instruction, Report, Run, Term};
 
 /// A connection to the client port, as `CLIENT ID` gives it.
 pub type ClientId = u64;
@@ -118,6 +118,15 @@ pub enum Action {
     TryLocally(Name, u64, Vec<Run>),
     /// Call `suspect` on this group's replica.
     Suspect(Name, Term),
+    /// A group's reply to an instruction.
+    Report {
+        /// The group.
+        of: Name,
+        /// Call `handle_report` on this group's replica. With `None`, it is for whoever [gave](crate::Router::instruct) it.
+        sender: Option<Name>,
+        /// What it was told, and what it said.
+        exchange: Box<(Instruction, Report)>,
+    },
     /// This server, which the file lacks, is said to have this address.
     Introduce(Name, String),
     /// This group has agreed on another share than this server's file would have it ask for.

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{Configuration, Name, Time};
-use viewsync_replica::{Answer, Batch, Operator, Output, Position, Route, Summary};
+use viewsync_replica::{
+    Answer, Batch, Instruction, Operator, Output, Piece, Position, Route, Serial, Summary,
+};
 use viewsync_resp::{CommandSpec, Flow, Handshake};
 
 use crate::client::{self, Clients};
+use crate::courier::Courier;
 use crate::feed::{Audience, Feeds, Origin, SWITCH_MASTER, Source, Topics};
 use crate::lane::Lane;
 use crate::limits::IN_HAND_BYTES;
@@ -31,6 +34,7 @@ pub struct Router {
     clients: Clients,
     lanes: BTreeMap<GroupId, Lane>,
     busy_lanes: BTreeSet<GroupId>,
+    courier: Courier,
     sources: BTreeMap<GroupId, Source>,
     /// Those of them that have followers.
     followed: BTreeSet<GroupId>,
@@ -61,6 +65,7 @@ impl Router {
             clients,
             lanes,
             busy_lanes,
+            courier: Courier::default(),
             sources,
             followed: BTreeSet::new(),
             announced,
@@ -190,6 +195,24 @@ impl Router {
     }
 }
 
+/// The fleet's directory.
+impl Router {
+    /// A managed group had these pieces when the record had this version.
+    pub fn hear_of_pieces(&mut self, group: &Name, serial: Serial, pieces: Vec<Arc<Piece>>) {
+        let id = self.net.groups.add(group);
+        self.net.groups.hear_of_pieces(id, serial, pieces);
+        self.net.has_news = true;
+    }
+
+    /// Takes this to the group's owner, in place of the last. An [`Action::Report`] may follow. Repeat it until one
+    /// shows that it has been obeyed.
+    pub fn instruct(&mut self, now: Time, group: &Name, instruction: Instruction) {
+        self.net.clock.set(now);
+        let id = self.net.groups.add(group);
+        self.courier.take(&mut self.net, None, id, instruction);
+    }
+}
+
 /// This server's replicas.
 impl Router {
     /// Whether one group has all the fleet's keys.
@@ -233,6 +256,11 @@ impl Router {
                 lane.handle_local_answer(&mut self.net, &mut self.clients, token, answer);
             }
             Output::Changed(changes) => self.sources.entry(id).or_default().handle_changes(changes),
+            Output::Pieces(serial, pieces) => self.hear_of_pieces(group, serial, pieces),
+            Output::Instruct(to, instruction) => {
+                let to = self.net.groups.add(&to);
+                self.courier.take(&mut self.net, Some(group.clone()), to, instruction);
+            }
             Output::Gap => self.sources.entry(id).or_default().forget(),
             Output::Route(route) => {
                 if let Route::Primary(placement) = &route {
@@ -428,6 +456,7 @@ impl Router {
                 lane.handle_reply(net, clients, ticket, asked.at, reply);
                 net.groups[id].answer_is_after = None;
             }
+            Purpose::Instruction(_) => self.courier.handle_reply(net, ticket, asked.at, reply),
             Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply, &mut clients.sink()),
             Purpose::Test(_)
             | Purpose::Search(_)
@@ -489,6 +518,7 @@ impl Router {
         }
         feeds.poll(net, &mut clients.sink());
         busy_lanes.retain(|id| lanes.get_mut(id).is_some_and(|lane| lane.poll(net, clients)));
+        self.courier.poll(net);
         net.poll_inquiries();
         net.poll_searches();
         net.poll_census();

@@ -68,7 +68,7 @@ pub fn copy(call: &mut Call, words: &Words) -> Result {
 }
 
 pub fn dbsize(call: &mut Call, _: &Words) -> Result {
-    call.reply.integer(call.keys.entries().len());
+    call.reply.integer(call.keys.key_count());
     Ok(())
 }
 
@@ -77,7 +77,7 @@ pub fn flush(call: &mut Call, words: &Words) -> Result {
         return Err(SYNTAX);
     }
     call.reply.ok();
-    if call.keys.entries().len() > 0 { call.edit(Edit::Flush) } else { Ok(()) }
+    if call.keys.key_count() > 0 { call.edit(Edit::Flush) } else { Ok(()) }
 }
 
 pub fn len(call: &mut Call, words: &Words, kind: Kind) -> Result {

@@ -98,8 +98,15 @@ pub fn spop(call: &mut Call, words: &Words) -> Result {
 
 pub fn randomkey(call: &mut Call, _: &Words) -> Result {
     loop {
-        let entries = call.keys.entries();
-        match call.random.choice(0..entries.len()).map(|rank| entries.get(rank)) {
+        let mut rank = call.random.choice(0..call.keys.key_count()).unwrap_or(0);
+        let entry = call.keys.entries().find_map(|tree| match rank.checked_sub(tree.len()) {
+            Some(later) => {
+                rank = later;
+                None
+            }
+            None => Some(tree.get(rank)),
+        });
+        match entry {
             Some(entry) if entry.is_due(call.context.expired_before_ms) => {
                 let entry = entry.clone();
                 call.edit(Edit::Expire { key: entry.key() })?;

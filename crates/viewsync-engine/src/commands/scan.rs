@@ -6,8 +6,8 @@ use std::ops::Range;
 use super::arguments::{take, take_option};
 use super::{Command, Words};
 use crate::call::Call;
-use crate::data::{Kind, Tree};
-use crate::error::{Error, Result, SYNTAX, fail};
+use crate::data::{Entry, Kind, Tree};
+use crate::error::{CROSS_SLOT, Error, Result, SYNTAX, fail};
 use crate::format::edit::Edit;
 use crate::limits::Budget;
 use crate::reply::Reply;
@@ -66,10 +66,15 @@ fn page<T: Clone>(tree: &Tree<T>, cursor: u64, count: usize, reply: &mut Reply) 
     start..end
 }
 
-fn list_keys(call: &mut Call, ranks: Range<usize>, options: &Options) -> Result {
-    call.budget.visit(ranks.len())?;
+/// Lists these ranks of each tree.
+fn list_keys(
+    call: &mut Call,
+    pages: Vec<(Tree<Entry>, Range<usize>)>,
+    options: &Options,
+) -> Result {
+    call.budget.visit(pages.iter().map(|it| it.1.len()).sum())?;
     let (mut listed, mut due) = (Vec::new(), Vec::new());
-    for (_, entry) in call.keys.entries().range(ranks) {
+    for (_, entry) in pages.iter().flat_map(|(tree, ranks)| tree.range(ranks.clone())) {
         call.budget.time_item()?;
         let has_type = |name: &[u8]| name.eq_ignore_ascii_case(entry.type_name().as_bytes());
         if options.type_name.is_none_or(has_type)
@@ -83,6 +88,8 @@ fn list_keys(call: &mut Call, ranks: Range<usize>, options: &Options) -> Result 
         }
     }
     call.reply.bulks(call.budget.timed(listed.into_iter()));
+    // While they are shared, each edit would copy its way down the tree.
+    drop(pages);
     due.iter().try_for_each(|entry| call.edit(Edit::Expire { key: entry.key() }))
 }
 
@@ -98,13 +105,17 @@ pub fn prefix_of_keys(command: &Command, words: &Words) -> Vec<u8> {
 
 pub fn keys(call: &mut Call, words: &Words) -> Result {
     let options = Options { pattern: Some(words[1]), ..Options::default() };
-    list_keys(call, 0..call.keys.entries().len(), &options)
+    let pages = call.keys.entries().map(|it| (it.clone(), 0..it.len())).collect();
+    list_keys(call, pages, &options)
 }
 
 pub fn scan(call: &mut Call, words: &Words) -> Result {
     let (cursor, options) = (cursor(words[1])?, Options::parse(&words[2..], None)?);
-    let ranks = page(call.keys.entries(), cursor, options.count.min(MAX_PAGE), &mut call.reply);
-    list_keys(call, ranks, &options)
+    let piece = call.host.piece();
+    let holding = call.keys.holdings.all().iter().find(|it| it.piece == piece && !it.is_hidden);
+    let tree = holding.ok_or(CROSS_SLOT)?.contents.entries().clone();
+    let ranks = page(&tree, cursor, options.count.min(MAX_PAGE), &mut call.reply);
+    list_keys(call, vec![(tree, ranks)], &options)
 }
 
 pub fn members(call: &mut Call, words: &Words, kind: Kind) -> Result {

@@ -2,16 +2,19 @@
 //! here, so they cannot disagree about what an edit means.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::contents::{Contents, Place};
 use super::entry::Change;
+use super::holdings::{Holdings, Spot};
 use super::keyspace::{Scripts, as_collection};
 use super::{Collection, Entry, Keyspace, Kind, Member, Value, digest};
 use crate::format::FormatError;
-use crate::format::edit::Edit;
+use crate::format::edit::{Edit, PieceChange};
+use crate::format::stream;
 use crate::limits::MAX_VALUE_BYTES;
+use crate::piece::Piece;
 
 const SCRIPT_OVERHEAD_BYTES: usize = 200;
 
@@ -21,11 +24,12 @@ pub type UndoLog = VecDeque<Undo>;
 /// How to take back one step of an edit.
 #[derive(Clone)]
 pub enum Undo {
-    Created(Place),
-    Replaced(Place, Entry),
-    Removed { place: Place, entry: Entry, earlier_removal: u64 },
-    Changed { place: Place, inverse: Change, version: u64 },
-    Flushed { contents: Box<Contents>, horizon: u64 },
+    Created(Spot),
+    Replaced(Spot, Entry),
+    Removed { spot: Spot, entry: Entry, earlier_removal: u64 },
+    Changed { spot: Spot, inverse: Change, version: u64 },
+    Holdings { holdings: Box<Holdings>, horizon: u64 },
+    Note(Option<Arc<[u8]>>),
     Scripts { scripts: Scripts, bytes: usize },
 }
 
@@ -36,14 +40,14 @@ impl Undo {
             Undo::Replaced(_, entry) | Undo::Removed { entry, .. } => {
                 entry.collection().is_some_and(|it| it.len() > 64)
             }
-            Undo::Flushed { .. } | Undo::Scripts { .. } => true,
-            Undo::Created(_) | Undo::Changed { .. } => false,
+            Undo::Holdings { .. } | Undo::Scripts { .. } => true,
+            Undo::Created(_) | Undo::Changed { .. } | Undo::Note(_) => false,
         }
     }
 }
 
 impl Keyspace {
-    /// Applies the group's next edit. One that does not fit what is held changes nothing.
+    /// Applies the group's next edit. If it does not fit what is held, undo what it has logged.
     pub fn apply(&mut self, edit: Edit, log: &mut UndoLog) -> Result<(), FormatError> {
         self.version = self.version.checked_add(1).ok_or(FormatError::Misfit)?;
         self.restore(edit, log).inspect_err(|_| self.version -= 1)
@@ -60,27 +64,27 @@ impl Keyspace {
         match edit {
             Edit::Set { key, value, deadline_ms } => {
                 require(is_time(deadline_ms))?;
-                self.put(Entry::string(key, value, deadline_ms, self.version), log);
+                self.put(Entry::string(key, value, deadline_ms, self.version), log)?;
             }
             Edit::Patch { key, offset, bytes } => {
                 let end = offset.checked_add(bytes.len()).filter(|&end| end <= MAX_VALUE_BYTES)?;
-                let (place, entry) = self.contents.find(key);
+                let (spot, entry) = self.holdings.find(key)?;
                 let Value::String(old) = entry?.value() else { return None };
                 self.change(
-                    place,
+                    spot,
                     Change::Patch { len: old.len().max(end), offset, bytes: bytes.into() },
                     log,
                 );
             }
             Edit::Delete { key } | Edit::Expire { key } => self.remove(key, log)?,
             Edit::Deadline { key, deadline_ms } => {
-                let (place, entry) = self.contents.find(key);
+                let (spot, entry) = self.holdings.find(key)?;
                 require(is_time(deadline_ms) && entry.is_some())?;
-                self.change(place, Change::Deadline(deadline_ms), log);
+                self.change(spot, Change::Deadline(deadline_ms), log);
             }
             Edit::Copy { from, to } | Edit::Rename { from, to } => {
                 require(from != to)?;
-                self.put(self.get(from)?.copied_to(to, self.version), log);
+                self.put(self.get(from)?.copied_to(to, self.version), log)?;
                 if matches!(edit, Edit::Rename { .. }) {
                     self.remove(from, log)?;
                 }
@@ -99,12 +103,12 @@ impl Keyspace {
                 (rank <= list.len()).then(|| Change::InsertAt(rank, Member::new(element, b"", 0.0)))
             })?,
             Edit::Remove { key, member } => {
-                let (place, entry) = self.contents.find(key);
+                let (spot, entry) = self.holdings.find(key)?;
                 let old = entry?.collection().filter(|it| it.len() > 1)?.get(member)?;
-                self.change(place, Change::Remove(old.clone()), log);
+                self.change(spot, Change::Remove(old.clone()), log);
             }
             Edit::RemoveRange { key, rank, count } => {
-                let (place, entry) = self.contents.find(key);
+                let (spot, entry) = self.holdings.find(key)?;
                 let held = entry?
                     .collection()
                     .filter(|it| count < it.len() && rank <= it.len() - count)?;
@@ -115,12 +119,29 @@ impl Keyspace {
                     }
                     Kind::Hash | Kind::Set => return None,
                 };
-                changes.into_iter().for_each(|change| self.change(place, change, log));
+                changes.into_iter().for_each(|change| self.change(spot, change, log));
             }
-            Edit::Flush => log.push_back(Undo::Flushed {
-                contents: Box::new(std::mem::take(&mut self.contents)),
-                horizon: std::mem::replace(&mut self.horizon, self.version),
-            }),
+            Edit::Flush => {
+                self.log_holdings(log).flush(false);
+                self.horizon = self.version;
+            }
+            Edit::Piece { change, piece } => {
+                self.log_holdings(log).change(change, Piece::decode(piece)?)?;
+                // A key that was watched here may have changed while its piece was away.
+                if change == PieceChange::Show {
+                    self.horizon = self.version;
+                }
+            }
+            Edit::Hidden { edits } => {
+                let each = |edit: Edit| self.try_hidden(edit, log).ok_or(FormatError::Misfit);
+                require(stream::read(edits, &mut Vec::new(), each).ok()? == edits.len())?;
+            }
+            Edit::Note { note } => {
+                if self.holdings.are_unnamed() {
+                    self.log_holdings(log).drop_unnamed()?;
+                }
+                log.push_back(Undo::Note(self.note.replace(note.into())));
+            }
             Edit::Publish { .. } => {}
             Edit::LoadScript { source } => {
                 let digest = digest(source);
@@ -143,14 +164,40 @@ impl Keyspace {
         Some(())
     }
 
-    fn put(&mut self, new: Entry, log: &mut UndoLog) {
-        log.push_back(match self.contents.find(new.key()) {
-            (place, Some(_)) => Undo::Replaced(place, self.contents.replace(place, new)),
-            (place, None) => {
-                self.contents.insert(place, new);
-                Undo::Created(place)
+    /// It comes from another group, so it is kept from every key that is served.
+    fn try_hidden(&mut self, edit: Edit, log: &mut UndoLog) -> Option<()> {
+        let is_hidden = |key| self.holdings.of_key(key).is_some_and(|it| it.is_hidden);
+        match edit {
+            Edit::Flush => {
+                self.log_holdings(log).flush(true);
+                Some(())
+            }
+            Edit::LoadScript { source } if self.script(&digest(source)).is_some() => Some(()),
+            Edit::LoadScript { .. } | Edit::FlushScripts => self.try_edit(edit, log),
+            Edit::Copy { from, .. } | Edit::Rename { from, .. } if !is_hidden(from) => None,
+            _ if is_hidden(edit.key()?) => self.try_edit(edit, log),
+            _ => None,
+        }
+    }
+
+    /// Gives them to be changed in any way.
+    fn log_holdings(&mut self, log: &mut UndoLog) -> &mut Holdings {
+        let (holdings, horizon) = (Box::new(self.holdings.clone()), self.horizon);
+        log.push_back(Undo::Holdings { holdings, horizon });
+        &mut self.holdings
+    }
+
+    fn put(&mut self, new: Entry, log: &mut UndoLog) -> Option<()> {
+        log.push_back(match self.holdings.find(new.key())? {
+            (spot, Some(_)) => {
+                Undo::Replaced(spot, self.holdings.at(spot).replace(spot.place, new))
+            }
+            (spot, None) => {
+                self.holdings.at(spot).insert(spot.place, new);
+                Undo::Created(spot)
             }
         });
+        Some(())
     }
 
     /// Adds to a collection, which is created if need be, unless `plan` finds that the edit does not fit it.
@@ -161,12 +208,12 @@ impl Keyspace {
         log: &mut UndoLog,
         plan: impl FnOnce(&Collection) -> Option<Change>,
     ) -> Option<()> {
-        let (place, entry) = self.contents.find(key);
+        let (spot, entry) = self.holdings.find(key)?;
         let change = plan(as_collection(entry, kind).ok()?)?;
         if entry.is_none() {
-            self.put(Entry::empty(key, kind, self.version), log);
+            self.put(Entry::empty(key, kind, self.version), log)?;
         }
-        self.change(place, change, log);
+        self.change(spot, change, log);
         Some(())
     }
 
@@ -189,16 +236,16 @@ impl Keyspace {
         })
     }
 
-    fn change(&mut self, place: Place, change: Change, log: &mut UndoLog) {
-        let (inverse, version) = self.contents.change(place, change, self.version);
-        log.push_back(Undo::Changed { place, inverse, version });
+    fn change(&mut self, spot: Spot, change: Change, log: &mut UndoLog) {
+        let (inverse, version) = self.holdings.at(spot).change(spot.place, change, self.version);
+        log.push_back(Undo::Changed { spot, inverse, version });
     }
 
     fn remove(&mut self, key: &[u8], log: &mut UndoLog) -> Option<()> {
-        let (place, Some(_)) = self.contents.find(key) else { return None };
-        let (entry, version) = (self.contents.remove(place), self.version);
-        let earlier_removal = std::mem::replace(self.last_removal(place), version);
-        log.push_back(Undo::Removed { place, entry, earlier_removal });
+        let (spot, Some(_)) = self.holdings.find(key)? else { return None };
+        let (entry, version) = (self.holdings.at(spot).remove(spot.place), self.version);
+        let earlier_removal = std::mem::replace(self.last_removal(spot.place), version);
+        log.push_back(Undo::Removed { spot, entry, earlier_removal });
         Some(())
     }
 
@@ -207,18 +254,21 @@ impl Keyspace {
         self.version = version;
         for undo in log.rev() {
             match undo {
-                Undo::Created(place) => drop(self.contents.remove(place)),
-                Undo::Replaced(place, entry) => drop(self.contents.replace(place, entry)),
-                Undo::Removed { place, entry, earlier_removal } => {
-                    *self.last_removal(place) = earlier_removal;
-                    self.contents.insert(place, entry);
+                Undo::Created(spot) => drop(self.holdings.at(spot).remove(spot.place)),
+                Undo::Replaced(spot, entry) => {
+                    drop(self.holdings.at(spot).replace(spot.place, entry))
                 }
-                Undo::Changed { place, inverse, version } => {
-                    drop(self.contents.change(place, inverse, version))
+                Undo::Removed { spot, entry, earlier_removal } => {
+                    *self.last_removal(spot.place) = earlier_removal;
+                    self.holdings.at(spot).insert(spot.place, entry);
                 }
-                Undo::Flushed { contents, horizon } => {
-                    (self.contents, self.horizon) = (*contents, horizon)
+                Undo::Changed { spot, inverse, version } => {
+                    drop(self.holdings.at(spot).change(spot.place, inverse, version))
                 }
+                Undo::Holdings { holdings, horizon } => {
+                    (self.holdings, self.horizon) = (*holdings, horizon)
+                }
+                Undo::Note(note) => self.note = note,
                 Undo::Scripts { scripts, bytes } => {
                     (self.scripts, self.script_bytes) = (scripts, bytes)
                 }

@@ -9,7 +9,7 @@ use super::{Entry, PREFETCH_BATCH, Tree, fetch, order_of_name};
 /// So few keys are probably in the processor's cache already.
 const KEYS_IN_CACHE: usize = 2000;
 
-/// All that `FLUSHDB` removes.
+/// All that `FLUSHDB` removes of one piece.
 #[derive(Clone, Default)]
 pub struct Contents {
     entries: Tree<Entry>,

@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use super::contents::{Contents, Place};
+use super::holdings::Holdings;
 use super::{Collection, Entry, Kind, Pages, SweepCursor, Tree, Value, order_of_name};
 use crate::error::{Error, WRONG_TYPE};
 
@@ -23,7 +24,9 @@ pub type Scripts = Tree<(Digest, Arc<[u8]>)>;
 
 #[derive(Clone, Default)]
 pub struct Keyspace {
-    pub(super) contents: Contents,
+    pub holdings: Holdings,
+    /// What [`Edit::Note`](crate::Edit::Note) last said.
+    pub(super) note: Option<Arc<[u8]>>,
     /// Those that were given to `SCRIPT LOAD`.
     pub(super) scripts: Scripts,
     pub(super) script_bytes: usize,
@@ -40,16 +43,29 @@ pub struct Keyspace {
 }
 
 impl Keyspace {
-    pub fn entries(&self) -> &Tree<Entry> {
-        self.contents.entries()
+    /// Those of each piece that is served.
+    pub fn entries(&self) -> impl Iterator<Item = &Tree<Entry>> {
+        self.holdings.served().map(Contents::entries)
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.entries().map(Tree::len).sum()
     }
 
     pub fn bytes(&self) -> usize {
-        self.contents.bytes() + self.script_bytes
+        self.sum(Contents::bytes) + self.script_bytes
     }
 
     pub fn stored_bytes(&self) -> usize {
-        self.contents.stored_bytes() + self.script_bytes
+        self.sum(Contents::stored_bytes) + self.script_bytes
+    }
+
+    fn sum(&self, figure: impl Fn(&Contents) -> usize) -> usize {
+        self.holdings.all().iter().map(|it| figure(&it.contents)).sum()
+    }
+
+    pub fn note(&self) -> Option<&[u8]> {
+        self.note.as_deref()
     }
 
     pub fn version(&self) -> u64 {
@@ -57,7 +73,7 @@ impl Keyspace {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&Entry> {
-        self.contents.find(key).1
+        self.holdings.find(key)?.1
     }
 
     pub fn deadline_ms(&self, key: &[u8]) -> Option<u64> {
@@ -86,7 +102,7 @@ impl Keyspace {
     }
 
     pub fn next_deadline_ms(&self) -> Option<u64> {
-        self.contents.next_deadline_ms()
+        self.holdings.served().filter_map(Contents::next_deadline_ms).min()
     }
 
     pub fn has_due(&self, now_ms: u64) -> bool {
@@ -94,15 +110,16 @@ impl Keyspace {
     }
 
     pub fn longest_due(&self, now_ms: u64) -> Vec<Entry> {
-        self.contents.longest_due(now_ms)
+        let due = self.holdings.served().filter_map(|it| Some((it.next_deadline_ms()?, it)));
+        due.min_by_key(|it| it.0).map_or(Vec::new(), |it| it.1.longest_due(now_ms))
     }
 
     pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        self.contents.prefetch(keys.map(order_of_name));
+        self.holdings.prefetch(keys);
     }
 
     pub fn sweep(&mut self, cursor: &mut SweepCursor, pages: &mut dyn Pages) -> bool {
-        self.contents.sweep(cursor, pages)
+        self.holdings.sweep(cursor, pages)
     }
 
     /// It errs only towards yes.
@@ -123,8 +140,8 @@ impl Keyspace {
         Keyspace { version, horizon: version, ..Keyspace::default() }
     }
 
-    pub fn into_parts(self) -> (Tree<Entry>, Scripts) {
-        (self.contents.entries().clone(), self.scripts)
+    pub fn scripts(&self) -> &Scripts {
+        &self.scripts
     }
 }
 

@@ -28,6 +28,8 @@ pub trait Pages {
 /// How far a sweep has come. The default is the start.
 #[derive(Default)]
 pub struct SweepCursor {
+    /// The index of the piece.
+    pub(super) holding: usize,
     /// The rank in the index of deadlines, which is swept first.
     pub(super) deadline: usize,
     /// The next key, once they have been begun. A rank would skip some whenever others are removed.

@@ -77,7 +77,7 @@ pub enum Edit<'a> {
         #[n(1)] rank: usize,
         #[n(2)] count: usize,
     },
-    /// Deletes every key.
+    /// Deletes every key that is served.
     #[n(13)] Flush,
     /// Changes nothing, but reaches every member in order with the changes.
     #[n(14)] Publish {
@@ -91,6 +91,36 @@ pub enum Edit<'a> {
     },
     /// Forgets every script.
     #[n(16)] FlushScripts,
+    /// Changes which pieces are held. Like the next two, it is only for groups in format 8.
+    #[n(17)] Piece {
+        #[n(0)] change: PieceChange,
+        #[cbor(b(1), with = "minicbor::bytes")] piece: &'a [u8],
+    },
+    /// Edits to hidden keys, end to end. They count as one, and cause no events.
+    #[n(18)] Hidden {
+        #[cbor(b(0), with = "minicbor::bytes")] edits: &'a [u8],
+    },
+    /// Replaces the [caller's own record](crate::Engine::note). From then on the group holds only named pieces.
+    #[n(19)] Note {
+        #[cbor(b(0), with = "minicbor::bytes")] note: &'a [u8],
+    },
+}
+
+/// What becomes of [a piece](crate::Piece::encode).
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
+pub enum PieceChange {
+    /// It is what the group has held so far.
+    #[n(0)] Name,
+    /// It is held from now on, empty and hidden. It must overlap no other.
+    #[n(1)] Add,
+    /// Its keys are served.
+    #[n(2)] Show,
+    /// Its keys are only kept.
+    #[n(3)] Hide,
+    /// It is no longer held, and its keys are gone.
+    #[n(4)] Erase,
 }
 
 impl<'a> Edit<'a> {
@@ -110,9 +140,13 @@ impl<'a> Edit<'a> {
             | Edit::Insert { key, .. }
             | Edit::Remove { key, .. }
             | Edit::RemoveRange { key, .. } => Some(key),
-            Edit::Flush | Edit::Publish { .. } | Edit::LoadScript { .. } | Edit::FlushScripts => {
-                None
-            }
+            Edit::Flush
+            | Edit::Publish { .. }
+            | Edit::LoadScript { .. }
+            | Edit::FlushScripts
+            | Edit::Piece { .. }
+            | Edit::Hidden { .. }
+            | Edit::Note { .. } => None,
         }
     }
 }

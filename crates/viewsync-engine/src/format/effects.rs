@@ -122,5 +122,6 @@ fn own_effects<'a>(edit: &Edit<'a>, author: Option<u64>, tell: &mut impl FnMut(E
             tell(Effect::Published { channel, message, is_sharded })
         }
         Edit::LoadScript { .. } | Edit::FlushScripts => {}
+        Edit::Piece { .. } | Edit::Hidden { .. } | Edit::Note { .. } => {}
     }
 }

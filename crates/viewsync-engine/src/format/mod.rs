@@ -7,6 +7,8 @@ pub mod decision;
 pub mod edit;
 pub mod effects;
 pub mod snapshot;
+pub mod stream;
+pub mod writer;
 
 const VERSION: u32 = 1;
 

@@ -1,15 +1,12 @@
 //! A snapshot: the edits that would build the data from nothing, as one stream that is cut into parts.
 //! A cut can fall inside an edit, so a value may be larger than a part.
-//!
-//! An edit that adds a member may follow [`SAME_KEY`]. Its key is then empty, and stands for the collection's.
 
-use std::iter::Enumerate;
+use minicbor::{Decode, Encode};
 
-use minicbor::{Decode, Decoder, Encode};
-
-use super::edit::Edit;
-use super::{FormatError, VERSION, append, check_sequence, check_version};
-use crate::data::{Entry, Keyspace, Kind, Leaf, Member, UndoLog, Value, fetch};
+use super::edit::{Edit, PieceChange};
+use super::writer::Writer;
+use super::{FormatError, VERSION, append, check_sequence, check_version, stream};
+use crate::data::{Keyspace, UndoLog};
 use crate::limits::MAX_VALUE_BYTES;
 
 /// No part of a snapshot is larger. One takes well under a millisecond to make.
@@ -17,8 +14,6 @@ pub const MAX_PART_BYTES: usize = 64 << 10;
 const STREAM_BYTES_PER_PART: usize = MAX_PART_BYTES - 64;
 /// More than a key, a field and a value.
 const MAX_EDIT_BYTES: usize = 3 * MAX_VALUE_BYTES;
-/// CBOR's null.
-const SAME_KEY: u8 = 0xf6;
 
 #[derive(Encode, Decode)]
 #[cbor(map)]
@@ -36,82 +31,35 @@ struct Part<'a> {
     stream: &'a [u8],
 }
 
-type Items<T> = Box<dyn Iterator<Item = T> + Send>;
-
 /// The parts of a snapshot, made on demand and on any thread. Later changes do not affect it. It shares its
 /// memory with the engine, and keeps alive only what has since changed and has yet to be given out.
 pub struct Snapshot {
     after: u64,
     /// `None` once the last part is out.
     next_index: Option<u64>,
-    scripts: Items<std::sync::Arc<[u8]>>,
-    leaves: Items<Leaf<Entry>>,
-    /// The one that is being written, and how far. Its entries are only read, since the engine is using them.
-    leaf: Leaf<Entry>,
-    written: usize,
-    /// A collection that is partly written, and the rest of its members.
-    unfinished: Option<(Entry, Kind, Enumerate<Items<Member>>)>,
+    writer: Writer,
     stream: Vec<u8>,
 }
 
 impl Snapshot {
-    pub(crate) fn of(keyspace: Keyspace) -> Snapshot {
-        let after = keyspace.version();
-        let (entries, scripts) = keyspace.into_parts();
-        Snapshot {
-            after,
-            next_index: Some(0),
-            scripts: Box::new(scripts.into_items().map(|(_, source)| source)),
-            leaves: entries.into_leaves(),
-            leaf: Leaf::new(),
-            written: 0,
-            unfinished: None,
-            stream: Vec::new(),
+    /// With its pieces, and their hidden keys.
+    pub(crate) fn of_all(keys: &Keyspace) -> Snapshot {
+        let (holdings, mut stream) = (keys.holdings.all(), Vec::new());
+        for (holding, piece) in holdings.iter().filter_map(|it| Some((it, it.piece.as_ref()?))) {
+            let piece = &piece.encode();
+            append(Edit::Piece { change: PieceChange::Add, piece }, &mut stream);
+            if !holding.is_hidden {
+                append(Edit::Piece { change: PieceChange::Show, piece }, &mut stream);
+            }
         }
+        keys.note().inspect(|note| append(Edit::Note { note }, &mut stream));
+        let writer = Writer::new(holdings.iter().map(|it| it.contents.entries()), keys);
+        Snapshot { after: keys.version(), next_index: Some(0), writer, stream }
     }
 
-    /// Adds at most one edit to the stream. Gives `None` at the end.
-    fn advance(&mut self) -> Option<()> {
-        if let Some((entry, kind, members)) = &mut self.unfinished {
-            let (key, deadline_ms) = (entry.key(), entry.deadline_ms());
-            if let Some((rank, it)) = members.next() {
-                let is_omitted = rank > 0 && entry.has_long_key();
-                self.stream.extend(is_omitted.then_some(SAME_KEY));
-                let key = if is_omitted { b"" } else { key };
-                let edit = match kind {
-                    Kind::Hash => Edit::PutField { key, field: it.name(), value: it.value() },
-                    Kind::Set => Edit::PutMember { key, member: it.name() },
-                    Kind::Sorted => Edit::PutScore { key, member: it.name(), score: it.score() },
-                    Kind::List => Edit::Insert { key, rank, element: it.name() },
-                };
-                append(edit, &mut self.stream);
-            } else {
-                if deadline_ms.is_some() {
-                    append(Edit::Deadline { key, deadline_ms }, &mut self.stream);
-                }
-                self.unfinished = None;
-            }
-        } else if let Some((_, entry)) = self.leaf.get(self.written) {
-            self.written += 1;
-            match entry.value() {
-                Value::String(value) => {
-                    append(
-                        Edit::Set { key: entry.key(), value, deadline_ms: entry.deadline_ms() },
-                        &mut self.stream,
-                    );
-                }
-                Value::Collection(it) => {
-                    let (kind, members) = (it.kind(), it.to_members().enumerate());
-                    self.unfinished = Some((entry.clone(), kind, members));
-                }
-            }
-        } else if let Some(leaf) = self.leaves.next() {
-            fetch(leaf.iter().map(|(_, entry)| entry));
-            (self.leaf, self.written) = (leaf, 0);
-        } else {
-            append(Edit::LoadScript { source: &self.scripts.next()? }, &mut self.stream);
-        }
-        Some(())
+    pub(crate) fn of_served(keys: &Keyspace) -> Snapshot {
+        let writer = Writer::new(keys.entries(), keys);
+        Snapshot { after: keys.version(), next_index: Some(0), writer, stream: Vec::new() }
     }
 }
 
@@ -120,7 +68,9 @@ impl Iterator for Snapshot {
 
     fn next(&mut self) -> Option<Vec<u8>> {
         let index = self.next_index?;
-        while self.stream.len() <= STREAM_BYTES_PER_PART && self.advance().is_some() {}
+        while self.stream.len() <= STREAM_BYTES_PER_PART
+            && self.writer.advance(&mut self.stream).is_some()
+        {}
         let len = self.stream.len().min(STREAM_BYTES_PER_PART);
         let is_last = len == self.stream.len();
         let mut part = Vec::new();
@@ -201,26 +151,7 @@ impl Loader {
         self.parts += 1;
         self.stream.extend_from_slice(part.stream);
 
-        let (mut decoder, mut used) = (Decoder::new(&self.stream), 0);
-        loop {
-            let is_omitted = self.stream.get(used) == Some(&SAME_KEY);
-            decoder.set_position(used + usize::from(is_omitted));
-            let mut edit = match decoder.decode() {
-                Ok(edit) => edit,
-                Err(error) if error.is_end_of_input() => break,
-                Err(error) => return Err(error.into()),
-            };
-            match key_of_member(&mut edit) {
-                Some(key) if is_omitted && key.is_empty() && !self.key.is_empty() => {
-                    *key = &self.key
-                }
-                _ if is_omitted => return Err(FormatError::Misfit),
-                Some(key) => (*key).clone_into(&mut self.key),
-                None => self.key.clear(),
-            }
-            take(&mut self.keyspace, edit)?;
-            used = decoder.position();
-        }
+        let used = stream::read(&self.stream, &mut self.key, |it| take(&mut self.keyspace, it))?;
         self.stream.drain(..used);
         if self.stream.len() > if part.is_last { 0 } else { MAX_EDIT_BYTES } {
             return Err(FormatError::BadEnd);
@@ -236,15 +167,5 @@ impl Loader {
 
     pub(crate) fn finish(self) -> Result<Keyspace, FormatError> {
         if self.is_whole() { Ok(self.keyspace) } else { Err(FormatError::BadEnd) }
-    }
-}
-
-fn key_of_member<'a, 'b>(edit: &'b mut Edit<'a>) -> Option<&'b mut &'a [u8]> {
-    match edit {
-        Edit::PutField { key, .. }
-        | Edit::PutMember { key, .. }
-        | Edit::PutScore { key, .. }
-        | Edit::Insert { key, .. } => Some(key),
-        _ => None,
     }
 }

@@ -5,6 +5,7 @@ mod dumps;
 mod expiry;
 mod formats;
 mod limits;
+mod pieces;
 mod replication;
 mod routing;
 mod scripts;

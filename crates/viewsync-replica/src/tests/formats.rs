@@ -67,6 +67,7 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
         reply_cache_covers_from: Some(ViewId { epoch: epoch(6), number: 5 }),
         ancestors: None,
         stamp: None,
+        unsure_since: None,
     };
     assert_eq!(format::encode(&header, 0), HEADER);
 

@@ -2,7 +2,9 @@
 
 mod deadlines;
 mod formats;
+mod handover;
 mod nonsense;
+mod pieces;
 mod stories;
 #[path = "../../../viewsync-owners/src/tests/views.rs"]
 mod views;
@@ -98,11 +100,12 @@ fn name(server: usize) -> Name {
     format!("s{server}").parse().unwrap()
 }
 
-/// Here the `app` table is just `max_memory_mib`.
+/// Here the `app` table is just `max_memory_mib`, after a plus if the group is managed.
 fn read_settings(configuration: &Configuration) -> Result<GroupSettings, String> {
     let max_memory_mib =
         String::from_utf8_lossy(&configuration.app).parse().or(Err("no number"))?;
-    Ok(GroupSettings { max_memory_mib, ..GroupSettings::default() })
+    let is_managed = configuration.app.starts_with(b"+");
+    Ok(GroupSettings { max_memory_mib, is_managed, ..GroupSettings::default() })
 }
 
 /// Commands are parted by semicolons, and their words by spaces.
@@ -135,10 +138,16 @@ struct Group {
     local_answers: BTreeMap<u64, Option<LocalAnswer>>,
     /// How many decisions each has told its router of.
     changes: [usize; 3],
+    /// For other groups.
+    instructions: Vec<Instruction>,
 }
 
 impl Group {
     fn new() -> Group {
+        Group::with("64")
+    }
+
+    fn with(app: &'static str) -> Group {
         let now = Moment { wall_us: 1_800_000_000_000_000, steady_us: 1 };
         let stopwatch = Arc::<Stopwatch>::default();
         let replica = |&server: &usize| {
@@ -172,8 +181,9 @@ impl Group {
             answers,
             local_answers: BTreeMap::new(),
             changes,
+            instructions: Vec::new(),
         };
-        group.agree_on("64");
+        group.agree_on(app);
         group
     }
 
@@ -183,8 +193,11 @@ impl Group {
 
     fn agree_on(&mut self, app: &'static str) {
         let roster = ALL.iter().copied().map(name);
-        self.view.configuration =
-            Arc::new(Configuration { app: app.into(), ..Configuration::new(roster) });
+        let mut configuration = Configuration { app: app.into(), ..Configuration::new(roster) };
+        if app.starts_with('+') {
+            configuration.format = viewsync_proto::Format::V8;
+        }
+        self.view.configuration = Arc::new(configuration);
         self.change_view();
         self.run(ALL);
     }
@@ -254,7 +267,8 @@ impl Group {
                     assert!(self.local_answers.insert(token, answer).is_none())
                 }
                 Output::Changed(_) => self.changes[at] += 1,
-                Output::Route(_) | Output::Gap => {}
+                Output::Instruct(_, instruction) => self.instructions.push(instruction),
+                Output::Route(_) | Output::Pieces(..) | Output::Gap => {}
             }
         }
     }

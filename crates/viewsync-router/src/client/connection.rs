@@ -105,6 +105,8 @@ pub struct Connection {
     pub unanswered_writes: usize,
     pub last_slot: u64,
     pub last_group: Option<GroupId>,
+    /// How many moves had been heard of when it last chose a group.
+    moves: u64,
     pub written_groups: BTreeSet<GroupId>,
 
     pub transaction: Transaction,
@@ -149,6 +151,7 @@ impl Connection {
             unanswered_writes,
             last_slot,
             last_group,
+            moves: 0,
             written_groups: BTreeSet::new(),
             transaction,
             orders: Orders::new(now),

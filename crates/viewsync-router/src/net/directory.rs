@@ -1,16 +1,21 @@
-//! Which group holds a key. A mistake here is harmless, since an owner checks each key against its own share.
+//! Which group holds a key. A mistake here is harmless, since an owner checks each key against its own state.
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
-use viewsync_engine::slot;
+use viewsync_engine::{SlottedKey, slot};
 use viewsync_proto::{Name, ScopeIndex};
-use viewsync_replica::Share;
+use viewsync_replica::{Piece, Serial, Share};
 
 use super::group::Group;
+use super::pieces::PieceMap;
 use super::slots::SlotMap;
 use crate::FiledGroup;
 use crate::limits::UNFILED_NAMES;
+
+pub const UNHEARD_PIECES: &str =
+    "CLUSTERDOWN this server has yet to hear which keys each group holds";
 
 /// Stands for one group for as long as the process runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,18 +30,27 @@ pub struct Place {
     rank: u8,
 }
 
+/// A piece of this group's or, with `None`, its whole share.
+pub type Scanned = (GroupId, Option<Arc<Piece>>);
+
 /// Every group that this process has heard of.
 #[derive(Default)]
 pub struct Directory {
     groups: Vec<Group>,
     by_name: BTreeMap<Name, GroupId>,
-    by_prefix: BTreeMap<Vec<u8>, Vec<(Share, Place)>>,
+    /// Managed groups have pieces, and the others have their shares.
+    pieces: PieceMap,
+    by_prefix: BTreeMap<Vec<u8>, Vec<(Arc<Piece>, Place)>>,
+    /// In the [order](Piece::order) of `SCAN`.
+    in_order: Vec<Scanned>,
     prefix_lengths: Vec<usize>,
     slots: SlotMap,
     holders: Vec<GroupId>,
     unfiled: Vec<GroupId>,
     revision: u64,
+    moves: u64,
     has_file: bool,
+    has_unheard_pieces: bool,
 }
 
 impl Directory {
@@ -85,6 +99,11 @@ impl Directory {
         self.revision
     }
 
+    /// Rises whenever a piece has changed groups.
+    pub fn moves(&self) -> u64 {
+        self.moves
+    }
+
     /// This group no longer runs.
     pub fn forget(&mut self, id: GroupId) {
         self[id].agreed = None;
@@ -100,9 +119,21 @@ impl Directory {
         }
     }
 
+    pub fn hear_of_pieces(&mut self, id: GroupId, serial: Serial, pieces: Vec<Arc<Piece>>) {
+        if self.pieces.hear(id, serial, pieces) {
+            self.moves += 1;
+            self.sort_keys();
+        }
+    }
+
+    /// Every piece, or whole share, in the order of `SCAN`. `None` while a managed group's are not known.
+    pub fn in_order(&self) -> Option<&[Scanned]> {
+        (!self.has_unheard_pieces).then_some(&self.in_order)
+    }
+
     pub fn place(&self, key: &[u8]) -> Option<Place> {
-        let alike = self.with_prefix_of(key).flatten();
-        alike.filter(|(share, _)| share.contains(key)).map(|it| it.1).min_by_key(|it| it.rank)
+        let (alike, mut key) = (self.with_prefix_of(key).flatten(), SlottedKey::new(key));
+        alike.filter(|(piece, _)| key.is_in(piece)).map(|it| it.1).min_by_key(|it| it.rank)
     }
 
     /// A channel goes where a key of its name would, or else by its slot among all groups.
@@ -114,6 +145,7 @@ impl Directory {
     /// The error for a key that has no place.
     pub fn homeless(&self, key: &[u8]) -> &'static str {
         match self.with_prefix_of(key).next() {
+            _ if self.has_unheard_pieces => UNHEARD_PIECES,
             Some(_) => {
                 "CLUSTERDOWN this key's group is not in the fleet file, and cannot be found. If it has \
                  been removed, add a group with its prefix"
@@ -122,7 +154,7 @@ impl Directory {
         }
     }
 
-    fn with_prefix_of(&self, key: &[u8]) -> impl Iterator<Item = &Vec<(Share, Place)>> {
+    fn with_prefix_of(&self, key: &[u8]) -> impl Iterator<Item = &Vec<(Arc<Piece>, Place)>> {
         self.prefix_lengths.iter().filter_map(|&length| match length {
             0 => self.by_prefix.values().next(),
             _ => self.by_prefix.get(key.get(..length)?),
@@ -146,7 +178,8 @@ impl Directory {
     /// This group has just been found running. Shares do not overlap, so another that was once seen with
     /// some of its keys has been removed since. One answer does not overrule the file, though.
     pub fn supersede(&mut self, found: GroupId) {
-        let Some(share) = self[found].agreed_share().cloned() else { return };
+        let share = self[found].agreed_share().filter(|_| !self[found].is_managed());
+        let Some(share) = share.cloned() else { return };
         for id in (0..self.groups.len()).map(GroupId).filter(|id| *id != found) {
             let is_stale = |old: &Share| old.overlaps(&share) && !self.is_as_filed(id, old);
             if self[id].is_outside() && self[id].agreed_share().is_some_and(is_stale) {
@@ -159,9 +192,13 @@ impl Directory {
     pub fn note_share(&mut self, id: GroupId) {
         self[id].heard_on.clear();
         // The notes of a start come before its file, which sorts them all at once.
-        let Some((share, place)) = self.claim_of(id).filter(|_| self.has_file) else { return };
+        if !self.has_file {
+            return;
+        }
+        let Some((share, place)) = self.claim_of(id) else { return self.sort_keys() };
+        let piece = share.piece(&self[id].name);
         let mut alike = self.by_prefix.get_mut(share.prefix.as_bytes()).into_iter().flatten();
-        match alike.find(|(old, its)| its.group == id && *old == share) {
+        match alike.find(|(old, its)| its.group == id && **old == piece) {
             Some((_, old)) if self.holders.contains(&id) => *old = place,
             _ => self.sort_keys(),
         }
@@ -184,24 +221,43 @@ impl Directory {
         self.holders.retain(|id| !overruled.contains(id));
         self.revision += 1;
         self.by_prefix.clear();
-        for claim in claims {
-            self.by_prefix
-                .entry(claim.0.prefix.clone().into())
-                .or_insert_with(|| Vec::with_capacity(1))
-                .push(claim);
+        let (managed, whole) =
+            self.holders.iter().partition::<Vec<GroupId>, _>(|id| self.groups[id.0].is_managed());
+        self.has_unheard_pieces = managed.into_iter().any(|id| !self.pieces.has_heard_from(id));
+        let mut in_order = Vec::from_iter(whole.into_iter().map(|id| (id, None)));
+        let mut placed = Vec::from_iter(
+            claims.into_iter().map(|(share, it)| (Arc::new(share.piece(&self[it.group].name)), it)),
+        );
+        for claim in self.pieces.claims() {
+            in_order.push((claim.group, Some(claim.piece.clone())));
+            placed.push((
+                claim.piece.clone(),
+                Place { group: claim.group, is_certain: true, rank: 0 },
+            ));
+        }
+        in_order.sort_by(|one, other| self.order_of(one).cmp(&self.order_of(other)));
+        self.in_order = in_order;
+        for (piece, place) in placed {
+            let alike = self.by_prefix.entry(piece.prefix.clone().into());
+            alike.or_insert_with(|| Vec::with_capacity(1)).push((piece, place));
         }
         self.slots = SlotMap::new(self.by_prefix.values().map(|alike| {
-            alike.iter().map(|(share, place)| (share.slots().start, place.group)).collect()
+            alike.iter().map(|(piece, place)| (piece.slots.start, place.group)).collect()
         }));
         self.prefix_lengths = self.by_prefix.keys().map(Vec::len).collect();
         self.prefix_lengths.sort_unstable();
         self.prefix_lengths.dedup();
     }
 
+    fn order_of<'a>(&'a self, (id, piece): &'a Scanned) -> (&'a str, u16) {
+        piece.as_ref().map_or((&self[*id].name, 0), |it| it.order())
+    }
+
     /// What a group was seen to hold counts for more than the file, which may be wrong. A group that
     /// the file leaves out may have been removed, so it yields to one that is in the file and running.
     fn claim_of(&self, group: GroupId) -> Option<(Share, Place)> {
         let (share, rank) = match self[group].agreed_share() {
+            _ if self[group].is_managed() => return None,
             Some(share) => (share, u8::from(!self.is_as_filed(group, share))),
             None => (&self[group].filed.as_ref()?.settings.share, 2),
         };
@@ -237,6 +293,40 @@ impl IndexMut<GroupId> for Directory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_piece_is_found_in_the_group_that_last_got_it_and_keeps_its_place_in_a_scan() {
+        let names = ["a", "b", "c"].map(|it| it.parse::<Name>().unwrap());
+        let shares = Share::of_all(&names.iter().map(|it| (it.clone(), String::new())).collect());
+        let mut directory = Directory::default();
+        let filed = |(name, share): (&Name, &Share)| {
+            let mut group = FiledGroup::default();
+            (group.settings.share, group.settings.is_managed) = (share.clone(), **name != *"b");
+            (name.clone(), group)
+        };
+        directory.file(shares.iter().map(filed).collect());
+        let [a, b, c] = names.each_ref().map(|it| directory.add(it));
+        // The key's slot is 3300.
+        let seen = |it: &Directory| {
+            assert_eq!(it.slots().group_of(3300), it.place(b"b").map(|it| it.group));
+            (
+                it.place(b"b").unwrap().group,
+                Vec::from_iter(it.in_order().unwrap().iter().map(|it| it.0)),
+            )
+        };
+        assert!(directory.in_order().is_none() && directory.homeless(b"b") == UNHEARD_PIECES);
+
+        let serial = |count| Serial { count, ..Serial::default() };
+        let [of_a, _, of_c] = names.each_ref().map(|it| Arc::new(shares[it].piece(it)));
+        let [kept, given] =
+            [0..3000, 3000..5462].map(|slots| Arc::new(Piece { slots, ..Piece::clone(&of_a) }));
+        directory.hear_of_pieces(a, serial(1), vec![kept.clone(), given.clone()]);
+        directory.hear_of_pieces(c, serial(1), vec![of_c.clone()]);
+        assert_eq!(seen(&directory), (a, vec![a, a, b, c]));
+        directory.hear_of_pieces(c, serial(2), vec![given.clone(), of_c]);
+        directory.hear_of_pieces(a, serial(1), vec![kept, given]);
+        assert_eq!(seen(&directory), (c, vec![a, c, b, c]));
+    }
 
     #[test]
     fn made_up_groups_take_bounded_memory() {

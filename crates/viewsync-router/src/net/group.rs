@@ -119,6 +119,12 @@ impl Group {
         self.agreed.as_ref().map(|(_, settings)| &settings.share)
     }
 
+    /// Whether it holds pieces, and not a share.
+    pub fn is_managed(&self) -> bool {
+        let filed = self.filed.as_ref().map(|it| &it.settings);
+        self.agreed.as_ref().map(|it| &it.1).or(filed).is_some_and(|it| it.is_managed)
+    }
+
     /// If not, it has been removed, or only its name has been heard.
     pub fn may_hold_keys(&self) -> bool {
         self.filed.is_some() || self.agreed.is_some() || !self.heard_on.is_empty()

@@ -7,6 +7,7 @@ mod group;
 mod inquiry;
 mod passes;
 mod paths;
+mod pieces;
 mod referrals;
 mod search;
 mod slots;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use allowance::{Allowance, Expense};
 use census::Census;
 pub use census::Extent;
-pub use directory::{Directory, GroupId};
+pub use directory::{Directory, GroupId, UNHEARD_PIECES};
 pub use group::{Membership, Reach};
 use inquiry::Inquiries;
 use passes::Passes;
@@ -38,6 +39,8 @@ use crate::{Action, AskFailure, Config, FiledServers, Layout};
 pub enum Purpose {
     Batch(GroupId),
     Feed(GroupId),
+    /// A step of a move.
+    Instruction(GroupId),
     /// To see that the way to the owner is open.
     Test(GroupId),
     Search(Goal),
@@ -150,7 +153,8 @@ impl Net {
         {
             self.actions.push_back(Action::Correct(group.name.clone(), configuration.clone()));
         }
-        let is_new = group.agreed_share() != Some(&settings.share);
+        let is_new = group.agreed_share() != Some(&settings.share)
+            || group.is_managed() != settings.is_managed;
         group.agreed = Some((configuration.clone(), settings));
         if is_new {
             self.groups.note_share(id);
@@ -247,10 +251,14 @@ impl Net {
 
     /// Likewise.
     pub fn send_batch(&mut self, id: GroupId, batch: Batch) -> u64 {
+        self.send_batch_for(id, batch, Purpose::Batch(id))
+    }
+
+    pub fn send_batch_for(&mut self, id: GroupId, batch: Batch, purpose: Purpose) -> u64 {
         let (group, me) = (&self.groups[id], &self.config.server);
         let remote = group.placement().map(Placement::owner).filter(|owner| *owner != me);
         let sender = remote.map(|it| Sender { server: me.clone(), pass: self.passes.held_for(it) });
-        self.ask_owner(id, Question::Execute(group.name.clone(), batch, sender), Purpose::Batch(id))
+        self.ask_owner(id, Question::Execute(group.name.clone(), batch, sender), purpose)
     }
 
     fn ask(&mut self, to: Name, way: Way, question: Question, purpose: Purpose) -> u64 {
@@ -305,7 +313,10 @@ impl Net {
             self.passes.receive(asked.to.clone(), pass);
         }
         let id = match asked.purpose {
-            Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,
+            Purpose::Batch(id)
+            | Purpose::Instruction(id)
+            | Purpose::Feed(id)
+            | Purpose::Test(id) => id,
             Purpose::Notice => return None,
             Purpose::Census(extent) => {
                 self.handle_census_reply(extent, &asked, reply);

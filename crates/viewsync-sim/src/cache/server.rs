@@ -294,7 +294,10 @@ impl CacheServer {
                     replica.expect("it has joined").try_locally(token, runs)
                 }
                 Action::Suspect(_, term) => replica.into_iter().for_each(|it| it.suspect(term)),
-                Action::Wake(_) | Action::Introduce(..) | Action::Correct(..) => {}
+                Action::Wake(_)
+                | Action::Report { .. }
+                | Action::Introduce(..)
+                | Action::Correct(..) => {}
             }
         }
         for buyer in &mut self.buyers {

@@ -7,7 +7,7 @@ use viewsync_resp::Step;
 
 use super::backlog::Kind;
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
-use crate::net::{Extent, GroupId};
+use crate::net::{Extent, GroupId, UNHEARD_PIECES};
 use crate::timing::{CENSUS_EVERY, TIMEOUT};
 
 const NO_GROUP: &str = "ERR the fleet file has no group";
@@ -34,9 +34,11 @@ impl Span {
     /// A command with no key always goes to the same group.
     pub fn group(self, cx: &Context) -> Outcome<GroupId> {
         match self {
-            Span::Any => {
-                cx.net.groups.holders().first().copied().map_or_else(|| fail(NO_GROUP), Ok)
-            }
+            Span::Any => match cx.net.groups.in_order() {
+                Some([(first, _), ..]) => Ok(*first),
+                Some([]) => fail(NO_GROUP),
+                None => fail(UNHEARD_PIECES),
+            },
             Span::One(id) => Ok(id),
             Span::Several => fail(CROSS_SLOT.text()),
         }
@@ -57,6 +59,11 @@ impl Connection {
             return self.ping(cx, words);
         }
         self.orders.check_not_barred(&self.handshake)?;
+        // A request that still waits for a piece's last group could run after this one, once the piece is back.
+        if self.moves != cx.net.groups.moves() {
+            self.once_settled()?;
+            self.moves = cx.net.groups.moves();
+        }
         self.check_not_cluster_listing(command)?;
         self.check_not_moved(cx, command, words)?;
         if command.route == Route::Connection {
@@ -100,6 +107,12 @@ impl Connection {
                 }));
             }
             Route::EveryGroup if cx.net.groups.holders().len() > 1 => Span::Several,
+            Route::EveryGroup
+                if command.name == "scan"
+                    && !matches!(cx.net.groups.in_order(), Some([] | [(_, None)])) =>
+            {
+                Span::Several
+            }
             // Subscribers hear of every group, so it can go wherever the rest of its transaction does.
             Route::Channel if command.name == "publish" && self.transaction.is_open() => Span::Any,
             Route::Channel if command.name == "publish" => {

@@ -6,7 +6,7 @@ use viewsync_replica::request;
 use super::backlog::{Kind, Request};
 use super::{Connection, Context, Outcome, Words, fail, number};
 use crate::limits::{SHARED_BYTES, SPARE_BYTES};
-use crate::net::GroupId;
+use crate::net::{GroupId, UNHEARD_PIECES};
 
 const TOO_LARGE: &[u8] = b"-ERR reply is larger than 16 MiB\r\n";
 /// What a word takes at least, once it is encoded.
@@ -33,7 +33,7 @@ enum Join {
     AnySuccess,
     /// `SCRIPT EXISTS`.
     AllTrue,
-    /// `SCAN`, of the group with this number, out of so many.
+    /// `SCAN`, of the piece with this number, out of so many.
     Page(u64, u64),
 }
 
@@ -103,15 +103,35 @@ impl Connection {
         self.await_turn(cx)
     }
 
-    /// The groups are listed one after another. A cursor has the group's number above the group's own cursor.
+    /// The pieces are listed one after another. A cursor has the piece's number above its group's own cursor.
     fn scan(&mut self, cx: &mut Context, command: &'static Command, words: &Words) -> Outcome {
-        let (cursor, groups) =
-            (number::<u64>(words[1]).unwrap_or(u64::MAX), cx.net.groups.holders());
+        let cursor = number::<u64>(words[1]).unwrap_or(u64::MAX);
+        let Some(pieces) = cx.net.groups.in_order() else { return fail(UNHEARD_PIECES) };
         let (index, own) = (cursor >> CURSOR_BITS, (cursor % (1 << CURSOR_BITS)).to_string());
-        let Some(&id) = groups.get(index as usize) else { return fail("ERR invalid cursor") };
+        let Some((id, piece)) = pieces.get(index as usize).cloned() else {
+            return fail("ERR invalid cursor");
+        };
         let part = [&[words[0], own.as_bytes()], &words[2..]].concat();
-        self.scatter(cx, command, words, Join::Page(index, groups.len() as u64), &[(id, part)]);
+        let whole = self.gather(cx, command, words, Join::Page(index, pieces.len() as u64), 1);
+        self.enqueue(cx, id, whole, |out| match &piece {
+            Some(piece) => request::scan(out, piece, &part),
+            None => request::command(out, &part),
+        });
         Ok(())
+    }
+
+    /// Makes room for so many replies, and gives the request for the first.
+    fn gather(
+        &mut self,
+        cx: &Context,
+        command: &'static Command,
+        words: &Words,
+        join: Join,
+        count: usize,
+    ) -> Request {
+        let gather = Gather { join, parts: vec![Vec::new(); count], missing: count, bytes: 0 };
+        self.last_slot = self.outbox.reserve(Some(gather));
+        self.request(cx, Kind::Command(command), command.writes, words)
     }
 
     fn scatter<'a>(
@@ -122,10 +142,7 @@ impl Connection {
         join: Join,
         parts: &[(GroupId, impl AsRef<Words<'a>>)],
     ) {
-        let gather =
-            Gather { join, parts: vec![Vec::new(); parts.len()], missing: parts.len(), bytes: 0 };
-        self.last_slot = self.outbox.reserve(Some(gather));
-        let mut whole = self.request(cx, Kind::Command(command), command.writes, words);
+        let mut whole = self.gather(cx, command, words, join, parts.len());
         for (part, (id, words)) in (0..).zip(parts) {
             self.enqueue(cx, *id, Request { part, ..whole }, |out| {
                 request::command(out, words.as_ref())
@@ -184,11 +201,11 @@ impl Gather {
             Join::AllTrue => (0..parts[0].len())
                 .map(|at| parts.iter().map(|it| it.get(at).copied()).min()?)
                 .collect::<Option<_>>()?,
-            Join::Page(index, groups) => {
+            Join::Page(index, pieces) => {
                 let page = &mut parts[0];
                 take_number(page).and(take_number(page))?;
                 let cursor = match number::<u64>(take_line(page)?.trim_ascii_end()).ok()? {
-                    0 => ((index + 1) % groups) << CURSOR_BITS,
+                    0 => ((index + 1) % pieces) << CURSOR_BITS,
                     own => index << CURSOR_BITS | own,
                 };
                 [format!("*2\r\n${}\r\n{cursor}\r\n", cursor.to_string().len()).as_bytes(), page]

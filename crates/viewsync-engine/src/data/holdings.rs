@@ -1,0 +1,137 @@
+//! A group's keys, with a tree for each piece. So to hide, show or erase a piece takes no time, whatever its size.
+
+use std::sync::Arc;
+
+use smallvec::{SmallVec, smallvec};
+
+use super::contents::{Contents, Place};
+use super::{Entry, PREFETCH_BATCH, Pages, SweepCursor, order_of_name};
+use crate::format::edit::PieceChange;
+use crate::piece::{Piece, SlottedKey};
+
+/// The keys of one piece.
+#[derive(Clone, Default)]
+pub struct Holding {
+    /// `None` while the group's keys have never been named as a piece. It then has no other.
+    pub piece: Option<Arc<Piece>>,
+    pub contents: Contents,
+    /// They count towards memory, but are not served, listed, counted, flushed or expired.
+    pub is_hidden: bool,
+}
+
+/// In [the order of their pieces](Piece::order), which do not overlap.
+#[derive(Clone)]
+pub struct Holdings(SmallVec<[Holding; 1]>);
+
+/// A [`Place`] in the holding with this index.
+#[derive(Clone, Copy)]
+pub struct Spot {
+    pub holding: usize,
+    pub place: Place,
+}
+
+impl Default for Holdings {
+    fn default() -> Holdings {
+        Holdings(smallvec![Holding::default()])
+    }
+}
+
+impl Holdings {
+    pub fn all(&self) -> &[Holding] {
+        &self.0
+    }
+
+    pub fn served(&self) -> impl Iterator<Item = &Contents> {
+        self.0.iter().filter(|it| !it.is_hidden).map(|it| &it.contents)
+    }
+
+    /// Whether they are still the one that a group begins with.
+    pub fn are_unnamed(&self) -> bool {
+        matches!(self.0[..], [Holding { piece: None, .. }])
+    }
+
+    pub fn of_piece(&self, piece: &Piece) -> Option<&Holding> {
+        self.0.iter().find(|it| it.piece.as_deref() == Some(piece))
+    }
+
+    pub fn of_key(&self, key: &[u8]) -> Option<&Holding> {
+        Some(&self.0[self.search(key)?])
+    }
+
+    fn search(&self, key: &[u8]) -> Option<usize> {
+        let mut key = SlottedKey::new(key);
+        self.0.iter().position(|it| it.piece.as_ref().is_none_or(|piece| key.is_in(piece)))
+    }
+
+    /// Whether a key is the group's has been checked before it comes here.
+    fn index_of(&self, key: &[u8]) -> Option<usize> {
+        if self.0.len() == 1 { Some(0) } else { self.search(key) }
+    }
+
+    pub fn find(&self, key: &[u8]) -> Option<(Spot, Option<&Entry>)> {
+        let holding = self.index_of(key)?;
+        let (place, entry) = self.0[holding].contents.find(key);
+        Some((Spot { holding, place }, entry))
+    }
+
+    pub fn at(&mut self, spot: Spot) -> &mut Contents {
+        &mut self.0[spot.holding].contents
+    }
+
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        if let [only] = &self.0[..] {
+            return only.contents.prefetch(keys.map(order_of_name));
+        }
+        let placed = keys.filter_map(|key| Some((self.search(key)?, order_of_name(key))));
+        let mut placed = SmallVec::<[_; PREFETCH_BATCH]>::from_iter(placed);
+        placed.sort_unstable();
+        for alike in placed.chunk_by(|one, next| one.0 == next.0) {
+            self.0[alike[0].0].contents.prefetch(alike.iter().map(|it| it.1));
+        }
+    }
+
+    /// Returns whether the sweep is over.
+    pub fn sweep(&mut self, cursor: &mut SweepCursor, pages: &mut dyn Pages) -> bool {
+        if self.0.get_mut(cursor.holding).is_some_and(|it| it.contents.sweep(cursor, pages)) {
+            *cursor = SweepCursor { holding: cursor.holding + 1, ..SweepCursor::default() };
+        }
+        cursor.holding >= self.0.len()
+    }
+
+    /// Empties those that are hidden, or else the others.
+    pub fn flush(&mut self, hidden: bool) {
+        let flushed = self.0.iter_mut().filter(|it| it.is_hidden == hidden);
+        flushed.for_each(|it| it.contents = Contents::default());
+    }
+
+    /// Leaves a group that has never had a key with no piece. Gives `None` if it has keys of no piece.
+    pub fn drop_unnamed(&mut self) -> Option<()> {
+        if self.are_unnamed() {
+            (self.0[0].contents.entries().len() == 0).then(|| self.0.clear())?;
+        }
+        Some(())
+    }
+
+    /// Gives `None` if it does not fit what is held.
+    pub fn change(&mut self, change: PieceChange, piece: Piece) -> Option<()> {
+        let index = self.0.iter().position(|it| it.piece.as_deref() == Some(&piece));
+        match change {
+            PieceChange::Name => {
+                self.are_unnamed().then(|| self.0[0].piece = Some(Arc::new(piece)))?;
+            }
+            PieceChange::Add => {
+                self.drop_unnamed()?;
+                let mut others = self.0.iter().filter_map(|it| it.piece.as_deref());
+                let before = others.clone().filter(|it| it.order() < piece.order()).count();
+                (!others.any(|it| it.overlaps(&piece) || it.order() == piece.order()))
+                    .then_some(())?;
+                let piece = Some(Arc::new(piece));
+                self.0.insert(before, Holding { piece, is_hidden: true, ..Holding::default() });
+            }
+            PieceChange::Show => self.0[index?].is_hidden = false,
+            PieceChange::Hide => self.0[index?].is_hidden = true,
+            PieceChange::Erase => drop(self.0.remove(index?)),
+        }
+        Some(())
+    }
+}

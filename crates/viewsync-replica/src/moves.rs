@@ -1,0 +1,170 @@
+//! What groups are told of moves, what they remember, and what they report. [`handover`](crate::handover) has the rules.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+/// The version of the fleet's record that began a move or assigned pieces. None is used twice.
+pub use viewsync_directory::Version as Serial;
+use viewsync_engine::Piece;
+use viewsync_proto::{Epoch, Name};
+
+/// What a group is asked to do. It ignores one that is late, or that it cannot obey yet.
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub enum Instruction {
+    /// From the directory, at this version: nothing but to report. Epochs have no order, so this is how the directory
+    /// tells a new loss from late word of one before its last [`Assignment`].
+    #[n(0)]
+    Report(#[n(0)] Serial),
+    /// From the directory, to a group that is new or may have lost data: what it holds.
+    #[n(1)]
+    Assign(#[n(0)] Assignment),
+    /// From the directory: copy this piece to that group, and then give it.
+    #[n(2)]
+    Send(#[n(0)] Serial, #[n(1)] Piece, #[n(2)] Name),
+    /// From the directory, to the source: close the move, unless the piece has been given.
+    #[n(3)]
+    Keep(#[n(0)] Serial),
+    /// From the directory: close the move, and erase its hidden keys. The source is told once the piece is recorded as
+    /// the target's. The target is told once it is not, or if the source may have lost data.
+    #[n(4)]
+    Close(#[n(0)] Serial),
+    /// From the source: edits to the piece's hidden keys.
+    #[n(5)]
+    Part(
+        #[n(0)] Progress,
+        #[n(1)] Piece,
+        #[cbor(n(2), with = "viewsync_proto::tagged::bytes")] Bytes,
+    ),
+    /// From the source: it has given the piece, having sent exactly this much.
+    #[n(6)]
+    Open(#[n(0)] Progress),
+}
+
+/// The directory's answer to a group that [awaits one](Report::awaits_pieces). No move of that group may be open.
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct Assignment {
+    /// The epoch that it answers.
+    #[n(0)]
+    pub epoch: Epoch,
+    /// It closes every earlier move.
+    #[n(1)]
+    pub serial: Serial,
+    /// All that the group serves from now on. It erases any other.
+    #[n(2)]
+    pub pieces: Vec<Piece>,
+    /// A move that has left its piece with this group. The hidden keys of any other are out of date.
+    #[n(3)]
+    pub last_move: Option<Serial>,
+}
+
+/// How far a copy has come.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Progress {
+    /// The move.
+    #[n(0)]
+    pub serial: Serial,
+    /// The source numbers each by a settled decision, from 1.
+    #[n(1)]
+    pub attempt: u64,
+    /// How many parts of that attempt come before.
+    #[n(2)]
+    pub parts: u64,
+}
+
+/// What a group remembers of moves. It is the engine's [note](viewsync_engine::Engine::note).
+#[derive(Debug, Clone, Default, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct MoveRecord {
+    /// The epoch of the last [`Assignment`] that it took.
+    #[n(0)]
+    pub assigned_in: Option<Epoch>,
+    /// It takes no further part in any move up to this one.
+    #[n(1)]
+    pub closed: Serial,
+    /// The last move or assignment that gave it pieces.
+    #[n(2)]
+    pub gained: Serial,
+    /// It takes part in one at a time.
+    #[n(3)]
+    pub under_way: Option<Move>,
+}
+
+/// One group's part in a move.
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct Move {
+    /// What moves.
+    #[n(0)]
+    pub piece: Piece,
+    /// What this group does.
+    #[n(1)]
+    pub role: Role,
+    /// The source counts parts only as it gives.
+    #[n(2)]
+    pub progress: Progress,
+}
+
+/// What a group does in a move.
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+pub enum Role {
+    /// It serves the piece, and copies it to this group.
+    #[n(0)]
+    Sending(#[n(0)] Name),
+    /// It has given the piece to this group, for good, and keeps the keys hidden.
+    #[n(1)]
+    Given(#[n(0)] Name),
+    /// It keeps hidden what it has been sent.
+    #[n(2)]
+    Receiving,
+}
+
+/// The reply to any [`Instruction`].
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct Report {
+    /// As the instruction left it.
+    #[n(0)]
+    pub record: MoveRecord,
+    /// The group began or may have lost data in this epoch, and serves nothing until it gets an [`Assignment`].
+    /// Until then a gift in its record proves nothing, since that may never have been settled.
+    #[n(1)]
+    pub awaits_pieces: Option<Epoch>,
+    /// Why the instruction failed, as for want of memory.
+    #[n(2)]
+    pub failure: Option<String>,
+    /// The group's time.
+    #[n(3)]
+    pub now_ms: u64,
+    /// How much of its owner's time the instruction took.
+    #[n(4)]
+    pub took: Duration,
+    /// It then neither copies nor takes parts.
+    #[n(5)]
+    pub is_halted: bool,
+}
+
+impl Report {
+    /// `None` for an error, which a group gives if it cannot take part in moves, or its disk is full.
+    pub fn from_reply(reply: &[u8]) -> Option<Report> {
+        minicbor::decode(reply).ok()
+    }
+}
+
+impl MoveRecord {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        minicbor::to_vec(self).expect("writing to a Vec cannot fail")
+    }
+
+    /// Whether this group may still take part in that move.
+    pub(crate) fn is_open_to(&self, serial: Serial) -> bool {
+        serial > self.closed
+            && self.under_way.as_ref().is_none_or(|it| serial >= it.progress.serial)
+    }
+
+    pub(crate) fn receiving(&self) -> Option<Progress> {
+        self.under_way.as_ref().filter(|it| it.role == Role::Receiving).map(|it| it.progress)
+    }
+}

@@ -1,0 +1,126 @@
+//! A managed group serves what it has been assigned.
+
+use std::ops::Range;
+
+use viewsync_proto::Format;
+
+use super::*;
+
+const CROSS_SLOT: &str = "-CROSSSLOT Keys in request don't hash to the same slot";
+
+/// The slots of `b`, `c`, `d` and `a` are 3300, 7365, 11298 and 15495.
+pub fn piece(slots: Range<u16>) -> Piece {
+    Piece { slots, ..Share::default().piece("g") }
+}
+
+pub fn serial(count: u64) -> Serial {
+    Serial { count, ..Serial::default() }
+}
+
+impl Group {
+    /// A new one, once the directory has answered it.
+    pub fn holding(pieces: &[Piece]) -> Group {
+        let mut group = Group::with("+64");
+        assert_eq!(group.assign(1, pieces, None).awaits_pieces, None);
+        group
+    }
+
+    pub fn assign(&mut self, count: u64, pieces: &[Piece], last_move: Option<u64>) -> Report {
+        let (epoch, serial, last_move) = (self.view.id.epoch, serial(count), last_move.map(serial));
+        self.instruct(&Instruction::Assign(Assignment {
+            epoch,
+            serial,
+            pieces: pieces.into(),
+            last_move,
+        }))
+    }
+
+    pub fn instruct(&mut self, instruction: &Instruction) -> Report {
+        self.ask(encoded(|out| request::instruction(out, instruction)));
+        let Answer::Replies(replies, _) = &self.answers[&self.tokens] else { panic!("no reply") };
+        Report::from_reply(replies.bytes()).unwrap()
+    }
+}
+
+fn in_two_pieces() -> Group {
+    Group::holding(&[piece(0..4096), piece(4096..12288)])
+}
+
+#[test]
+fn a_new_group_serves_nothing_until_it_is_answered_and_then_just_its_pieces() {
+    let mut group = Group::with("+64");
+    for _ in 0..2 {
+        assert_eq!(group.ask(run("SET b 1; DBSIZE")).matches("has yet to be told").count(), 2);
+        assert_eq!(
+            group.instruct(&Instruction::Report(serial(1))).awaits_pieces,
+            Some(group.view.id.epoch)
+        );
+        group.restart_from(&group.snapshot(1));
+    }
+    group.assign(1, &[piece(0..4096), piece(4096..12288)], None);
+    group.assign(2, &[], None);
+    for _ in 0..2 {
+        assert_eq!(group.ask(run("SET b 1; SET d 1")), "+OK +OK");
+        assert!(group.ask(run("SET a 1")).contains("does not hold this key"));
+        group.restart_from(&group.snapshot(1));
+    }
+}
+
+#[test]
+fn after_a_loss_it_takes_only_the_answer_to_that_loss_and_cannot_be_resumed_before() {
+    let mut group = in_two_pieces();
+    group.ask(run("SET b 1; SET c 1"));
+    let (epoch, pieces) = (group.view.id.epoch, vec![piece(0..4096)]);
+    group.lose_data();
+    let late = Assignment { epoch, serial: serial(1), pieces: pieces.clone(), last_move: None };
+    assert!(group.instruct(&Instruction::Assign(late)).awaits_pieces.is_some());
+    assert!(group.resume().contains("has yet to be told"));
+    assert!(group.assign(2, &[piece(0..9000)], None).failure.unwrap().contains("other bounds"));
+    group.assign(2, &pieces, None);
+    assert_eq!(group.resume(), "+OK");
+    assert_eq!(group.ask(run("KEYS *")), "*1 $1 b");
+}
+
+#[test]
+fn a_group_that_is_unmanaged_or_below_format_8_takes_no_instruction() {
+    let mut old = Group::new();
+    let managed = Configuration::clone(&Group::with("+64").view.configuration);
+    old.view.configuration = Arc::new(Configuration { format: Format::V7, ..managed });
+    old.lose_data();
+    assert_eq!(old.resume(), "+OK");
+    for mut group in [Group::new(), old] {
+        let close = encoded(|out| request::instruction(out, &Instruction::Close(serial(1))));
+        assert_eq!(group.ask(close), "-ERR group g cannot take part in a move");
+        assert_eq!(group.ask(run("SET a 1")), "+OK");
+    }
+}
+
+#[test]
+fn keys_that_are_used_together_must_be_in_one_piece() {
+    let mut group = in_two_pieces();
+    assert_eq!(group.ask(run("MSET c 1 d 1; SET b 2; MGET b c")), "+OK +OK *2 $1 2 $1 1");
+    assert_eq!(group.ask(run("EVAL return(redis.call('incr','d')) 1 c")), ":2");
+    assert_eq!(group.ask(run("EVAL return(redis.call('incr','b')) 0")), ":3");
+    for line in
+        ["MSET b 0 c 0", "EVAL return(redis.call('del','b')) 1 c", "EVAL redis.call('del','c') 0"]
+    {
+        assert_eq!(group.ask(run(line)), CROSS_SLOT, "{line}");
+    }
+    assert!(group.ask(run("EVAL redis.call('flushdb') 0")).starts_with("-CROSSSLOT"));
+    let unwatched: &[(&str, request::Watch)] = &[];
+    let transaction = encoded(|out| request::transaction(out, unwatched, &[["DEL", "b", "c"]]));
+    assert_eq!(group.ask(transaction), CROSS_SLOT);
+    assert_eq!(group.ask(run("DEL b c d")), ":3");
+}
+
+#[test]
+fn a_scan_lists_one_piece_and_is_refused_unless_its_router_knows_exactly_that() {
+    let mut group = in_two_pieces();
+    group.ask(run("SET b 1; SET c 1"));
+    let mut scan =
+        |slots| group.ask(encoded(|out| request::scan(out, &piece(slots), &["SCAN", "0"])));
+    assert_eq!([scan(0..4096), scan(4096..12288)], ["*2 $1 0 *1 $1 b", "*2 $1 0 *1 $1 c"]);
+    assert!(scan(0..12288).contains("has other pieces"));
+    assert!(group.ask(run("SCAN 0")).contains("has other pieces"));
+    assert_eq!(group.ask(run("DBSIZE")), ":2");
+}

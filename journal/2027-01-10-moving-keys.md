@@ -1,0 +1,1 @@
+# Moving keys between groups
