@@ -70,6 +70,8 @@ pub struct Layout {
     pub stops_for_each_bad_disk: Option<u64>,
     /// If the first group holds a cache, when that answers.
     pub cache: Option<viewsync_owners::Stage>,
+    /// Whether the second holds it too, and keys move between them.
+    pub moves: bool,
     /// Whether groups begin as durable. Edits may then turn that off and on.
     pub durable: bool,
     /// How long a log may grow.
@@ -102,6 +104,7 @@ impl Layout {
             disk_delay: MS,
             stops_for_each_bad_disk: None,
             cache: None,
+            moves: false,
             durable: false,
             records_between_checkpoints: 200,
             format: Format::NEWEST,
@@ -159,6 +162,15 @@ impl Layout {
             stops_for_each_bad_disk: dice.pick(&[None, Some(2), Some(6), Some(1_000)]),
             ..self
         }
+    }
+
+    /// Its second group is about as large as its first.
+    pub(crate) fn with_moves(mut self, dice: &mut Dice) -> Layout {
+        let mut roster = dice.shuffled(0..self.servers.len());
+        roster.truncate(self.groups[0].0.len());
+        self.groups.truncate(1);
+        self.groups.push((roster, self.groups[0].1));
+        Layout { moves: true, format: Format::NEWEST, ..self }
     }
 
     pub(crate) fn with_logs(self, dice: &mut Dice) -> Layout {

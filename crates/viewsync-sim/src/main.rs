@@ -40,6 +40,9 @@ struct Arguments {
     /// Run the seat cache in the first group, and check what its buyers are told.
     #[arg(long)]
     cache: bool,
+    /// Run it in two groups, and move the buyers' keys back and forth.
+    #[arg(long)]
+    moves: bool,
     /// Print what happens. Given twice, print every message and frame as well.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -63,7 +66,8 @@ fn main() -> ExitCode {
     let options = Options {
         members: arguments.members.map(usize::from),
         verbosity,
-        cache: arguments.cache,
+        cache: arguments.cache || arguments.moves,
+        moves: arguments.moves,
         without_stops: arguments.without_stops,
         durable: arguments.durable,
         lossy: arguments.lossy,
@@ -77,9 +81,10 @@ fn main() -> ExitCode {
     let durable = if arguments.durable { " --durable" } else { "" };
     let order = if arguments.total_order { " --total-order" } else { "" };
     let cache = if arguments.cache { " --cache" } else { "" };
+    let moves = if arguments.moves { " --moves" } else { "" };
     let lossy = if arguments.lossy { " --lossy" } else { "" };
     eprintln!(
-        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{order}{cache}{lossy} --trace"
+        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{order}{cache}{moves}{lossy} --trace"
     );
     ExitCode::FAILURE
 }

@@ -56,6 +56,8 @@ pub struct Options {
     pub lossy: bool,
     /// Has the first group hold the seat cache, with buyers at every server.
     pub cache: bool,
+    /// Has a second group hold that cache too, and the buyers' keys move back and forth.
+    pub moves: bool,
     /// How much to print. It changes nothing else.
     pub verbosity: Verbosity,
 }
@@ -82,7 +84,11 @@ pub fn run(seed: u64, options: Options) -> Report {
         layout.groups.iter_mut().for_each(|(_, delivery)| *delivery = Delivery::Safe);
     }
     layout.cache = options.cache.then(|| dice.pick(&[Stage::Stable, Stage::Committed]));
+    if options.moves {
+        layout = layout.with_moves(&mut dice);
+    }
     let mut world = World::new(layout, dice.any(), options.verbosity);
+    world.keep_moving(options.moves);
     tell!("== seed {seed}: {:?}", world.layout());
     let result = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut dice)));
     let result = result.unwrap_or_else(|panic| {
@@ -135,6 +141,9 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         longest = longest.max(ordeal.undergo(dice)?);
         restore(world, operators, dice)?;
         come_to_rest(world, operators)?;
+    }
+    if world.layout().moves {
+        world.end_moves()?;
     }
     world.await_buyers()?;
     let named = world.reached().keys().any(|mark| mark.starts_with("two processes are running"));

@@ -8,6 +8,7 @@ mod files;
 mod founding;
 mod logs;
 mod majority;
+mod moves;
 mod orders;
 mod reasons;
 mod roll_call;
@@ -28,7 +29,7 @@ use self::splices::Splices;
 use self::stops::Stopping;
 use crate::agenda::{Agenda, Micros};
 use crate::app::App;
-use crate::cache::{CacheServer, History};
+use crate::cache::{CacheServer, Directory, History};
 use crate::dice::Dice;
 use crate::drive::Drive;
 use crate::layout::{Layout, Load};
@@ -48,6 +49,9 @@ pub struct World {
     servers: Vec<Server>,
     oracles: Vec<Oracle>,
     cache_history: History,
+    directory: Directory,
+    /// The directory begins and cancels moves by itself.
+    is_restless: bool,
     /// By socket: what its process knows of it.
     handles: Vec<Option<Handle>>,
     splices: Splices,
@@ -89,6 +93,7 @@ enum Task {
         group: usize,
         load_number: u64,
     },
+    Direct,
     AskWhy {
         group: usize,
         since: Micros,
@@ -218,12 +223,17 @@ impl World {
         };
         let mut agenda = Agenda::new();
         (0..layout.groups.len()).for_each(|group| agenda.at(0, Task::AskWhy { group, since: 0 }));
+        if layout.moves {
+            agenda.at(0, Task::Direct);
+        }
         World {
             agenda,
             network: Network::new(layout.servers.len(), layout.wiring, dice.fork()),
             servers: (0..layout.servers.len()).map(server).collect(),
             oracles: layout.groups.iter().map(|_| Oracle::new(layout.starts_by_itself)).collect(),
             cache_history: History::default(),
+            directory: Directory::default(),
+            is_restless: false,
             handles: Vec::new(),
             splices: Splices::default(),
             load: None,

@@ -78,6 +78,18 @@ fn the_cache_keeps_its_promises_to_buyers() {
 }
 
 #[test]
+fn the_cache_keeps_those_promises_while_its_keys_move() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    for durable in [false, true] {
+        let options = Options { cache: true, moves: true, durable, ..Options::default() };
+        let campaign = Campaign::run(0..100, threads, 3, options);
+        assert!(campaign.failures.is_empty(), "with {options:?}:\n{campaign}");
+        let mark = "a paused piece is served again, since no receipt has come";
+        assert!(campaign.reached.contains_key(mark), "{campaign}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..50 {
         let elsewhere = std::thread::spawn(move || run(seed, Options::default()));

@@ -38,7 +38,9 @@ pub struct Sender {
     report: Option<Report>,
     send_at: Time,
     misses: u32,
-    /// After a miss, the piece is not paused again before this.
+    /// If its decision is refused, as in a view change, it must not begin again at once.
+    begins_at: Time,
+    /// After a miss, the piece is not paused or copied anew before this.
     rests_until: Time,
 }
 
@@ -123,11 +125,10 @@ impl Sender {
                 self.misses = 0;
                 return (Time::NEVER, false);
             };
-            let has_begun = leave.may_edit && now >= self.rests_until && self.begin(state, wanted);
-            return (
-                if now < self.rests_until { self.rests_until } else { Time::NEVER },
-                has_begun,
-            );
+            if now < self.rests_until.max(self.begins_at) {
+                return (self.rests_until.max(self.begins_at), false);
+            }
+            return (Time::NEVER, leave.may_edit && self.begin(state, wanted, now));
         }
         let pause_ends_at = self.advance(state, now, leave);
         if self.decided.is_some_and(|it| it > leave.settled) {
@@ -146,7 +147,8 @@ impl Sender {
     }
 
     /// Returns whether it has begun.
-    fn begin(&mut self, state: &mut State, mut task: Move) -> bool {
+    fn begin(&mut self, state: &mut State, mut task: Move, now: Time) -> bool {
+        self.begins_at = now + FIRST_PAUSE;
         if let Role::Given(_) = task.role {
             // An earlier owner's decision may not be settled yet.
             self.tell_of_gift(state, task);

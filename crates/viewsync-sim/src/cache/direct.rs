@@ -27,9 +27,9 @@ pub struct Questions {
     taken: u64,
 }
 
-pub fn tell(node: &mut Node, now: Time, to: &Name, notice: &Bytes) {
+pub fn tell(node: &mut Node, now: Time, to: &Name, group: usize, notice: &Bytes) {
     if let Reach::Open(on) = node.reach(now, to) {
-        node.send_direct(now, on, Envelope::OneWay(CHANNEL), notice);
+        node.send_direct(now, on, Envelope::OneWay(CHANNEL + group as u64), notice);
     }
 }
 
@@ -43,17 +43,19 @@ impl Questions {
         node.send_direct(now, on, Envelope::Reply(number), reply);
     }
 
-    /// Gives the router what has arrived for it, and returns the notes for the replica.
+    /// Gives the router what has arrived for it, and returns the notices for each group's replica.
     pub fn receive(
         &mut self,
         node: &mut Node,
         now: Time,
         router: &mut Router,
-    ) -> Vec<(Name, Bytes)> {
+    ) -> Vec<(usize, Name, Bytes)> {
         let mut notices = Vec::new();
         while let Some(Direct { from, connection, envelope, payload }) = node.poll_direct() {
             match envelope {
-                Envelope::OneWay(_) => notices.push((from, payload)),
+                Envelope::OneWay(channel) => {
+                    notices.push(((channel - CHANNEL) as usize, from, payload))
+                }
                 Envelope::Request(_, number) => {
                     self.taken += 1;
                     self.in_hand.insert(self.taken, (connection, number));

@@ -84,12 +84,14 @@ struct Holder {
 
 #[derive(Default)]
 pub struct History {
+    /// How often the buyers' keys may have been lost.
+    pub era: usize,
     requests: Vec<Made>,
     replies: usize,
     connections: u64,
     eras: BTreeMap<usize, Era>,
-    /// A digest of the data with which each view began.
-    views: BTreeMap<ViewId, u64>,
+    /// A digest of the data with which each group's views began.
+    views: BTreeMap<(usize, ViewId), u64>,
 }
 
 impl History {
@@ -118,8 +120,8 @@ impl History {
         self.eras.entry(era).or_default().may_be_open = true;
     }
 
-    pub fn entered(&mut self, view: ViewId, digest: u64) -> Checked {
-        let first = *self.views.entry(view).or_insert(digest);
+    pub fn entered(&mut self, group: usize, view: ViewId, digest: u64) -> Checked {
+        let first = *self.views.entry((group, view)).or_insert(digest);
         require!(first == digest, "cache-same-data", "replicas enter {view} with different data");
         Ok(())
     }

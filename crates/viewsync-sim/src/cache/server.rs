@@ -1,24 +1,22 @@
-//! One process's router, replica and buyers, joined as the cache's program joins them.
+//! One process's router, replicas and buyers, joined as the cache's program joins them.
 
 use std::collections::BTreeMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use viewsync_owners::{Input, Network, Receipt, Stage};
-use viewsync_proto::{Configuration, GroupId, Name, Origin, SendError, Time, ViewId};
-use viewsync_replica::{GroupSettings, Moment, Output, Replica, Route};
+use viewsync_owners::Stage;
+use viewsync_proto::{Configuration, Epoch, Name, Time};
+use viewsync_replica::{GroupSettings, Instruction, Moment, Report, Route};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::{Action, FiledGroup, Router};
 
+use super::GROUP;
 use super::buyer::{Buyer, seat_on_sale};
 use super::console::Console;
-use super::direct::{self, Questions};
+use super::direct::Questions;
 use super::flood::Flood;
 use super::history::{History, RequestId};
+use super::member::Member;
 use super::near_cache::NearCache;
-use crate::app::{App, Surroundings, Tapped};
+use crate::app::{App, Surroundings};
 use crate::oracle::Oracle;
 use crate::violation::{Checked, require};
 
@@ -27,21 +25,17 @@ const BUYERS: usize = 3;
 const LARGE_BYTES: u64 = 600_000;
 
 pub struct CacheServer {
-    server: Name,
-    group: Name,
-    read_settings: fn(&Configuration) -> Result<GroupSettings, String>,
-    budget_bytes: usize,
     /// How far its wall clock is ahead of the world's time.
     wall_offset_us: i64,
     /// Its buyers only read. A write would hold up the reads of an owner that has been replaced, and so hide them.
     only_reads: bool,
     /// Or else they mostly lose their claims.
     is_late: bool,
-    /// Its replica suspects the owner, and says that it is itself behind, for no reason. So owners change often.
-    is_fickle: bool,
-    router: Router,
-    /// With the application that it rides on.
-    replica: Option<(GroupId, Replica)>,
+    pub router: Router,
+    /// One for each group of the cache.
+    members: Vec<Member>,
+    /// For the directory, each with the group's index.
+    pub reports: Vec<(usize, Instruction, Report)>,
     questions: Questions,
     buyers: Vec<Buyer>,
     pub flood: Flood,
@@ -50,61 +44,45 @@ pub struct CacheServer {
     consoles: BTreeMap<usize, Console>,
 }
 
-struct Timeless;
-
-impl viewsync_replica::Surroundings for Timeless {
-    fn stopwatch(&self) -> Duration {
-        Duration::ZERO
-    }
-
-    fn has_one_group(&self) -> bool {
-        true
-    }
-
-    fn subscribers(&self, _: &[u8], _: bool) -> usize {
-        0
-    }
-}
-
-fn answering_at(answer_at: Stage) -> Result<GroupSettings, String> {
-    Ok(GroupSettings { answer_at, ..GroupSettings::default() })
-}
-
-/// How many epochs may have lost data.
-fn era(oracle: &Oracle) -> usize {
-    oracle
-        .origins()
-        .enumerate()
-        .filter(|&(at, it)| it != Origin::NothingLost && (at, it) != (0, Origin::FirstStart))
-        .count()
+fn settings(answer_at: Stage, is_managed: bool) -> Result<GroupSettings, String> {
+    Ok(GroupSettings { answer_at, is_managed, ..GroupSettings::default() })
 }
 
 impl CacheServer {
+    /// With several groups, keys move between them.
     pub fn new(
-        (server, group): (Name, Name),
+        (server, groups): (Name, Vec<Name>),
         answer_at: Stage,
         budget_bytes: usize,
         wall_offset_us: i64,
         seed: u64,
     ) -> CacheServer {
-        let read_settings = match answer_at {
-            Stage::Stable => |_: &Configuration| answering_at(Stage::Stable),
-            Stage::Committed => |_: &Configuration| answering_at(Stage::Committed),
+        let read_settings = match (answer_at, groups.len() > 1) {
+            (Stage::Stable, false) => |_: &Configuration| settings(Stage::Stable, false),
+            (Stage::Stable, true) => |_: &Configuration| settings(Stage::Stable, true),
+            (Stage::Committed, false) => |_: &Configuration| settings(Stage::Committed, false),
+            (Stage::Committed, true) => |_: &Configuration| settings(Stage::Committed, true),
         };
-        let config =
-            viewsync_router::Config { server: server.clone(), seed, process_id: 0, read_settings };
-        let (router, (replica, questions, buyers)) = (Router::new(config), Default::default());
-        CacheServer {
-            server,
+        let member = |(index, group)| Member {
+            index,
+            server: server.clone(),
             group,
             read_settings,
             budget_bytes,
+            is_fickle: seed % 5 < 3,
+            replica: None,
+            notices: Vec::new(),
+        };
+        let members = groups.into_iter().enumerate().map(member).collect();
+        let config = viewsync_router::Config { server, seed, process_id: 0, read_settings };
+        let (router, (questions, buyers)) = (Router::new(config), Default::default());
+        CacheServer {
             wall_offset_us,
             only_reads: seed.is_multiple_of(3),
             is_late: seed % 4 == 1,
-            is_fickle: seed % 5 < 3,
             router,
-            replica,
+            members,
+            reports: Vec::new(),
             questions,
             buyers,
             flood: Flood::default(),
@@ -113,24 +91,45 @@ impl CacheServer {
         }
     }
 
-    pub fn read_file(&mut self, servers: Vec<Name>, file: Option<&Configuration>) {
-        let filed =
-            file.map(|it| FiledGroup { roster: it.roster.clone(), ..FiledGroup::default() });
-        self.router.set_layout(viewsync_router::Layout {
-            servers: Box::new(std::collections::BTreeSet::from_iter(servers)),
-            groups: filed.map(|it| (self.group.clone(), it)).into_iter().collect(),
-        });
+    pub fn read_files(&mut self, servers: Vec<Name>, files: Vec<Option<Configuration>>) {
+        let filed = |(member, file): (&Member, Option<Configuration>)| {
+            let settings =
+                GroupSettings { is_managed: self.has_moves(), ..GroupSettings::default() };
+            Some((member.group.clone(), FiledGroup { roster: file?.roster, settings }))
+        };
+        let groups = self.members.iter().zip(files).filter_map(filed).collect();
+        let servers = Box::new(std::collections::BTreeSet::from_iter(servers));
+        self.router.set_layout(viewsync_router::Layout { servers, groups });
+    }
+
+    fn has_moves(&self) -> bool {
+        self.members.len() > 1
+    }
+
+    /// As an operator who has nothing to put back.
+    pub fn resume(
+        &mut self,
+        at: &Surroundings<'_>,
+        history: &mut History,
+        group: usize,
+        epoch: Epoch,
+    ) {
+        // A connection whose writes have been refused may not resume the group.
+        let group = self.members[group].group.clone();
+        self.connect(at, history).resume(history, history.era, &group, epoch);
     }
 
     /// Has one buyer send a pipeline of this many requests.
     pub fn shop(&mut self, at: &mut Surroundings<'_>, history: &mut History, requests: u64) {
-        let most_bytes = LARGE_BYTES.min(self.budget_bytes as u64 / 2);
-        if let Some((_, replica)) = self.replica.as_mut().filter(|_| self.is_fickle)
-            && let Route::Primary(placement) = replica.route()
+        let most_bytes = LARGE_BYTES.min(self.members[0].budget_bytes as u64 / 2);
+        for replica in self.members.iter_mut().filter(|it| it.is_fickle).filter_map(Member::replica)
         {
-            replica.suspect(placement.term());
+            if let Route::Primary(placement) = replica.route() {
+                replica.suspect(placement.term());
+            }
         }
-        if self.only_reads {
+        // A move invalidates nothing yet.
+        if self.only_reads && !self.has_moves() {
             let mut open = || Console::open(&mut self.router, at.clock, history.connect());
             let near_cache = self.near_cache.take().unwrap_or_else(|| NearCache::new(open()));
             self.near_cache.insert(near_cache).read(seat_on_sale(history) + at.dice.between(0, 2));
@@ -138,9 +137,9 @@ impl CacheServer {
         let (kind, buyer) = ((self.only_reads, self.is_late), self.some_buyer(at, history));
         for _ in 0..requests {
             match kind {
-                (true, _) => buyer.browse(history, era(at.oracle), at.dice),
-                (_, true) => buyer.come_late(history, era(at.oracle), at.dice),
-                _ => buyer.shop(history, era(at.oracle), at.dice, most_bytes),
+                (true, _) => buyer.browse(history, history.era, at.dice),
+                (_, true) => buyer.come_late(history, history.era, at.dice),
+                _ => buyer.shop(history, history.era, at.dice, most_bytes),
             }
         }
     }
@@ -152,12 +151,12 @@ impl CacheServer {
     }
 
     /// A seat that has been sold, and that its near cache takes to be free.
-    pub fn stale_seat(&self, at: &Surroundings<'_>, history: &History) -> Option<u64> {
-        self.near_cache.as_ref()?.stale_seat(history, era(at.oracle))
+    pub fn stale_seat(&self, history: &History) -> Option<u64> {
+        self.near_cache.as_ref()?.stale_seat(history, history.era)
     }
 
     pub fn begin_flood(&mut self, at: &mut Surroundings<'_>, history: &mut History) {
-        let era = era(at.oracle);
+        let era = history.era;
         self.flood = Flood::new(at, &mut self.router, history, era);
     }
 
@@ -174,7 +173,7 @@ impl CacheServer {
         let has_served =
             self.buyers.iter().take(BUYERS).any(|it| it.served >= Some(from) && !it.has_met_a_halt);
         if !has_served {
-            self.some_buyer(at, history).read_orders(history, era(at.oracle));
+            self.some_buyer(at, history).read_orders(history, history.era);
         }
         has_served
     }
@@ -186,9 +185,7 @@ impl CacheServer {
         let chosen = at.dice.below(BUYERS);
         if let Some(view) = at.oracle.latest().filter(|_| self.buyers[chosen].has_met_a_halt) {
             self.buyers[chosen].has_met_a_halt = false;
-            // A connection whose writes have been refused may not resume the group.
-            let group = self.group.clone();
-            self.connect(at, history).resume(history, era(at.oracle), &group, view.id.epoch);
+            self.resume(at, history, GROUP, view.id.epoch);
         }
         &mut self.buyers[chosen]
     }
@@ -205,35 +202,28 @@ impl CacheServer {
     pub fn tend(
         &mut self,
         at: &mut Surroundings<'_>,
-        mut app: Option<&mut App>,
+        others: &mut [Oracle],
+        apps: &mut [Option<App>],
         history: &mut History,
-        is_behind: bool,
+        are_behind: &[bool],
     ) -> Checked<Time> {
         let now = Moment {
             wall_us: self.wall_offset_us + at.now as i64,
             steady_us: at.clock.as_micros() as i64,
         };
-        self.follow_app(at, now, app.as_ref().map(|app| app.group));
-        let mut notices = self.questions.receive(at.node, at.clock, &mut self.router);
+        for (member, app) in self.members.iter_mut().zip(&*apps) {
+            member.follow_app(at, &mut self.router, now, app.as_ref().map(|app| app.group));
+        }
+        for (group, from, notice) in self.questions.receive(at.node, at.clock, &mut self.router) {
+            self.members[group].notices.push((from, notice));
+        }
         loop {
             let mut again_at = Time::NEVER;
-            if let Some(((_, replica), app)) = self.replica.as_mut().zip(app.as_deref_mut()) {
-                let mut network = Outlet { at, app, checked: Ok(()) };
-                network.feed(replica, history, now)?;
-                for (from, notice) in notices.drain(..) {
-                    let is_behind = is_behind || self.is_fickle && network.at.dice.one_in(2);
-                    replica.handle_notice(&mut network, now, &from, &notice, is_behind);
-                }
-                again_at = replica.poll(&mut network, now);
-                network.checked?;
-                while let Some(output) = replica.poll_output() {
-                    if matches!(&output, Output::Local(_, Some(it)) if it.replies.count() > 0) {
-                        tracing::debug!("answered requests by a mark");
-                    }
-                    self.router.handle_replica(&self.group, output);
-                }
-                self.router.handle_summary(&self.group, replica.summary());
-                drop(replica.take_garbage());
+            let oracles = [&mut *at.oracle].into_iter().chain(&mut *others);
+            for (member, oracle) in self.members.iter_mut().zip(oracles) {
+                let at = &mut Surroundings { oracle, node: at.node, dice: at.dice, ..*at };
+                let app = (apps[member.index].as_mut(), are_behind[member.index]);
+                again_at = again_at.min(member.tend(at, app, &mut self.router, history, now)?);
             }
             if !self.route(at, history)? {
                 let deadlines =
@@ -243,28 +233,13 @@ impl CacheServer {
         }
     }
 
-    fn follow_app(&mut self, at: &mut Surroundings<'_>, now: Moment, joined: Option<GroupId>) {
-        if self.replica.take_if(|(id, _)| Some(*id) != joined).is_some() {
-            self.router.handle_departure(&self.group);
-        }
-        if let (None, Some(id)) = (&self.replica, joined) {
-            let config = viewsync_replica::Config {
-                server: self.server.clone(),
-                group: self.group.clone(),
-                seed: at.dice.any(),
-                read_settings: self.read_settings,
-                surroundings: Arc::new(Timeless),
-                long_requests: Default::default(),
-            };
-            let replica = Replica::new(config, self.budget_bytes, now);
-            self.router.handle_summary(&self.group, replica.summary());
-            self.replica = Some((id, replica));
-        }
+    fn member(&mut self, group: &Name) -> &mut Member {
+        self.members.iter_mut().find(|it| it.group == *group).expect("it is the cache's")
     }
 
     /// Returns whether the router did anything that may have made more work.
     fn route(&mut self, at: &mut Surroundings<'_>, history: &mut History) -> Checked<bool> {
-        let mut has_acted = self.flood.tend(at.clock, &mut self.router, history, era(at.oracle))?;
+        let mut has_acted = self.flood.tend(at.clock, &mut self.router, history, history.era)?;
         for buyer in &mut self.buyers {
             let flow = buyer.offer_input(&mut self.router, at.clock);
             require!(
@@ -281,96 +256,35 @@ impl CacheServer {
         self.router.poll(at.clock);
         while let Some(action) = self.router.poll_action() {
             has_acted = true;
-            let replica = self.replica.as_mut().map(|(_, replica)| replica);
             match action {
                 Action::Ask(ticket, to, question) => self.questions.ask(ticket, to, question),
                 Action::Reply(ticket, reply) => {
                     self.questions.reply(at.node, at.clock, ticket, &reply)
                 }
-                Action::Submit(_, token, batch) => {
-                    replica.expect("it has joined").submit(token, batch)
+                Action::Submit(group, token, batch) => {
+                    self.member(&group).replica().expect("it has joined").submit(token, batch)
                 }
-                Action::TryLocally(_, token, runs) => {
-                    replica.expect("it has joined").try_locally(token, runs)
+                Action::TryLocally(group, token, runs) => {
+                    self.member(&group).replica().expect("it has joined").try_locally(token, runs)
                 }
-                Action::Suspect(_, term) => replica.into_iter().for_each(|it| it.suspect(term)),
-                Action::Wake(_)
-                | Action::Report { .. }
-                | Action::Introduce(..)
-                | Action::Correct(..) => {}
+                Action::Suspect(group, term) => {
+                    self.member(&group).replica().into_iter().for_each(|it| it.suspect(term))
+                }
+                Action::Report { of, sender: Some(sender), exchange } => {
+                    if let Some(replica) = self.member(&sender).replica() {
+                        replica.handle_report(&of, exchange.1);
+                    }
+                }
+                Action::Report { of, sender: None, exchange } => {
+                    let group = self.member(&of).index;
+                    self.reports.push((group, exchange.0, exchange.1));
+                }
+                Action::Wake(_) | Action::Introduce(..) | Action::Correct(..) => {}
             }
         }
         for buyer in &mut self.buyers {
-            buyer.take_output(&mut self.router, history, era(at.oracle))?;
+            buyer.take_output(&mut self.router, history, history.era)?;
         }
         Ok(self.questions.poll(at.node, at.clock, &mut self.router) || has_acted)
-    }
-}
-
-struct Outlet<'a, 'b> {
-    at: &'a mut Surroundings<'b>,
-    app: &'a mut App,
-    /// The first promise that a send has shown to be broken.
-    checked: Checked,
-}
-
-impl Outlet<'_, '_> {
-    /// Gives the replica all that its application has been told.
-    fn feed(&mut self, replica: &mut Replica, history: &mut History, now: Moment) -> Checked {
-        let tap = self.app.tap.get_or_insert_default();
-        tap.update_receipts(self.at.oracle);
-        for event in std::mem::take(&mut tap.events) {
-            let input = match &event {
-                Tapped::View(view, me) => Input::View { view, me: &view.members[*me] },
-                Tapped::Message(from, payload) => Input::Message { from, payload },
-                Tapped::SnapshotPart(part) => Input::SnapshotPart(part),
-                Tapped::Plain(input) => *input,
-                Tapped::SnapshotWanted(id) => {
-                    self.app.preface_snapshot(*id, replica.snapshot(now));
-                    continue;
-                }
-            };
-            replica.handle_event(self, now, input);
-            if let Input::View { view, .. } = input {
-                let mut digest = DefaultHasher::new();
-                (Vec::from_iter(replica.data()), replica.summary().is_halted).hash(&mut digest);
-                history.entered(view.id, digest.finish())?;
-            }
-        }
-        let has_cause = era(self.at.oracle) > 0 || !replica.summary().is_halted;
-        require!(has_cause, "cache-halts", "a replica halts with no loss: {:?}", replica.trouble());
-        Ok(())
-    }
-}
-
-impl Network for Outlet<'_, '_> {
-    fn broadcast(&mut self, view: ViewId, message: &[u8]) -> Result<Box<dyn Receipt>, SendError> {
-        match self.app.send_cargo(self.at, view, message) {
-            Ok(sent) => Ok(Box::new(sent?)),
-            Err(violation) => {
-                self.checked = Err(violation);
-                Err(SendError::Full)
-            }
-        }
-    }
-
-    fn barrier(&mut self, view: ViewId) -> Box<dyn Receipt> {
-        Box::new(self.app.begin_tapped_barrier(self.at, view))
-    }
-
-    fn tell(&mut self, server: &Name, notice: Bytes) {
-        direct::tell(self.at.node, self.at.clock, server, &notice);
-    }
-
-    fn lateness(&self) -> Duration {
-        self.at.node.lateness(self.at.clock)
-    }
-
-    fn distance(&self, server: &Name) -> Duration {
-        self.at.node.distance(server)
-    }
-
-    fn resign(&mut self) {
-        panic!("a replica gives up its place, though nobody here lies");
     }
 }

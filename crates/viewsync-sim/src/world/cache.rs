@@ -5,16 +5,21 @@ use viewsync_proto::Time;
 use super::{Process, World, group_name};
 use crate::agenda::SECOND;
 use crate::app::{App, Surroundings};
-use crate::cache::{CacheServer, GROUP, History};
+use crate::cache::{CacheServer, GROUP, History, losses};
 use crate::expectations::await_that;
 use crate::marks::{self, server_name};
+use crate::oracle::Oracle;
 use crate::violation::Checked;
+
+/// The oracles of all groups but the first, and a process's applications.
+type Rest<'a> = (&'a mut [Oracle], &'a mut [Option<App>]);
 
 impl World {
     /// `wall_us` is what the new process's wall clock says.
     pub(super) fn start_cache(&mut self, server: usize, wall_us: i64) {
         let Some(answer_at) = self.layout.cache else { return };
-        let names = (self.servers[server].name.clone(), group_name(GROUP));
+        let names =
+            (self.servers[server].name.clone(), self.cache_groups().map(group_name).collect());
         let (budget_bytes, offset_us) =
             (self.layout.servers[server].group_budget_bytes, wall_us - self.now() as i64);
         let cache = CacheServer::new(names, answer_at, budget_bytes, offset_us, self.dice.any());
@@ -22,11 +27,16 @@ impl World {
         self.reload_cache(server);
     }
 
+    pub(super) fn cache_groups(&self) -> std::ops::Range<usize> {
+        0..1 + usize::from(self.layout.moves)
+    }
+
     pub(super) fn reload_cache(&mut self, server: usize) {
         if self.layout.cache.is_some() {
             let servers = self.names(&Vec::from_iter(self.servers()));
-            let file = self.servers[server].slots[GROUP].records.file.clone();
-            self.with_cache(server, |cache, _, _, _| cache.read_file(servers, file.as_ref()));
+            let slots = &self.servers[server].slots[self.cache_groups()];
+            let files = slots.iter().map(|it| it.records.file.clone()).collect();
+            self.with_cache(server, |cache, _, _, _| cache.read_files(servers, files));
         }
     }
 
@@ -74,10 +84,16 @@ impl World {
 
     /// Returns when the server's cache next needs a turn.
     pub(super) fn tend_cache(&mut self, server: usize) -> Checked<Time> {
-        let is_behind = self.pace(server, GROUP) > 0;
-        let tended = self
-            .with_cache(server, |cache, at, app, history| cache.tend(at, app, history, is_behind));
-        tended.unwrap_or(Ok(Time::NEVER))
+        let are_behind = Vec::from_iter(self.cache_groups().map(|it| self.pace(server, it) > 0));
+        let tended = self.with_cache(server, |cache, at, (others, apps), history| {
+            let again_at = cache.tend(at, others, apps, history, &are_behind)?;
+            Ok((again_at, std::mem::take(&mut cache.reports)))
+        });
+        let (again_at, reports) = tended.unwrap_or(Ok((Time::NEVER, Vec::new())))?;
+        for (group, asked, report) in reports {
+            self.directory.hear(group, &asked, &report, &mut self.cache_history);
+        }
+        Ok(again_at)
     }
 
     /// In a world that has been healed, every request is answered, every server serves, and no near cache is stale.
@@ -97,25 +113,28 @@ impl World {
         await_that(self, "cache-invalidates", 15 * SECOND, |world| {
             world.servers().find_map(|server| {
                 let seat =
-                    world.with_cache(server, |it, at, _, history| it.stale_seat(at, history))??;
+                    world.with_cache(server, |it, _, _, history| it.stale_seat(history))??;
                 Some(format!("a client of {} still has seat {seat} as free", server_name(server)))
             })
         })
         .map(drop)
     }
 
-    fn with_cache<T>(
+    pub(super) fn with_cache<T>(
         &mut self,
         server: usize,
-        act: impl FnOnce(&mut CacheServer, &mut Surroundings<'_>, Option<&mut App>, &mut History) -> T,
+        act: impl FnOnce(&mut CacheServer, &mut Surroundings<'_>, Rest<'_>, &mut History) -> T,
     ) -> Option<T> {
         let (now, running) = (self.now(), self.is_running(server));
         let process = self.servers[server].process.as_mut().filter(|_| running)?;
         let clock = process.clock(now);
         let Process { node, apps, cache: Some(cache), .. } = process else { return None };
         marks::attribute(now, server);
-        let (oracle, dice) = (&mut self.oracles[GROUP], &mut self.dice);
-        let at = &mut Surroundings { now, clock, node, oracle, dice };
-        Some(act(cache, at, apps[GROUP].as_mut(), &mut self.cache_history))
+        let (oracle, others) = self.oracles[GROUP..].split_first_mut()?;
+        if !self.layout.moves {
+            self.cache_history.era = losses(oracle);
+        }
+        let at = &mut Surroundings { now, clock, node, oracle, dice: &mut self.dice };
+        Some(act(cache, at, (others, apps), &mut self.cache_history))
     }
 }

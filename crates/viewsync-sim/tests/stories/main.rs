@@ -32,6 +32,7 @@ mod majority_of_disks;
 mod member_reads;
 mod memory;
 mod minority;
+mod moving_keys;
 mod needless_halts;
 mod old_files;
 mod orders;

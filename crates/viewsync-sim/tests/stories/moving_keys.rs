@@ -1,0 +1,114 @@
+//! The buyers' keys move between two groups of three while they sell, with a fault at each moment of the move.
+//! The simulator judges every reply, as in any run of the cache.
+
+use viewsync_owners::{Stage as AnswerAt, likely_owner};
+use viewsync_proto::Delivery;
+use viewsync_sim::{Disk, Layout, Load, MS, Micros, SECOND};
+
+use crate::stage::Stage;
+
+const BEGINS: &str = "begins to copy a piece";
+const OPENS: &str = "opens a piece that it has been given";
+/// The latency. Nothing happens in between but what one message has caused.
+const STEP: Micros = MS;
+const GROUPS: [[usize; 3]; 2] = [[0, 1, 2], [3, 4, 5]];
+
+/// The source has just begun to copy. Its keys take two parts, and then come the buyers' edits.
+fn moving(answer_at: AnswerAt, durable: bool) -> Stage {
+    let groups = GROUPS.map(|it| (it.into(), Delivery::OnReceipt)).into();
+    let plain = Layout::plain(6, Delivery::OnReceipt);
+    let mut stage =
+        Stage::boot(Layout { cache: Some(answer_at), moves: true, groups, durable, ..plain });
+    stage.await_moves().unwrap();
+    stage.wait(5 * SECOND);
+    stage.say((0, 0), "SETRANGE large:1 200000 x\nSETRANGE large:2 200000 x\nSETRANGE large:3 9 x");
+    stage.set_load(Some(Load { gap: 4 * MS, burst: 2, bytes: 16 }));
+    stage.wait(50 * MS);
+    stage.begin_move();
+    stage.until_anyone(BEGINS);
+    stage
+}
+
+fn owner(stage: &Stage, group: usize) -> usize {
+    let (view, name) = (stage.latest_view(group).unwrap(), format!("g{group}").parse().unwrap());
+    stage.server_named(likely_owner(&name, view.members.iter().map(|it| &it.server)).unwrap())
+}
+
+fn at_every_step(durable: bool, fault: impl Fn(&mut Stage)) {
+    for answer_at in [AnswerAt::Stable, AnswerAt::Committed] {
+        let mut steps_after_opening = 0;
+        for step in 0.. {
+            let mut stage = moving(answer_at, durable);
+            stage.wait(step * STEP);
+            steps_after_opening += stage.count(OPENS);
+            fault(&mut stage);
+            stage.wait(100 * MS);
+            stage.set_load(Some(Load::LIGHT));
+            stage.await_moves().unwrap();
+            stage.await_buyers().unwrap();
+            assert_eq!((stage.holder(), stage.eras_of_keys()), (1, 0), "at step {step}");
+            stage.say((3, 1), "STRLEN large:2");
+            stage.wait(SECOND);
+            assert_eq!(stage.heard((3, 1)), ":200001\r\n");
+            if steps_after_opening > 8 {
+                assert!(step > 20, "the move has only {step} steps");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn the_sources_owner_crashes_at_every_step() {
+    at_every_step(false, |stage| stage.restart(owner(stage, 0), Disk::Empty));
+}
+
+#[test]
+fn the_targets_owner_crashes_at_every_step() {
+    at_every_step(false, |stage| stage.restart(owner(stage, 1), Disk::Empty));
+}
+
+#[test]
+fn both_owners_vanish_with_their_last_words_at_every_step() {
+    at_every_step(true, |stage| {
+        let owners = [0, 1].map(|group| owner(stage, group));
+        for server in owners {
+            stage.vanish(server);
+            stage.lose_last_words(server);
+        }
+        stage.start_all(&owners);
+    });
+}
+
+#[test]
+fn either_owner_stalls_at_every_step() {
+    for group in 0..2 {
+        at_every_step(false, |stage| {
+            let server = owner(stage, group);
+            stage.pause(server, false);
+            stage.wait(80 * MS);
+            stage.resume(server);
+        });
+    }
+}
+
+/// It stays in the view, and its buyers ask it about keys that it thinks it has.
+#[test]
+fn another_member_of_the_source_stalls_at_every_step() {
+    at_every_step(false, |stage| {
+        let server = (owner(stage, 0) + 1) % 3;
+        stage.pause(server, false);
+        stage.wait(80 * MS);
+        stage.resume(server);
+    });
+}
+
+#[test]
+fn the_power_is_cut_at_every_step() {
+    for servers in [&GROUPS[0], &GROUPS[1], &GROUPS.concat()[..]] {
+        at_every_step(true, |stage| {
+            servers.iter().for_each(|server| stage.vanish(*server));
+            stage.start_all(servers);
+        });
+    }
+}
