@@ -1,11 +1,14 @@
 //! Carries routers' questions and replies over the library's connections, in as many parts as they need.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
 use viewsync::{AskError, Channel, MAX_MESSAGE_BYTES, Name, Request};
+use viewsync_router::wire::is_declined;
 use viewsync_router::{AskFailure, MAX_PEER_MESSAGE_BYTES};
 
 const HEAD_BYTES: usize = 10;
@@ -15,6 +18,9 @@ const PARTS_IN_FLIGHT: usize = 8;
 /// The parts of other servers' questions and of the replies to them. Beyond it they have to ask again.
 const MOST_KEPT_PARTS: usize = (128 << 20) / PART_BYTES;
 const KEPT_FOR: Duration = Duration::from_secs(10);
+/// After a large question has been declined. The router asks again at once, and a busy owner would spend most of its
+/// time taking in what it then declines.
+const PAUSE_MS_A_PART: Range<u64> = 10..30;
 
 /// A question's last part comes after all the others. Its index is how many those were, and likewise for the reply.
 const LAST: u8 = 0;
@@ -75,6 +81,9 @@ pub async fn ask(channel: &Channel, to: &Name, question: Bytes) -> Result<Bytes,
         Err(AskError::NotDelivered | AskError::TooLarge) => return Err(AskFailure::NotDelivered),
         reply => reply.ok().and_then(Frame::decode).ok_or(AskFailure::NoReply)?,
     };
+    if !earlier.is_empty() && is_declined(&last.part) {
+        sleep(Duration::from_millis(fastrand::u64(PAUSE_MS_A_PART) * earlier.len() as u64)).await;
+    }
     let frames = (0..last.index.into()).map(|index| Frame::encode(FETCH, exchange, index, &[]));
     Ok(join(ask_all(channel, to, frames.collect()).await.or(Err(AskFailure::NoReply))?, last.part))
 }

@@ -189,6 +189,11 @@ pub enum Event {
     },
 }
 
+/// Whether a reply says that the other server did nothing, as it does when it has too much in hand.
+pub fn is_declined(reply: &[u8]) -> bool {
+    matches!(minicbor::decode(reply), Ok(Reply::Declined))
+}
+
 /// It is measured first, so that a large batch is copied once.
 pub fn encode(message: &impl Encode<()>) -> Bytes {
     let mut size = Size(0);
