@@ -37,7 +37,7 @@ impl Session for Guarded {
 
 async fn converse(wire: &[u8]) -> BytesMut {
     let path = std::env::temp_dir().join(format!("viewsync-fuzz-{}", std::process::id()));
-    let security = Security { token: Some(TOKEN.into()), ..Security::default() };
+    let security = Security { tokens: vec![TOKEN.into()], ..Security::default() };
     let limits = Limits { command_bytes: MAX_BYTES, ..Limits::default() };
     let mut listener = Listener::new(limits, security);
     listener.bind_unix(&path).unwrap();

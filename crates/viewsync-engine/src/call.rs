@@ -39,6 +39,8 @@ pub struct Call {
     /// A request has been refused by [`Call::require_owner`].
     pub needs_owner: bool,
     pub copy: Option<PieceCopy>,
+    /// The encoded [`Rules`](crate::Rules) of the present requests' user, if it has any.
+    pub rules: Option<Vec<u8>>,
 
     // The rest begins anew with each request.
     pub context: Context,
@@ -62,6 +64,7 @@ impl Call {
             scripting: Scripting::default(),
             needs_owner: false,
             copy: None,
+            rules: None,
             context: Context::at(0),
             reply: Reply::default(),
             budget: Budget::new(host),

@@ -13,7 +13,9 @@ use crate::call::{Call, KEPT_BUFFER_BYTES};
 use crate::data::{Holding, Keyspace, Undo};
 use crate::format::edit::Edit;
 use crate::format::{append, check_sequence, decision};
-use crate::{Command, Context, Error, FormatError, Host, Loader, Pages, Snapshot, SweepCursor};
+use crate::{
+    Command, Context, Error, FormatError, Host, Loader, Pages, Rules, Snapshot, SweepCursor,
+};
 
 /// One call of [`Engine::expire`] stops at this many bytes of edits, which is about a millisecond of work.
 const EXPIRY_BATCH_BYTES: usize = 16 << 10;
@@ -71,6 +73,17 @@ impl Engine {
         words: &[&[u8]],
     ) -> &[u8] {
         self.answer(context, |call| call.run(command, words))
+    }
+
+    /// Until the next call, scripts can do only what these rules allow, and listings leave out other keys. What a
+    /// request names is for its router to [check](Rules::check).
+    pub fn act_as(&mut self, rules: Option<Rules>) {
+        self.call.rules = rules.map(|it| it.0.to_vec());
+    }
+
+    /// The last edit that may have changed every key. Between snapshots, only a flush moves it.
+    pub fn horizon(&self) -> Version {
+        Version(self.call.keys.horizon())
     }
 
     /// Whether the last request did too little to have taken more than some microseconds.

@@ -3,13 +3,14 @@
 //! A mount can hang, under every server at once. So these are read only at a start or a reload, on a
 //! thread that holds no lock and that can be abandoned. Everything else uses what was read then.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
-use viewsync::{ConfigError, Fleet, Token};
+use viewsync::{ConfigError, Fleet, Name, Token};
 
 use crate::error::Error;
 
@@ -39,6 +40,7 @@ pub struct Secrets {
     // A token that cannot be read is a fault only in a program that needs it.
     client_token: Result<Option<Token>, ConfigError>,
     operator_token: Result<Option<Token>, ConfigError>,
+    user_tokens: BTreeMap<Name, Token>,
     /// For calling other servers' operator ports.
     pub(crate) authority: Option<Arc<ClientConfig>>,
 }
@@ -51,6 +53,7 @@ impl Secrets {
         Ok(Secrets {
             client_token: fleet.auth().client_token(),
             operator_token: fleet.auth().operator_token(),
+            user_tokens: fleet.user_tokens()?,
             authority: fleet.tls_dir().map(viewsync::tls::client_config).transpose()?,
         })
     }
@@ -58,6 +61,11 @@ impl Secrets {
     /// The clients' token, if one is configured.
     pub fn client_token(&self) -> Result<Option<Token>, ConfigError> {
         self.client_token.clone()
+    }
+
+    /// Each named user's token.
+    pub fn user_tokens(&self) -> &BTreeMap<Name, Token> {
+        &self.user_tokens
     }
 
     /// The operators' token, if one is configured.

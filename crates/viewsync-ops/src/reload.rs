@@ -1,5 +1,6 @@
 //! Reading a running server's fleet file again.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use viewsync::tls::Credentials;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
-use viewsync::{BUILD, Configuration, Fleet, Name, Server, ServerStatus, Token};
+use viewsync::{BUILD, Configuration, Fleet, Name, Permission, Server, ServerStatus, Token};
 
 use crate::application::Application;
 use crate::census::Census;
@@ -30,6 +31,9 @@ pub struct Reloaded {
     /// The [checksums](Token::checksum) of the tokens that it now demands of clients and of operators.
     #[serde(default)]
     pub token_checksums: [Option<String>; 2],
+    /// The same for each named user.
+    #[serde(default)]
+    pub user_checksums: BTreeMap<Name, String>,
     /// The [digest](viewsync::tls::authorities_digest) of the authorities that it now trusts, if it has TLS.
     pub authorities: Option<String>,
 }
@@ -60,7 +64,11 @@ fn fingerprint(fleet: &Fleet) -> u32 {
         [fleet.tls_dir(), auth.client_token_file.as_deref(), auth.operator_token_file.as_deref()];
     let switches = (paths.map(|it| it.is_some()), fleet.insecure(), fleet.auto_init());
     let rest = serde_json::json!([switches, fleet.allow_plaintext(), fleet.settings()]).to_string();
-    hash(servers.chain(groups).chain([fleet.app().to_string(), rest]))
+    let users = fleet
+        .users()
+        .iter()
+        .map(|(name, it)| serde_json::json!([name, it.allow, it.keys, it.channels]).to_string());
+    hash(servers.chain(groups).chain(users).chain([fleet.app().to_string(), rest]))
 }
 
 fn client_fingerprint(fleet: &Fleet) -> u32 {
@@ -137,6 +145,14 @@ impl Reloader {
         operator_token(&self.secrets.borrow(), self.port).expect("no others are put in force")
     }
 
+    /// What users may present instead, to read the metrics.
+    pub(crate) fn metrics_tokens(&self) -> Vec<Token> {
+        let (fleet, secrets) = (self.server.fleet(), self.secrets.borrow());
+        let readers =
+            fleet.users().iter().filter(|(_, it)| it.allow.contains(&Permission::Metrics));
+        readers.filter_map(|(name, _)| secrets.user_tokens().get(name).cloned()).collect()
+    }
+
     pub(crate) fn authority(&self) -> Option<Arc<ClientConfig>> {
         self.secrets.borrow().authority.clone()
     }
@@ -177,6 +193,9 @@ impl Reloader {
         // Groups may have started while the files were read.
         let wanted = self.admit(&file, elsewhere)?;
         let token_checksums = tokens.map(|it| Some(it?.checksum(wanted.cluster())));
+        let users = secrets.user_tokens().iter();
+        let user_checksums =
+            users.map(|(name, it)| (name.clone(), it.checksum(wanted.cluster()))).collect();
         let _home = self.home.enter();
         self.server.reload_with(wanted, credentials)?;
         self.secrets.send_replace(secrets);
@@ -186,6 +205,7 @@ impl Reloader {
             fingerprint: fingerprint(&file),
             client_fingerprint: Some(client_fingerprint(&file)),
             token_checksums,
+            user_checksums,
             authorities: self.server.credentials().map(|it| it.authorities_digest()),
         })
     }
@@ -282,7 +302,7 @@ impl Reloader {
             return Err(Error::PortMoved);
         }
         self.server.check_reload(wanted)?;
-        let is_open = wanted.auth().client_token_file.is_none() && !wanted.insecure();
+        let is_open = !wanted.authenticates_clients() && !wanted.insecure();
         if let Some(port) = self.exposed_client_port.get().copied().filter(|_| is_open) {
             return Err(Error::ClientPortExposed(port));
         }

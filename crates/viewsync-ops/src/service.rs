@@ -119,7 +119,7 @@ impl Service {
     /// [`viewsync::address_to_bind`], for the client port. It blocks on DNS, so call it before joining any group.
     pub fn client_address_to_bind(&self, address: &str) -> String {
         let fleet = self.server.fleet();
-        let has_token = fleet.auth().client_token_file.is_some();
+        let has_token = fleet.authenticates_clients();
         viewsync::address_to_bind(address, has_token && fleet.tls_dir().is_some())
     }
 

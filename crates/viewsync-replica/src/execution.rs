@@ -98,16 +98,18 @@ impl<'a> Execution<'a> {
         let began = self.state.host.stopwatch();
         let most_edit_bytes = self.state.engine.unsealed_bytes() + BATCH_BYTES;
         let numbered = runs.iter().enumerate();
-        let mut requests =
-            numbered.flat_map(|(at, run)| Request::all(&run.requests).map(move |it| (at, it)));
+        let mut requests = numbered.flat_map(|(at, run)| {
+            Request::all_with_rules(&run.requests).map(move |(it, rules)| (at, it, rules))
+        });
         let (mut counts, mut lasting, mut edits) = (vec![0; runs.len()], Vec::new(), Vec::new());
         let (mut next, mut put_off) = (Vec::new(), Vec::new());
         'batch: loop {
             next.clear();
             next.extend(requests.by_ref().take(PREFETCH_BATCH));
-            self.state.engine.prefetch(next.iter().filter_map(|(_, it)| it.likely_key()));
-            for &(at, ref request) in &next {
+            self.state.engine.prefetch(next.iter().filter_map(|(_, it, _)| it.likely_key()));
+            for &(at, ref request, rules) in &next {
                 let version = self.state.engine.version();
+                self.state.engine.act_as(rules);
                 if put_off.last() == Some(&at) {
                     continue;
                 } else if !put_off.is_empty()
@@ -122,6 +124,10 @@ impl<'a> Execution<'a> {
                     put_off.push(at);
                 }
                 if self.state.engine.version() != version || self.order.is_some() {
+                    if self.state.engine.horizon() > version {
+                        let user = rules.map(|it| tracing::field::display(it.user()));
+                        tracing::warn!(group = %self.group, user, "flushing every key");
+                    }
                     lasting.resize(at + 1, 0);
                     lasting[at] = counts[at];
                     edits.resize(at + 1, 0);
@@ -141,6 +147,7 @@ impl<'a> Execution<'a> {
                 break;
             }
         }
+        self.state.engine.act_as(None);
         let (lengths, bytes) = (self.lengths, self.bytes.into());
         let replies = Replies { counts, lengths, bytes, edits: Some(edits) };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));

@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
-use viewsync_engine::{Piece, Version, takes_the_time};
+use viewsync_engine::{Piece, Rules, Version, takes_the_time};
 use viewsync_proto::Epoch;
 
 use crate::format::Order;
@@ -18,6 +18,8 @@ const RESUME: u8 = 3;
 const HALT: u8 = 4;
 const SCAN: u8 = 5;
 const INSTRUCTION: u8 = 6;
+/// From format 8. An older owner carries out nothing from there on.
+const AS_USER: u8 = 8;
 /// A length from here up is this byte, and then four more.
 const LONG: u8 = u8::MAX;
 
@@ -38,6 +40,12 @@ pub fn scan(out: &mut impl BufMut, piece: &Piece, words: &[impl AsRef<[u8]>]) {
 pub fn instruction(out: &mut impl BufMut, instruction: &Instruction) {
     out.put_u8(INSTRUCTION);
     put_word(out, &minicbor::to_vec(instruction).expect("writing to a Vec cannot fail"));
+}
+
+/// Goes before a command or a transaction, and holds that to a user's encoded [`Rules`]. It gets no reply itself.
+pub fn as_user(out: &mut impl BufMut, rules: &[u8]) {
+    out.put_u8(AS_USER);
+    put_word(out, rules);
 }
 
 /// `WATCH`. Give its reply to [`Watch::from_reply`].
@@ -121,8 +129,22 @@ pub(crate) enum Request<'a> {
 
 impl<'a> Request<'a> {
     /// Those that these bytes hold, as far as they are not damaged.
-    pub fn all(mut bytes: &'a [u8]) -> impl Iterator<Item = Request<'a>> {
-        std::iter::from_fn(move || Request::take(&mut bytes))
+    pub fn all(bytes: &'a [u8]) -> impl Iterator<Item = Request<'a>> {
+        Request::all_with_rules(bytes).map(|(request, _)| request)
+    }
+
+    /// The same, each with any rules that it is held to.
+    pub fn all_with_rules(
+        mut bytes: &'a [u8],
+    ) -> impl Iterator<Item = (Request<'a>, Option<Rules<'a>>)> {
+        std::iter::from_fn(move || {
+            let mut rules = None;
+            if let [AS_USER, rest @ ..] = bytes {
+                bytes = rest;
+                rules = Some(Rules(take_word(&mut bytes)?));
+            }
+            Some((Request::take(&mut bytes)?, rules))
+        })
     }
 
     /// Whether it may set a deadline, or tell the time. It errs only towards yes.

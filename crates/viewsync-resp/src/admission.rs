@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -21,8 +21,10 @@ const MOST_STRANGERS: usize = 8192;
 /// How clients are told from strangers.
 #[derive(Clone, Default)]
 pub struct Security {
-    /// What clients must give to `AUTH`. Without one, all who connect are trusted.
-    pub token: Option<String>,
+    /// The user `default` must give one of these to `AUTH`. With none, and no `users`, all who connect are trusted.
+    pub tokens: Vec<String>,
+    /// By name. While there are none, any name but the operator's stands for `default`.
+    pub users: BTreeMap<String, Arc<User>>,
     /// Offered on every socket, and required of connections from other machines. The first byte
     /// tells it from plain text.
     pub tls: Option<Arc<ServerConfig>>,
@@ -35,7 +37,17 @@ pub struct Security {
     pub operator: Operator,
 }
 
-/// What it takes to be the user `operator`. Any other user name is ignored.
+/// A user with a name of its own.
+pub struct User {
+    /// What it gives to `AUTH` before its token.
+    pub name: String,
+    /// Any of these will do.
+    pub tokens: Vec<String>,
+    /// What it may do, in a form that is the service's own.
+    pub rules: Vec<u8>,
+}
+
+/// What it takes to be the user `operator`.
 #[derive(Clone, Default)]
 pub enum Operator {
     /// The service has no operator, so this name is ignored too.
@@ -43,14 +55,14 @@ pub enum Operator {
     Nobody,
     /// What it takes to be a client.
     AnyClient,
-    /// This token. Its holder needs no place among the clients, so they cannot crowd it out.
-    Token(String),
+    /// One of these tokens. Its holder needs no place among the clients, so they cannot crowd it out.
+    Tokens(Vec<String>),
 }
 
 /// What a user name and a token are good for.
-#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Rights {
     Client,
+    User(Arc<User>),
     /// A client that calls itself the operator, where that takes no token of its own.
     ClientAsOperator,
     Operator,
@@ -66,7 +78,11 @@ pub struct Unprotected(SocketAddr);
 
 /// A handle for changing a [`Listener`](crate::Listener)'s security while it serves.
 #[derive(Clone)]
-pub struct Gate(Arc<Mutex<Policy>>);
+pub struct Gate {
+    policy: Arc<Mutex<Policy>>,
+    /// How often it has been replaced. A command looks at this, and takes no lock.
+    generation: Arc<AtomicU64>,
+}
 
 struct Policy {
     security: Security,
@@ -74,9 +90,13 @@ struct Policy {
 }
 
 impl Security {
+    fn has_token(&self) -> bool {
+        !self.tokens.is_empty() || !self.users.is_empty()
+    }
+
     fn covers(&self, exposed: Option<SocketAddr>) -> Result<(), Unprotected> {
         match exposed {
-            Some(address) if self.token.is_none() && !self.insecure => Err(Unprotected(address)),
+            Some(address) if !self.has_token() && !self.insecure => Err(Unprotected(address)),
             _ => Ok(()),
         }
     }
@@ -84,24 +104,27 @@ impl Security {
 
 impl Gate {
     pub(crate) fn new(security: Security) -> Gate {
-        Gate(Arc::new(Mutex::new(Policy { security, exposed: None })))
+        let policy = Arc::new(Mutex::new(Policy { security, exposed: None }));
+        Gate { policy, generation: Arc::default() }
     }
 
-    /// Applies to connections and `AUTH` commands from now on. Clients that are in stay in.
+    /// Applies to connections and `AUTH` commands from now on. Clients that are in stay in, unless their
+    /// [user](crate::Handshake::refresh_user) is gone.
     ///
     /// # Errors
     ///
     /// If it would leave an address unprotected. The old security then stays.
     pub fn replace(&self, security: Security) -> Result<(), Unprotected> {
-        let mut policy = lock(&self.0);
+        let mut policy = lock(&self.policy);
         security.covers(policy.exposed)?;
         policy.security = security;
+        self.generation.fetch_add(1, Relaxed);
         Ok(())
     }
 
     pub(crate) fn open(&self, address: SocketAddr) -> Result<(), Unprotected> {
         if !address.ip().to_canonical().is_loopback() {
-            let mut policy = lock(&self.0);
+            let mut policy = lock(&self.policy);
             policy.security.covers(Some(address))?;
             policy.exposed = Some(address);
         }
@@ -109,35 +132,47 @@ impl Gate {
     }
 
     pub(crate) fn tls(&self) -> Option<Arc<ServerConfig>> {
-        lock(&self.0).security.tls.clone()
+        lock(&self.policy).security.tls.clone()
     }
 
     pub(crate) fn allows_plaintext_from(&self, source: Source) -> bool {
-        let security = &lock(&self.0).security;
+        let security = &lock(&self.policy).security;
         security.tls.is_none()
             || security.allow_plaintext
             || source.is_none_or(|ip| ip.is_loopback())
     }
 
     pub(crate) fn has_token(&self) -> bool {
-        lock(&self.0).security.token.is_some()
+        lock(&self.policy).security.has_token()
+    }
+
+    pub(crate) fn generation(&self) -> u64 {
+        self.generation.load(Relaxed)
+    }
+
+    pub(crate) fn user(&self, name: &str) -> Option<Arc<User>> {
+        lock(&self.policy).security.users.get(name).cloned()
     }
 
     pub(crate) fn has_operator_token(&self) -> bool {
-        matches!(lock(&self.0).security.operator, Operator::Token(_))
+        matches!(lock(&self.policy).security.operator, Operator::Tokens(_))
     }
 
     /// How long this takes depends on whether the length is right, but not on which bytes are.
     pub(crate) fn rights_of(&self, user: &[u8], offered: &[u8]) -> Option<Rights> {
-        let security = &lock(&self.0).security;
-        let (token, rights) = match (user, &security.operator) {
-            (b"operator", Operator::Token(token)) => (Some(token), Rights::Operator),
-            (b"operator", Operator::AnyClient) => {
-                (security.token.as_ref(), Rights::ClientAsOperator)
-            }
-            _ => (security.token.as_ref(), Rights::Client),
+        let security = &lock(&self.policy).security;
+        let named = str::from_utf8(user).ok().and_then(|it| security.users.get(it));
+        let (tokens, rights) = match (user, &security.operator, named) {
+            (b"operator", Operator::Tokens(tokens), _) => (tokens, Rights::Operator),
+            (b"operator", Operator::AnyClient, _) => (&security.tokens, Rights::ClientAsOperator),
+            (.., Some(named)) => (&named.tokens, Rights::User(named.clone())),
+            (b"default", ..) => (&security.tokens, Rights::Client),
+            _ if security.users.is_empty() => (&security.tokens, Rights::Client),
+            _ => return None,
         };
-        token.is_none_or(|token| token.as_bytes().ct_eq(offered).into()).then_some(rights)
+        let is_right =
+            tokens.iter().fold(false, |any, it| any | bool::from(it.as_bytes().ct_eq(offered)));
+        (is_right || tokens.is_empty() && !security.has_token()).then_some(rights)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::admission::{Admission, Gate, Operator, Rights, Security};
+use crate::admission::{Admission, Gate, Operator, Rights, Security, User};
 use crate::command::{Command, CommandSpec, Table, unknown, wrong_arity};
 use crate::limits::{Limits, STRANGER_COMMAND_BYTES};
 use crate::session::Session;
@@ -70,6 +70,8 @@ pub struct Handshake {
     wrong_tokens: u32,
     standing: Standing,
     is_operator: bool,
+    /// With the gate's generation when it was looked up.
+    user: Option<(Arc<User>, u64)>,
     on_admitted: Option<oneshot::Sender<()>>,
     transaction: Transaction,
     /// What `HELLO` has chosen.
@@ -103,6 +105,7 @@ impl Handshake {
             wrong_tokens: 0,
             standing: Standing::Stranger,
             is_operator: false,
+            user: None,
             on_admitted: Some(on_admitted),
             transaction: Transaction::default(),
             protocol: Protocol::Resp2,
@@ -148,6 +151,28 @@ impl Handshake {
     /// Whether it has authenticated as the [operator](Operator).
     pub fn is_operator(&self) -> bool {
         self.is_operator
+    }
+
+    /// The named user that it has authenticated as, if any.
+    pub fn user(&self) -> Option<&User> {
+        self.user.as_ref().map(|(user, _)| &**user)
+    }
+
+    /// What `ACL WHOAMI` answers.
+    pub fn user_name(&self) -> &str {
+        self.user().map_or(if self.is_operator { "operator" } else { "default" }, |it| &it.name)
+    }
+
+    /// Takes up its user's present rules, and returns whether they have changed. One that is gone has empty rules.
+    pub fn refresh_user(&mut self) -> bool {
+        let Some((user, seen)) = &mut self.user else { return false };
+        let (gate, generation) = (&self.admission.gate, self.admission.gate.generation());
+        if std::mem::replace(seen, generation) == generation {
+            return false;
+        }
+        let gone = || User { name: user.name.clone(), tokens: Vec::new(), rules: Vec::new() };
+        let new = gate.user(&user.name).unwrap_or_else(|| Arc::new(gone()));
+        std::mem::replace(user, new).rules != user.rules
     }
 
     /// Whether the operator has a token of its own.
@@ -225,7 +250,7 @@ impl Handshake {
                 Value::error("ERR AUTH called, but this server has no token configured")
             }
             ("auth", [user @ .., token]) if user.len() <= 1 => {
-                match self.authenticate(user.first().map_or(&[], |user| user), token) {
+                match self.authenticate(user.first().map_or(b"default", |user| user), token) {
                     Ok(()) => Value::OK,
                     Err(step) => return step,
                 }
@@ -245,10 +270,14 @@ impl Handshake {
     }
 
     fn authenticate(&mut self, user: &[u8], token: &[u8]) -> Result<(), Step> {
+        let generation = self.admission.gate.generation();
         if let Some(rights) = self.offer(user, token) {
-            self.is_operator = rights != Rights::Client;
-            if rights == Rights::Operator {
-                self.admit_trusted();
+            self.is_operator = matches!(rights, Rights::Operator | Rights::ClientAsOperator);
+            self.user = None;
+            match rights {
+                Rights::Operator => self.admit_trusted(),
+                Rights::User(user) => self.user = Some((user, generation)),
+                Rights::Client | Rights::ClientAsOperator => {}
             }
             return self.admit().map_err(Step::AnswerAndClose);
         }

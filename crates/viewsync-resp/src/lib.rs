@@ -50,7 +50,7 @@ mod unread;
 mod value;
 mod wire;
 
-pub use admission::{Gate, Operator, Security, Unprotected};
+pub use admission::{Gate, Operator, Security, Unprotected, User};
 pub use command::{Command, CommandSpec};
 pub use conversation::{Conversation, Flow};
 pub use handshake::{Handshake, REDIS_VERSION, Step};

@@ -72,7 +72,7 @@ async fn serve(limits: Limits, token: Option<&str>) -> (SocketAddr, Arc<Counts>,
 }
 
 fn with_token(token: Option<&str>) -> Security {
-    Security { token: token.map(String::from), ..Security::default() }
+    Security { tokens: Vec::from_iter(token.map(String::from)), ..Security::default() }
 }
 
 async fn until(counter: &AtomicUsize, at_least: usize) {
@@ -127,7 +127,7 @@ fn assert_error(reply: impl Into<Option<Value>>, start: &str) {
 #[tokio::test]
 async fn clients_cannot_crowd_out_the_operator_or_pass_for_it() {
     let (address, _, gate) = serve(Limits { clients: 1, ..Limits::default() }, None).await;
-    let operator = Operator::Token("key".into());
+    let operator = Operator::Tokens(vec!["key".into()]);
     gate.replace(Security { operator, ..with_token(Some("secret")) }).unwrap();
     let mut client = Client::connect(address).await;
     assert_error(client.call("AUTH operator secret").await, "WRONGPASS");

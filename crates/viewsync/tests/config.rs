@@ -180,3 +180,33 @@ fn a_file_may_name_only_a_format_that_this_build_has() {
         assert!(error.contains("line 1: format") && error.contains(advice), "{error}");
     }
 }
+
+#[test]
+fn a_user_survives_a_round_trip_and_unsafe_or_useless_rules_are_refused() {
+    let file = |top: &str, name: &str, rules: &str| {
+        Fleet::from_toml(&format!(
+            "cluster = 'c'\nservers.a.address = '127.0.0.1:1'\n{top}\n[users.{name}]\ntoken_file = 't'\n{rules}"
+        ))
+    };
+    let (guarded, reads) =
+        ("auth.operator_token_file = 'o'", "allow = ['read']\nkeys = ['seat:*']");
+    let fleet = file(guarded, "shop", reads).unwrap();
+    assert!(fleet.authenticates_clients());
+    assert_eq!(Fleet::from_toml(&fleet.to_toml()).unwrap(), fleet);
+    assert!(!file(guarded, "shop", "allow = ['metrics']").unwrap().authenticates_clients());
+    let long = format!("allow = ['read']\nkeys = ['{}']", "x".repeat(256));
+    for (top, name, rules, hint) in [
+        ("", "shop", reads, "operator_token_file"),
+        (&format!("format = 7\n{guarded}"), "shop", reads, "format = 8"),
+        (guarded, "operator", reads, "choose another"),
+        (guarded, "default", reads, "choose another"),
+        (guarded, "shop", "allow = []", "is empty"),
+        (guarded, "shop", "allow = ['admin']", "expected one of"),
+        (guarded, "shop", "allow = ['write']", "add `keys`"),
+        (guarded, "shop", "allow = ['flush']\nkeys = ['seat:*']", "removes every key"),
+        (guarded, "shop", &long, "255 bytes"),
+    ] {
+        let error = file(top, name, rules).unwrap_err().to_string();
+        assert!(error.contains(hint), "{error}");
+    }
+}

@@ -11,6 +11,7 @@ use crate::error::{CROSS_SLOT, Error, Result, SYNTAX, fail};
 use crate::format::edit::Edit;
 use crate::limits::Budget;
 use crate::reply::Reply;
+use crate::rules::Rules;
 use crate::text::glob;
 use crate::text::number::{format_float, integer};
 
@@ -78,6 +79,7 @@ fn list_keys(
         call.budget.time_item()?;
         let has_type = |name: &[u8]| name.eq_ignore_ascii_case(entry.type_name().as_bytes());
         if options.type_name.is_none_or(has_type)
+            && call.rules.as_ref().is_none_or(|it| Rules(it).has_key(entry.key()))
             && options.matches(entry.key(), &mut call.budget)?
         {
             if entry.is_due(call.context.expired_before_ms) {

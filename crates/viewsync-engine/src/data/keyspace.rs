@@ -72,6 +72,10 @@ impl Keyspace {
         self.version
     }
 
+    pub fn horizon(&self) -> u64 {
+        self.horizon
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<&Entry> {
         self.holdings.find(key)?.1
     }

@@ -6,11 +6,11 @@ use smallvec::SmallVec;
 use super::library::{Library, number, raise};
 use super::running::{Running, running, spend};
 use super::{Access, replies};
-use crate::Protocol;
 use crate::commands::{Command, Route, prefix_of_keys};
 use crate::data::digest;
 use crate::error::{CROSS_SLOT, Error, Result, fail};
 use crate::text::number::{Short, format_float, integer};
+use crate::{Protocol, Rules};
 
 const REPLICATE_ALL: f64 = 3.0;
 const SEVERAL_GROUPS: Error = Error::new(
@@ -142,6 +142,12 @@ fn run(running: &mut Running, words: &[Word]) -> Result {
         return fail("ERR Write commands are not allowed from read-only scripts.");
     }
     let call = &mut running.call;
+    if let Some(rules) = &call.rules {
+        call.budget.spend(rules.len() / 4)?;
+        Rules(rules).check(command, &words).map_err(|why| {
+            format!("ERR ACL failure in script: {}", why.text().trim_start_matches("NOPERM "))
+        })?;
+    }
     command.check_sizes(&words).map_err(|why| call.budget.refuse(why))?;
     if !command.keys(&words).all(|key| call.host.serves(key)) {
         call.require_owner()?;

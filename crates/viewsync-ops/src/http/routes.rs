@@ -165,7 +165,12 @@ impl Port {
         };
         let route = (method, request.uri.path());
         let token = self.reloader.token();
-        let access = access::check(&request, private, token.as_ref(), &self.server.fleet());
+        let check = |token| access::check(&request, private, token, &self.server.fleet());
+        let readers =
+            if route == ("GET", "/metrics") { self.reloader.metrics_tokens() } else { Vec::new() };
+        let access = readers
+            .iter()
+            .fold(check(token.as_ref()), |so_far, it| so_far.or_else(|_| check(Some(it))));
         if access.is_ok() {
             caller.trust();
         }

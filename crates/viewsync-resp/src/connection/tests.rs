@@ -48,7 +48,7 @@ async fn authenticate(mut socket: impl Socket) -> String {
 }
 
 fn with_token() -> Security {
-    Security { token: Some("secret".into()), ..Security::default() }
+    Security { tokens: vec!["secret".into()], ..Security::default() }
 }
 
 #[tokio::test]

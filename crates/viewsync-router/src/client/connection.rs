@@ -10,6 +10,7 @@ mod orders;
 mod outbox;
 mod overload;
 pub mod own;
+mod permissions;
 mod scatter;
 pub mod sentinel;
 mod topology;
@@ -110,6 +111,8 @@ pub struct Connection {
     pub written_groups: BTreeSet<GroupId>,
 
     pub transaction: Transaction,
+    /// The present command or transaction must take its user's rules to the owner.
+    sends_rules: bool,
     pub orders: Orders,
     pub listening: Listening,
     refusals: Option<sentinel::Refusals>,
@@ -154,6 +157,7 @@ impl Connection {
             moves: 0,
             written_groups: BTreeSet::new(),
             transaction,
+            sends_rules: false,
             orders: Orders::new(now),
             listening,
             refusals: None,
@@ -355,6 +359,9 @@ impl Connection {
         });
         let before = backlog.encoded.len();
         backlog.encoded.reserve(request.sent_bytes as usize + 32);
+        if self.sends_rules && matches!(request.kind, Kind::Command(_)) {
+            Connection::encode_rules(&self.handshake, &mut backlog.encoded);
+        }
         encode(&mut backlog.encoded);
         request.encoded_bytes = (backlog.encoded.len() - before) as u32;
         backlog.requests.push_back(request);

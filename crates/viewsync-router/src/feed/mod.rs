@@ -19,7 +19,7 @@ mod tracking;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-pub use keyspace::EventFilter;
+pub use keyspace::{EventFilter, key_of_event};
 pub use source::{Audience, Source};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
 use tracking::Tracking;

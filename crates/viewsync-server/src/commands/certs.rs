@@ -64,7 +64,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
 
     let auth = fleet.auth();
-    for path in [&auth.client_token_file, &auth.operator_token_file].into_iter().flatten() {
+    let of_users = fleet.users().values().map(|it| &it.token_file);
+    for path in
+        [&auth.client_token_file, &auth.operator_token_file].into_iter().flatten().chain(of_users)
+    {
         if !path.exists() {
             write_token(path).with_context(|| format!("cannot write {}", path.display()))?;
             say(format_args!("made a token in {}", path.display()));

@@ -45,11 +45,15 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (mut refused, mut unreachable, mut differing) = (Vec::new(), Vec::new(), Vec::new());
     let (tokens, mut other_tokens) = (expected_tokens(client.fleet(), &replies), Vec::new());
     let agrees = Reloaded::agreement_with(client.fleet());
+    let users = expected_users(client.fleet(), &replies);
     let mut other_authorities = Vec::new();
     for (server, reply) in &replies {
         match reply {
             Ok(reloaded) if !agrees(reloaded) => differing.push(server),
             Ok(reloaded) if reloaded.token_checksums != tokens => other_tokens.push(server),
+            Ok(reloaded) if Some(&reloaded.user_checksums) != users.as_ref() => {
+                other_tokens.push(server)
+            }
             Ok(reloaded) if reloaded.authorities != authorities => other_authorities.push(server),
             Ok(_) => {}
             Err(RequestError::Refused(why)) => refused.push((server, why)),
@@ -108,19 +112,34 @@ fn expected_tokens(
     fleet: &Fleet,
     replies: &BTreeMap<Name, Result<Reloaded, RequestError>>,
 ) -> [Option<String>; 2] {
-    let agrees = Reloaded::agreement_with(fleet);
-    let agreeing = replies.values().flatten().filter(|it| agrees(it));
     let own = [fleet.auth().client_token(), fleet.auth().operator_token()];
     std::array::from_fn(|which| match &own[which] {
         Ok(token) => token.as_ref().map(|it| it.checksum(fleet.cluster())),
-        Err(_) => {
-            let mut theirs = BTreeMap::<_, usize>::new();
-            agreeing
-                .clone()
-                .for_each(|it| *theirs.entry(&it.token_checksums[which]).or_default() += 1);
-            theirs.into_iter().max_by_key(|(_, servers)| *servers)?.0.clone()
-        }
+        Err(_) => commonest(fleet, replies, |it| &it.token_checksums[which]).flatten(),
     })
+}
+
+/// Likewise for the named users.
+fn expected_users(
+    fleet: &Fleet,
+    replies: &BTreeMap<Name, Result<Reloaded, RequestError>>,
+) -> Option<BTreeMap<Name, String>> {
+    let own = fleet.user_tokens().ok().map(|all| {
+        all.into_iter().map(|(name, it)| (name, it.checksum(fleet.cluster()))).collect()
+    });
+    own.or_else(|| commonest(fleet, replies, |it| &it.user_checksums))
+}
+
+/// What most of the servers say that have read the same file.
+fn commonest<T: Ord + Clone>(
+    fleet: &Fleet,
+    replies: &BTreeMap<Name, Result<Reloaded, RequestError>>,
+    read: impl Fn(&Reloaded) -> &T,
+) -> Option<T> {
+    let (agrees, mut counts) = (Reloaded::agreement_with(fleet), BTreeMap::<_, usize>::new());
+    let agreeing = replies.values().flatten().filter(|it| agrees(it));
+    agreeing.for_each(|it| *counts.entry(read(it)).or_default() += 1);
+    counts.into_iter().max_by_key(|(_, servers)| *servers).map(|(it, _)| it.clone())
 }
 
 enum Progress {

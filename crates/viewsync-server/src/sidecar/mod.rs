@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::sync::watch;
-use viewsync::{Name, Plaintext, Server};
+use viewsync::{Name, Plaintext, Server, Token};
 use viewsync_ops::{Secrets, print_line};
 use viewsync_resp::{Gate, Limits, Listener, Security, Unread};
 
@@ -119,8 +119,13 @@ pub async fn dev(DevArgs { cluster, groups, order }: DevArgs) -> anyhow::Result<
 fn security(server: &Server, secrets: &Secrets) -> anyhow::Result<Security> {
     let fleet = server.fleet();
     let token = secrets.client_token().context("cannot read the clients' token")?;
+    if let Some((name, _)) = fleet.users().iter().find(|(_, it)| it.is_client()) {
+        anyhow::bail!(
+            "a sidecar has no keys or channels for user {name}: allow it only \"metrics\""
+        );
+    }
     Ok(Security {
-        token: token.map(|token| token.reveal().to_owned()),
+        tokens: token.iter().flat_map(Token::secrets).map(String::from).collect(),
         tls: server.credentials().map(|credentials| credentials.server_config()),
         allow_plaintext: fleet.allow_plaintext() >= Plaintext::Clients,
         insecure: fleet.insecure(),

@@ -9,6 +9,7 @@ use super::Fleet;
 use super::error::ConfigError;
 use super::file::{FleetFile, GroupEntry, ServerEntry, TlsEntry};
 use super::spec::{Auth, Plaintext, Settings};
+use super::users::UserSpec;
 
 /// Builds a [`Fleet`]. Calls may come in any order, and mistakes are reported by
 /// [`build`](FleetBuilder::build).
@@ -24,6 +25,7 @@ pub struct FleetBuilder {
     tls_dir: Option<PathBuf>,
     allow_plaintext: Plaintext,
     auth: Auth,
+    users: BTreeMap<Name, UserSpec>,
     servers: BTreeMap<String, ServerEntry>,
     groups: BTreeMap<String, (Vec<String>, GroupEntry)>,
     app: toml::Table,
@@ -161,6 +163,7 @@ impl FleetBuilder {
             settings: self.settings,
             tls: self.tls_dir.map(|dir| TlsEntry { dir, allow_plaintext: self.allow_plaintext }),
             auth: self.auth,
+            users: self.users,
             servers: BTreeMap::new(),
             groups: BTreeMap::new(),
             app: self.app,
@@ -197,6 +200,7 @@ impl Fleet {
             format,
             tls: _,
             auth,
+            users,
             servers,
             groups,
             app,
@@ -215,6 +219,7 @@ impl Fleet {
             auto_init,
             settings,
             auth,
+            users,
             app,
         }
     }

@@ -8,15 +8,20 @@ use viewsync_proto::{Format, MAX_APP_BYTES, MAX_MEMBERS};
 use super::error::ConfigError;
 use super::file::FleetFile;
 use super::spec::{Settings, host_of};
+use super::users::Permission;
 
 const EVICT_AFTER_MS: RangeInclusive<u64> = 10..=3_600_000;
 /// At the least, a few of the largest messages must fit.
 const GROUP_BUDGET_MIB: RangeInclusive<u64> = 1..=1 << 20;
+/// A user's patterns go to a group's owner with each of its scripts.
+const MAX_PATTERNS: usize = 32;
+const MAX_PATTERN_BYTES: usize = 255;
 
 pub(super) fn check(file: &FleetFile) -> Result<(), ConfigError> {
     file.format.map_or(Ok(()), check_format)?;
     check_settings(file)?;
     check_paths(file)?;
+    check_users(file)?;
     check_servers(file)?;
     check_groups(file)
 }
@@ -58,6 +63,44 @@ fn check_paths(file: &FleetFile) -> Result<(), ConfigError> {
         if path.is_some_and(|path| path.to_str().is_none_or(str::is_empty)) {
             return Err(ConfigError::at(&key, "must be a path in UTF-8, and not empty"));
         }
+    }
+    Ok(())
+}
+
+fn check_users(file: &FleetFile) -> Result<(), ConfigError> {
+    for (name, user) in &file.users {
+        let allows = |it| user.allow.contains(&it);
+        let is_unfit = |patterns: &[String]| {
+            patterns.len() > MAX_PATTERNS
+                || patterns.iter().any(|it| !(1..=MAX_PATTERN_BYTES).contains(&it.len()))
+        };
+        let unfit =
+            format!("can have {MAX_PATTERNS} patterns, each of 1 to {MAX_PATTERN_BYTES} bytes");
+        let (key, problem) = if matches!(&**name, "default" | "operator") {
+            (None, "that is the name for a token under [auth]: choose another")
+        } else if file.auth.operator_token_file.is_none() {
+            (None, "without `auth.operator_token_file`, any user could act as the operator: set it")
+        } else if user.is_client() && file.format.is_some_and(|it| it < Format::V8) {
+            (None, "a group holds scripts to a user's rules only from format 8: set `format = 8`")
+        } else if user.token_file.as_os_str().is_empty() {
+            (Some("token_file"), "must be a path, and not empty")
+        } else if user.allow.is_empty() {
+            (Some("allow"), "is empty: list what the user may do, or remove the user")
+        } else if user.keys.is_empty() && (allows(Permission::Read) || allows(Permission::Write)) {
+            (None, "has no keys to read or write: add `keys`, such as [\"seat:*\"] or [\"*\"]")
+        } else if allows(Permission::Flush) && !user.keys.iter().any(|it| it == "*") {
+            (Some("allow"), "a flush removes every key, so it needs `keys = [\"*\"]`")
+        } else if is_unfit(&user.keys) {
+            (Some("keys"), &unfit[..])
+        } else if is_unfit(&user.channels) {
+            (Some("channels"), &unfit[..])
+        } else {
+            continue;
+        };
+        return Err(ConfigError::at(
+            &Vec::from_iter(["users", name].into_iter().chain(key)),
+            problem,
+        ));
     }
     Ok(())
 }

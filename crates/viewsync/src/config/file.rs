@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use viewsync_proto::{Delivery, Format, MessageOrder, Name};
 
 use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
+use super::users::UserSpec;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +38,8 @@ pub(super) struct FleetFile {
     pub tls: Option<TlsEntry>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub auth: Auth,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub users: BTreeMap<Name, UserSpec>,
     #[serde(default)]
     pub servers: BTreeMap<Name, ServerEntry>,
     #[serde(default)]

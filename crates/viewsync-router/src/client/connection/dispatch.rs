@@ -50,6 +50,7 @@ impl Connection {
         if !self.handshake.is_admitted() {
             return self.greet(cx, words);
         }
+        self.follow_user_or_end()?;
         self.check_allowed_while_subscribed(words[0])?;
         let command = match Command::resolve(words) {
             Ok(command) => command,
@@ -58,6 +59,7 @@ impl Connection {
         if matches!(command.name, "ping" | "echo") && !self.transaction.is_open() {
             return self.ping(cx, words);
         }
+        self.check_permitted(cx, command, words)?;
         self.orders.check_not_barred(&self.handshake)?;
         // A request that still waits for a piece's last group could run after this one, once the piece is back.
         if self.moves != cx.net.groups.moves() {
@@ -72,6 +74,7 @@ impl Connection {
             self.start_data(cx, command, words)?;
         }
         self.orders.has_written |= command.writes && self.handshake.is_operator();
+        self.log_any_flush(command, words);
         cx.stats.of(command).started += 1;
         Ok(())
     }

@@ -88,6 +88,10 @@ impl Listening {
         self.counts != [0, 0]
     }
 
+    pub fn is_active(&self) -> bool {
+        self.has_subscriptions() || self.tracking.is_some()
+    }
+
     pub fn begin_request(&mut self) {
         (self.next_reads, self.next_has_script) = Default::default();
     }
@@ -203,6 +207,7 @@ impl Connection {
     }
 
     fn add_topics(&mut self, cx: &mut Context, kind: Kind, topics: &Words) -> Outcome {
+        self.check_may_subscribe(kind, topics)?;
         let new = Vec::from_iter(
             topics.iter().copied().filter(|it| !cx.feeds.topics.has(self.id(), kind, it)),
         );
@@ -275,7 +280,9 @@ impl Connection {
         }
         let (mut work, mut listed) = (Work::up_to(MOST_STEPS), Vec::new());
         let outcome = cx.feeds.topics.all(kind).keys().try_for_each(|it| {
-            work.matches(pattern, it).map(|fits| listed.extend(fits.then(|| it.clone())))
+            work.matches(pattern, it).map(|fits| {
+                listed.extend((fits && self.may_know_of_channel(it)).then(|| it.clone()))
+            })
         });
         let reply_steps = listed.iter().map(|it| STEPS_PER_ITEM + it.len()).sum::<usize>();
         cx.feeds.listing.pay(&cx.net.clock, work.steps + reply_steps);
@@ -431,7 +438,8 @@ impl Connection {
         new.prefixes.extend(old.iter().flat_map(|it| it.prefixes.clone()));
         new.prefixes.sort();
         new.prefixes.dedup_by(|next, kept| next.starts_with(kept));
-        if new.redirect.is_some_and(|to| to != client && !cx.others.contains_key(&to)) {
+        let is_own_user = |to| cx.others.get(&to).is_some_and(|it| self.may_redirect_to(it));
+        if new.redirect.is_some_and(|to| to != client && !is_own_user(to)) {
             return fail("ERR The client ID you want redirect to does not exist");
         } else if old.as_ref().is_some_and(|old| old.mode != new.mode) {
             return fail("ERR turn tracking off before you switch its mode");
@@ -502,6 +510,21 @@ impl Connection {
 /// What is sent unasked.
 impl Connection {
     pub fn receive_push(&mut self, push: Push) {
+        if !self.follow_user() {
+            self.deliver(Push::Close);
+        }
+        match push {
+            Push::Message(words, last) if !self.may_hear(words, last) => {}
+            Push::Invalidate(keys) => match self.readable_part(keys) {
+                None => self.deliver(push),
+                Some(part) if part.is_empty() => {}
+                Some(part) => self.deliver(Push::Invalidate(&part)),
+            },
+            _ => self.deliver(push),
+        }
+    }
+
+    fn deliver(&mut self, push: Push) {
         let is_far_behind = self.outbox.unread_bytes() > UNREAD_PUSH_BYTES;
         let is_closing = self.stage == Stage::Finishing;
         match (push, self.listening.tracking.as_ref().map(|it| it.redirect)) {

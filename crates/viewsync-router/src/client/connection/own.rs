@@ -30,6 +30,7 @@ const OWN: &[(&str, i64, &str, &str)] = &[
     ("sentinel", -2, "GET-MASTER-ADDR-BY-NAME group|MASTERS|...", "Says who owns a group"),
     ("info", -1, "", "Describes this server and its groups"),
     ("config", -2, "GET name [name ...]", "Gives the settings that libraries ask for"),
+    ("acl", -2, "WHOAMI", "Names the connection's user"),
     ("role", 1, "", "Says master, since every server takes every command"),
     ("cluster", -2, "SLOTS|SHARDS|NODES|INFO|MYID|KEYSLOT key", "Says who owns each slot"),
     ("readonly", 1, "", "Has this server take every read, on the cluster port"),
@@ -100,6 +101,7 @@ impl Connection {
 
     fn run_own(&mut self, cx: &mut Context, name: &'static str, words: &Words) -> Outcome {
         let args = &words[1..];
+        self.check_own_permitted(name, args)?;
         let reply = match name {
             "subscribe" => return self.subscribe(cx, name, Kind::Channel, args),
             "psubscribe" => return self.subscribe(cx, name, Kind::Pattern, args),
@@ -114,6 +116,7 @@ impl Connection {
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
             "info" => Value::bulk(info(cx, &self.handshake)),
             "config" => config(cx.feeds, args[0], &args[1..])?,
+            "acl" => self.acl(args)?,
             "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
             "cluster" => self.cluster(cx, args[0], &args[1..])?,
             "readonly" | "readwrite" => {

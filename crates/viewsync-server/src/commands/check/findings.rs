@@ -99,8 +99,8 @@ fn exposures(fleet: &Fleet) -> Vec<String> {
     let (tls, auth) = (fleet.tls_dir().is_some(), fleet.auth());
     let needs = [
         ("peer", peer, "[tls]", tls),
-        ("client", client, "[auth] client_token_file", auth.client_token_file.is_some()),
-        ("cluster", cluster, "[auth] client_token_file", auth.client_token_file.is_some()),
+        ("client", client, "[auth] client_token_file", fleet.authenticates_clients()),
+        ("cluster", cluster, "[auth] client_token_file", fleet.authenticates_clients()),
         ("operator", http, "[tls]", tls),
         ("operator", http, "[auth] operator_token_file", auth.operator_token_file.is_some()),
     ];
@@ -177,6 +177,7 @@ fn unusable_secrets(fleet: &Fleet) -> Vec<String> {
     let tokens = [fleet.auth().client_token(), fleet.auth().operator_token()];
     let mut warnings: Vec<_> =
         tokens.into_iter().filter_map(|t| Some(t.err()?.to_string())).collect();
+    warnings.extend(fleet.user_tokens().err().map(|it| it.to_string()));
     if let Ok(Some(token)) = fleet.auth().operator_token()
         && let Err(why) = viewsync_ops::Client::check_token(&token)
     {

@@ -1,0 +1,181 @@
+//! Holds a named user to its [`Rules`]. Other connections have none, and may do anything.
+
+use bytes::{Bytes, BytesMut};
+use viewsync_engine::{Category, Command, NO_CHANNEL, Route, Rules};
+use viewsync_proto::Format;
+use viewsync_replica::request;
+use viewsync_resp::{Handshake, Value};
+
+use super::dispatch::Span;
+use super::{Connection, Context, Outcome, Stage, Words, fail};
+use crate::feed::{Kind, Origin, key_of_event};
+use crate::net::{GroupId, Net};
+
+fn passes_on<T>(checked: Result<T, viewsync_engine::Error>) -> Outcome<T> {
+    checked.or_else(|error| fail(error.text()))
+}
+
+/// An owner of release 0.3.0 cannot be given rules.
+fn takes_rules(net: &Net, id: GroupId) -> bool {
+    net.groups[id].agreed.as_ref().is_some_and(|it| it.0.format >= Format::V8)
+}
+
+impl Connection {
+    fn rules(&self) -> Option<Rules<'_>> {
+        self.handshake.user().map(|it| Rules(&it.rules))
+    }
+
+    /// Takes up what a reload has done to its user. Returns whether the connection can go on: it cannot if the
+    /// user is gone, or if it has subscriptions, a near cache or a transaction that the old rules allowed.
+    pub(super) fn follow_user(&mut self) -> bool {
+        !self.handshake.refresh_user()
+            || self.rules().is_some_and(|it| !it.0.is_empty())
+                && !self.listening.is_active()
+                && !self.transaction.is_open()
+    }
+
+    /// The same, before a command, which gets an error if not.
+    pub(super) fn follow_user_or_end(&mut self) -> Outcome {
+        if self.follow_user() {
+            return Ok(());
+        }
+        self.stage = Stage::Finishing;
+        fail("NOPERM this connection's user has been changed or removed: connect again")
+    }
+
+    /// For every command of the engine's, before it is sent or queued.
+    pub(super) fn check_permitted(
+        &mut self,
+        cx: &mut Context,
+        command: &Command,
+        words: &Words,
+    ) -> Outcome {
+        self.sends_rules &= self.transaction.is_open();
+        let Some(rules) = self.rules() else { return Ok(()) };
+        passes_on(rules.check(command, words))?;
+        if command.needs_rules() && !(command.route == Route::EveryGroup && rules.has_all_keys()) {
+            self.check_owners_take_rules(cx, command, words)?;
+            self.sends_rules = true;
+        }
+        Ok(())
+    }
+
+    fn check_owners_take_rules(
+        &mut self,
+        cx: &mut Context,
+        command: &Command,
+        words: &Words,
+    ) -> Outcome {
+        let mut groups = match self.span_of(cx, command.keys(words))? {
+            Span::Any if command.route == Route::EveryGroup || self.transaction.is_open() => {
+                cx.net.groups.holders().to_vec()
+            }
+            Span::One(id) if takes_rules(cx.net, id) => return Ok(()),
+            span => vec![span.group(cx)?],
+        };
+        groups.retain(|id| !takes_rules(cx.net, *id));
+        self.confirm_owners(cx, &groups)?;
+        match groups.first().map(|id| &cx.net.groups[*id]) {
+            None => Ok(()),
+            Some(group) if group.placement().is_none() => fail(group.unavailable()),
+            Some(group) => fail(format!(
+                "NOPERM a named user cannot run '{}' until group {} is in format 8",
+                command.name, group.name
+            )),
+        }
+    }
+
+    /// Begins the request that is being sent, if the owner has to check it.
+    pub(super) fn encode_rules(handshake: &Handshake, out: &mut BytesMut) {
+        handshake.user().into_iter().for_each(|user| request::as_user(out, &user.rules));
+    }
+
+    /// The owner logs it too, but knows only the users of scripts.
+    pub(super) fn log_any_flush(&self, command: &Command, words: &Words) {
+        if command.flushes(words) {
+            let (user, client) = (self.handshake.user_name(), self.id());
+            tracing::warn!(user, client, command = command.name, "a client asks for a flush");
+        }
+    }
+
+    /// For the commands that this server answers itself.
+    pub(super) fn check_own_permitted(&self, name: &str, args: &Words) -> Outcome {
+        let Some(rules) = self.rules() else { return Ok(()) };
+        passes_on(match name {
+            "config" if args[0].eq_ignore_ascii_case(b"set") => {
+                rules.require(Category::Config, "config|set")
+            }
+            "pubsub" => rules.require(Category::PubSub, name),
+            _ => Ok(()),
+        })
+    }
+
+    /// Anybody may hear what Sentinel and tracking say. Keyspace events are filtered by their keys as they come.
+    pub(super) fn check_may_subscribe(&self, kind: Kind, topics: &Words) -> Outcome {
+        let Some(rules) = self.rules() else { return Ok(()) };
+        let name = match kind {
+            Kind::Channel => "subscribe",
+            Kind::Pattern => "psubscribe",
+            Kind::Shard => "ssubscribe",
+        };
+        passes_on(topics.iter().try_for_each(|topic| {
+            let origin = Origin::of(kind, topic);
+            if origin == Origin::ThisServer {
+                return Ok(());
+            }
+            rules.require(Category::PubSub, name)?;
+            let is_allowed = match (origin, kind) {
+                (Origin::Keyspace, Kind::Channel) => self.may_know_of_channel(topic),
+                (Origin::Keyspace, _) => rules.allows(Category::Read),
+                (_, Kind::Pattern) => rules.has_channel_pattern(topic),
+                _ => rules.has_channel(topic),
+            };
+            if is_allowed { Ok(()) } else { Err(NO_CHANNEL) }
+        }))
+    }
+
+    fn may_read(&self, key: &[u8]) -> bool {
+        self.rules().is_none_or(|it| it.allows(Category::Read) && it.has_key(key))
+    }
+
+    /// The name of a keyspace event's channel may hold a key.
+    pub(super) fn may_know_of_channel(&self, channel: &[u8]) -> bool {
+        self.rules().is_none_or(|rules| match key_of_event(channel, b"") {
+            Some(b"") => rules.allows(Category::Read),
+            Some(key) => self.may_read(key),
+            None => rules.has_channel(channel),
+        })
+    }
+
+    /// `words` end with the channel. A pattern can match more than the user may hear.
+    pub(super) fn may_hear(&self, words: &Words, message: &[u8]) -> bool {
+        let (Some(rules), [verb, .., channel]) = (self.rules(), words) else { return true };
+        match key_of_event(channel, message).filter(|_| *verb != b"smessage") {
+            Some(key) => self.may_read(key),
+            None => {
+                rules.has_channel(channel)
+                    || Origin::of(Kind::Channel, channel) == Origin::ThisServer
+            }
+        }
+    }
+
+    /// The keys of an invalidation that it may hear of, unless that is all of them.
+    pub(super) fn readable_part(&self, keys: &[Bytes]) -> Option<Vec<Bytes>> {
+        let is_whole = self.rules().is_none() || keys.iter().all(|it| self.may_read(it));
+        (!is_whole).then(|| keys.iter().filter(|it| self.may_read(it)).cloned().collect())
+    }
+
+    /// A named user can send its invalidations only to its own connections.
+    pub(super) fn may_redirect_to(&self, other: &Connection) -> bool {
+        self.rules().is_none() || self.handshake.user_name() == other.handshake.user_name()
+    }
+
+    pub(super) fn acl(&self, args: &Words) -> Outcome<Value> {
+        match args {
+            [verb] if verb.eq_ignore_ascii_case(b"whoami") => {
+                Ok(Value::bulk(self.handshake.user_name().to_owned()))
+            }
+            _ => fail("ERR ACL takes only WHOAMI: users are changed in the fleet file"),
+        }
+    }
+}
