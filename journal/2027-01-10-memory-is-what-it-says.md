@@ -37,5 +37,7 @@ The allocator is unchanged, so a server that frees little pays only one read of 
 
 ## Dead peers' replies
 
-Each member kept up to 8 MiB of replies beyond their ten seconds, for a router that was paused. Those of dead processes filled that. Naming each record's process would need a new field, and would not cover a peer that never returns, so the bound is now 1 MiB. The oldest go first, and the dead come to be the oldest.
-The cost: a router that wakes after over ten seconds, and has to ask again, is more likely to answer `INDOUBT`.
+Each member kept all replies of the last ten seconds, and up to 8 MiB of older ones for a router that was paused. Those of dead processes filled that: after 200 restarts of its peers, a server's snapshot had 8,466 KiB for 199 KiB of keys.
+
+- **A bound of 1 MiB on the older ones** was tried first, since it needs no new field. It left 5,376 KiB, because forty restarts fit in ten seconds. It stays, for peers that never return. The cost: a router that wakes after over ten seconds, and has to ask again, is more likely to answer `INDOUBT`.
+- **A forwarded batch now names its process**, in about 16 bytes that older builds skip. A record of a server's next process drops the replies to its last. The records stay, so a mistake here could cost an `INDOUBT`, and never a second execution.

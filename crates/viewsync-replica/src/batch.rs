@@ -8,6 +8,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use viewsync_owners::Term;
 use viewsync_proto::ViewId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::era::{EraAge, Operator};
 
@@ -41,12 +42,31 @@ pub struct Batch {
     /// At most one for each connection.
     #[n(5)]
     pub runs: Vec<Run>,
+    /// Whose it is, if it is forwarded. Release 0.3.0 does not say.
+    #[n(8)]
+    pub process: Option<Process>,
     /// How long the owner's own router kept it back for a round, after the last of its requests had come.
     #[cbor(skip)]
     pub kept_back: Duration,
     /// It is not encoded, so only an owner in the router's own process gets it.
     #[cbor(skip)]
     pub local_replies: Option<LocalReplies>,
+}
+
+/// One run of one server. Once a later one has been heard from, nobody will ask for this one's replies.
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+pub struct Process {
+    #[n(0)]
+    pub(crate) server: u64,
+    #[n(1)]
+    run: u32,
+}
+
+impl Process {
+    /// The seed is random for each run.
+    pub fn new(server: &str, seed: u64) -> Process {
+        Process { server: xxh3_64(server.as_bytes()), run: xxh3_64(&seed.to_le_bytes()) as u32 }
+    }
 }
 
 /// Where an owner leaves the replies to a batch from its own server's router, so that it need not broadcast them.
@@ -75,7 +95,17 @@ impl Batch {
     /// The first attempt.
     pub fn new(session: u64, number: u64, term: Term, runs: Vec<Run>) -> Batch {
         let (attempt, in_doubt_since, kept_back, local_replies) = Default::default();
-        Batch { session, number, attempt, term, in_doubt_since, runs, kept_back, local_replies }
+        Batch {
+            session,
+            number,
+            attempt,
+            term,
+            in_doubt_since,
+            runs,
+            process: None,
+            kept_back,
+            local_replies,
+        }
     }
 
     /// Says that the latest attempt may have been carried out: it got [`Answer::InDoubt`], or no answer.

@@ -9,7 +9,7 @@ use minicbor::{Decode, Decoder, Encode, Encoder};
 use viewsync_owners::MAX_SPANNING_BYTES;
 use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, ViewId};
 
-use crate::batch::{Outcome, Replies};
+use crate::batch::{Outcome, Process, Replies};
 use crate::era::EraAge;
 use crate::share::Share;
 use crate::skipped::Skipped;
@@ -64,6 +64,9 @@ pub struct Record {
     /// In place of those: the attempt that happened, whose replies are in its router's [`LocalReplies`](crate::LocalReplies).
     #[n(3)]
     pub local_attempt: Option<u32>,
+    /// Whose batch it was, if that was forwarded.
+    #[n(8)]
+    pub process: Option<Process>,
 }
 
 impl Record {

@@ -49,7 +49,7 @@ mod state;
 mod tests;
 mod touched;
 
-pub use batch::{Answer, Batch, Caller, LocalReplies, Replies, Run, RunReplies};
+pub use batch::{Answer, Batch, Caller, LocalReplies, Process, Replies, Run, RunReplies};
 pub use era::{EraAge, KnownEra, Operator, halt_number};
 pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};

@@ -405,8 +405,8 @@ impl Owner {
 
     /// Adds to the open round what any later owner needs to answer this batch again.
     fn record(&mut self, batch: &Batch, lasting: Replies, edit_bytes: usize) {
-        let &Batch { session, number, attempt, .. } = batch;
-        let mut record = Record { session, number, replies: None, local_attempt: None };
+        let &Batch { session, number, attempt, process, .. } = batch;
+        let mut record = Record { session, number, replies: None, local_attempt: None, process };
         let used = edit_bytes + self.open.record_bytes + 3 * OVERHEAD_BYTES;
         if let Some(local) = &batch.local_replies {
             local.put(attempt, lasting);

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use viewsync_proto::{Epoch, Time, ViewId};
 
-use crate::batch::{Batch, Outcome, Replies};
+use crate::batch::{Batch, Outcome, Process, Replies};
 use crate::format::Record;
 
 /// Beyond this much, replies are dropped once they are so old that no client waits for them. They are for a router
-/// that was paused, or that is dead, and those of the dead come to be the oldest.
+/// that was paused, or that is gone for good, and those come to be the oldest.
 const LASTING_REPLY_BYTES: usize = 1 << 20;
 const REPLIES_LAST: Duration = Duration::from_secs(10);
 /// Beyond this much, large ones are dropped however recent. All the others together take no more.
@@ -39,6 +39,8 @@ pub struct ReplyCache {
     entries: BTreeMap<u64, Entry>,
     serial_of_session: BTreeMap<u64, u64>,
     serials: u64,
+    /// The latest of each server that has forwarded a write.
+    processes: BTreeMap<u64, Process>,
     /// Those with lower serials have lost their replies, or have if those were large.
     replies_from: u64,
     large_replies_from: u64,
@@ -66,6 +68,7 @@ impl ReplyCache {
 
     /// The record is of a decision that was made in this view.
     pub fn insert(&mut self, view: ViewId, record: Record, now: Time) {
+        record.process.into_iter().for_each(|it| self.note_process(it));
         self.serials += 1;
         self.reply_bytes += reply_bytes(&record);
         let replaced = self.serial_of_session.insert(record.session, self.serials);
@@ -82,6 +85,20 @@ impl ReplyCache {
             self.covers_from = self.covers_from.max(Some(next));
         }
         self.drop_replies(now);
+    }
+
+    /// Drops the replies to the server's last process, if that was another. The records stay, so no batch happens twice.
+    fn note_process(&mut self, process: Process) {
+        if let Some(dead) =
+            self.processes.insert(process.server, process).filter(|it| *it != process)
+        {
+            for entry in self.entries.values_mut().filter(|it| it.record.process == Some(dead)) {
+                self.reply_bytes -= entry.record.replies.take().map_or(0, |it| it.size());
+            }
+        }
+        if self.processes.len() > MAX_RECORDS {
+            self.processes.clear();
+        }
     }
 
     /// Drops the replies that there is no room for, or no more need of.
@@ -143,7 +160,7 @@ mod tests {
 
     fn record(session: u64, number: u64, bytes: usize) -> Record {
         let replies = Replies { bytes: vec![0; bytes].into(), ..Replies::default() };
-        Record { session, number, replies: Some(replies), local_attempt: None }
+        Record { session, number, replies: Some(replies), local_attempt: None, process: None }
     }
 
     fn resent(session: u64, number: u64, since: u64) -> Batch {
@@ -179,6 +196,18 @@ mod tests {
             assert_eq!(reply_cache.fate(&resent(299 - kept, 1, 1)), Fate::Forgotten);
             assert!(matches!(reply_cache.fate(&resent(300 - kept, 1, 1)), Fate::Happened(_)));
         }
+    }
+
+    #[test]
+    fn a_servers_next_process_displaces_the_replies_to_its_last_and_no_others() {
+        let mut reply_cache = ReplyCache::default();
+        for (session, server, seed) in [(0, "a", 1), (1, "b", 1), (2, "b", 1), (3, "a", 2)] {
+            let process = Some(Process::new(server, seed));
+            reply_cache.insert(view(1), Record { process, ..record(session, 1, 1000) }, START);
+        }
+        assert_eq!(reply_cache.reply_bytes, 3000);
+        assert_eq!(reply_cache.fate(&resent(0, 1, 1)), Fate::Forgotten);
+        assert!((1..4).all(|it| matches!(reply_cache.fate(&resent(it, 1, 1)), Fate::Happened(_))));
     }
 
     #[test]

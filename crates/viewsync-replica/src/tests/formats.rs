@@ -114,7 +114,8 @@ fn orders_announcements_and_records_without_replies_are_written_and_read_as_thei
         (Order::Halt, Some(9), b"\x02\xa2\x01\x81\xa3\0\x07\x01\x08\x03\x09\x02\x01"),
     ];
     for (order, local_attempt, sample) in samples {
-        let records = vec![Record { session: 7, number: 8, replies: None, local_attempt }];
+        let records =
+            vec![Record { session: 7, number: 8, replies: None, local_attempt, process: None }];
         assert_eq!(
             format::encode(
                 &Decision {

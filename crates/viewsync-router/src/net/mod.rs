@@ -27,7 +27,7 @@ use paths::{Paths, Way};
 pub use search::Goal;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
-use viewsync_replica::{Answer, Batch, Placement, Route, Term};
+use viewsync_replica::{Answer, Batch, Placement, Process, Route, Term};
 
 use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
 use crate::wire::{Question, Reply, Sender, encode};
@@ -254,10 +254,11 @@ impl Net {
         self.send_batch_for(id, batch, Purpose::Batch(id))
     }
 
-    pub fn send_batch_for(&mut self, id: GroupId, batch: Batch, purpose: Purpose) -> u64 {
+    pub fn send_batch_for(&mut self, id: GroupId, mut batch: Batch, purpose: Purpose) -> u64 {
         let (group, me) = (&self.groups[id], &self.config.server);
         let remote = group.placement().map(Placement::owner).filter(|owner| *owner != me);
         let sender = remote.map(|it| Sender { server: me.clone(), pass: self.passes.held_for(it) });
+        batch.process = remote.map(|_| Process::new(me, self.config.seed));
         self.ask_owner(id, Question::Execute(group.name.clone(), batch, sender), purpose)
     }
 
