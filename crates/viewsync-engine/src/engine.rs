@@ -81,7 +81,7 @@ impl Engine {
         self.call.rules = rules.map(|it| it.0.to_vec());
     }
 
-    /// The last edit that may have changed every key. Between snapshots, only a flush moves it.
+    /// The last edit that may have changed every key. Of what clients send, only a flush moves it.
     pub fn horizon(&self) -> Version {
         Version(self.call.keys.horizon())
     }

@@ -124,7 +124,9 @@ impl<'a> Execution<'a> {
                     put_off.push(at);
                 }
                 if self.state.engine.version() != version || self.order.is_some() {
-                    if self.state.engine.horizon() > version {
+                    if self.state.engine.horizon() > version
+                        && !matches!(request, Request::Instruction(..))
+                    {
                         let user = rules.map(|it| tracing::field::display(it.user()));
                         tracing::warn!(group = %self.group, user, "flushing every key");
                     }
