@@ -267,7 +267,9 @@ impl GroupLog {
 
     /// Returns whether there are more spare segments to delete. Until they are gone, they are the next checkpoint's room.
     fn tend_once(&self, upkeep: &mut Upkeep) -> bool {
-        let most_spare_bytes = lock(&self.accounting).sizes.most_spare_bytes();
+        // Another log cannot take room from this one. So it keeps no more in spare segments than is free.
+        let free_bytes = self.dir.free_bytes().unwrap_or(u64::MAX);
+        let most_spare_bytes = lock(&self.accounting).sizes.most_spare_bytes().min(free_bytes);
         let has_spares = upkeep.trim_spares(most_spare_bytes).unwrap_or(false);
         let mut accounting = lock(&self.accounting);
         accounting.sizes.set_replay_bytes(upkeep.replay_bytes());
@@ -493,6 +495,23 @@ mod tests {
             disk.steps() - before
         };
         assert_eq!(steps_with(128 << 10) - steps_with(u64::MAX), 8);
+    }
+
+    #[test]
+    fn spare_segments_give_way_to_another_log_that_has_no_room() {
+        let (disk, records) = (MemoryDir::default(), vec![Bytes::from(vec![1; 100_000]); 200]);
+        let (busy, dir) = (log_on(&disk), Arc::new(disk.clone()));
+        let other = GroupLog::new(dir.clone(), Rings::new(dir), &"h".parse().unwrap());
+        other.append(&records[..1], false, None).unwrap();
+        busy.append(&records, true, None).unwrap();
+        busy.tend();
+        busy.write(true, &records[..1], true, u64::MAX).unwrap();
+        disk.set_capacity(Some(disk.used_bytes()));
+        other.tend();
+        assert!(!other.has_room());
+        busy.tend();
+        other.tend();
+        assert!(busy.has_room() && other.has_room());
     }
 
     /// Reads wait behind such records, and so does the checkpoint that the room was for.
