@@ -8,7 +8,6 @@
 //! that it confirmed. But the name is seldom synced, so after a power cut the last writes must speak for themselves.
 
 use std::io;
-use std::time::Instant;
 
 use crate::copies;
 use crate::files::Files;
@@ -29,10 +28,6 @@ pub(super) struct Extent {
 #[derive(Debug)]
 pub(super) struct Mark {
     pub extent: Extent,
-    /// When its end last moved.
-    pub moved_at: Instant,
-    /// The same, for the name that a power cut would leave. Only a copy from before then would be noticed.
-    pub synced_move_at: Instant,
     stamp: String,
     kind: String,
 }
@@ -41,8 +36,7 @@ impl Mark {
     /// The caller syncs the directory.
     pub fn create(files: &Files, extent: Extent) -> io::Result<Mark> {
         let stamp = copies::stamp_in_words(&*files.dir.create(&files.name(PREFIX))?)?;
-        let (now, kind) = (Instant::now(), PREFIX.to_owned());
-        let mut mark = Mark { extent, moved_at: now, synced_move_at: now, stamp, kind };
+        let mut mark = Mark { extent, stamp, kind: PREFIX.to_owned() };
         mark.set(files, extent).map(|()| mark)
     }
 
@@ -51,9 +45,6 @@ impl Mark {
         let kind = format!("{PREFIX}{pages:x}-{tail:012x}-{end:012x}-{}", self.stamp);
         if kind != self.kind {
             files.dir.rename(&files.name(&self.kind), &files.name(&kind))?;
-        }
-        if end != self.extent.end {
-            self.moved_at = Instant::now();
         }
         (self.extent, self.kind) = (extent, kind);
         Ok(())

@@ -21,7 +21,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -72,8 +72,12 @@ struct State {
     tail: u64,
     synced: u64,
     head: u64,
-    /// Whether the mark's latest name may be unsynced.
-    is_mark_unsynced: bool,
+    /// When the mark's end last moved.
+    moved_at: Instant,
+    /// The same, for the name that a power cut would leave it. Only a copy from before then would be noticed.
+    synced_move_at: Instant,
+    /// Whether nothing has been confirmed since it was last freed.
+    is_at_rest: bool,
     is_closed: bool,
 }
 
@@ -127,6 +131,7 @@ impl Ring {
             file.bypass_cache();
             Ok(Handle { file, buffer: Vec::new() })
         };
+        let now = Instant::now();
         let state = State {
             queues: Queues::default(),
             flights: VecDeque::new(),
@@ -137,7 +142,9 @@ impl Ring {
             tail: pages,
             synced: pages,
             head: pages,
-            is_mark_unsynced: false,
+            moved_at: now,
+            synced_move_at: now,
+            is_at_rest: true,
             is_closed: false,
         };
         Ok(Ring {
@@ -224,14 +231,14 @@ impl Ring {
         let count = state.flights.iter().take_while(|it| it.is_synced).count();
         let landed = Vec::from_iter(state.flights.drain(..count));
         let Some(&Flight { end, .. }) = landed.last() else { return Ok(()) };
-        (state.synced, state.is_mark_unsynced) = (end, true);
+        (state.synced, state.is_at_rest) = (end, false);
         drop(state);
         let extent = Extent { end, ..mark.extent };
         mark.set(&self.files, extent)?;
+        lock(&self.state).moved_at = Instant::now();
         // Under the mark's lock, so that no later write is answered first.
-        if mark.synced_move_at.elapsed() >= oldest_mark {
-            self.files.dir.sync()?;
-            mark.synced_move_at = mark.moved_at;
+        if self.unsynced_mark_age() >= Some(oldest_mark) {
+            self.sync_mark()?;
         }
         drop(mark);
         landed.into_iter().flat_map(|it| it.appends).for_each(|done| done());
@@ -247,7 +254,22 @@ impl Ring {
 
     /// Whether nothing has been confirmed since it was last [freed](Ring::free).
     pub fn is_at_rest(&self) -> bool {
-        !lock(&self.state).is_mark_unsynced
+        lock(&self.state).is_at_rest
+    }
+
+    /// The age of the oldest copy that could be put back unnoticed after a power cut now, and lack a confirmed write.
+    pub fn unsynced_mark_age(&self) -> Option<Duration> {
+        let State { moved_at, synced_move_at, .. } = *lock(&self.state);
+        (synced_move_at < moved_at).then(|| synced_move_at.elapsed())
+    }
+
+    /// Syncs the mark's record of all that has been confirmed. Writes go on meanwhile. A failure closes the ring.
+    pub fn sync_mark(&self) -> io::Result<()> {
+        let moved_at = lock(&self.state).moved_at;
+        self.files.dir.sync().inspect_err(|_| self.close())?;
+        let mut state = lock(&self.state);
+        state.synced_move_at = state.synced_move_at.max(moved_at);
+        Ok(())
     }
 
     /// Moves the tail up to all that has been confirmed, and syncs the mark's record of that having been confirmed.
@@ -258,15 +280,13 @@ impl Ring {
         // Under the mark's lock, so that the mark says as much.
         let Extent { tail: old_tail, end: tail, .. } = {
             let mark = lock(&self.mark);
-            lock(&self.state).is_mark_unsynced = false;
+            lock(&self.state).is_at_rest = true;
             mark.extent
         };
         let free = || {
             settle_all()?;
-            let moved_at = lock(&self.mark).moved_at;
-            self.files.dir.sync()?;
+            self.sync_mark()?;
             let mut mark = lock(&self.mark);
-            mark.synced_move_at = mark.synced_move_at.max(moved_at);
             // A log that has failed will look for its records here.
             if self.is_closed() {
                 return Ok(());

@@ -4,9 +4,9 @@
 //! cannot spare the room, appends go straight to their logs.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,7 @@ use viewsync_store::ring::{Ring, Rings};
 
 use super::lock;
 use super::log::GroupLog;
+use super::threads::share_out;
 
 /// It is freed each time that a quarter has been written. The tests of every disk call keep hundreds in memory.
 const RING_BYTES: u64 = if cfg!(test) { 256 << 10 } else { 8 << 20 };
@@ -34,10 +35,14 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 /// How long a writer keeps its thread for the next append. The runtime would give each append to another of its idle
 /// threads, so that under a steady load none would ever end.
 const WRITER_LINGERS: Duration = Duration::from_millis(200);
-/// How long the ring's end mark stays unsynced.
 const FREE_EVERY: Duration = Duration::from_secs(1);
-/// But a commit's rename can wait for that sync, so on a busy disk it comes at most once in so many writes' time.
-const WRITES_BETWEEN_FREES: u32 = 20;
+/// A copy that is a second old must not pass after a power cut. So the end mark is synced once the name that a cut
+/// would leave it is as old as the first of these. From the second, as after a rest, no write is answered before that.
+const SYNC_MARK_AT: Duration = Duration::from_millis(700);
+const OLDEST_MARK: Duration = Duration::from_millis(900);
+/// A commit's rename can wait for the directory's sync, so on a busy disk that comes once in so many writes' time.
+const WRITES_BETWEEN_SYNCS: u32 = 20;
+const WRITES_IN_OLDEST_MARK: u32 = 30;
 /// A free should take no longer than this, or than so many writes, or a flood fills the ring meanwhile.
 const FREE_WITHIN: Duration = Duration::from_millis(100);
 const WRITES_IN_A_FREE: u32 = 4;
@@ -55,6 +60,7 @@ pub(super) struct RingDriver {
     has_a_call: Condvar,
     is_wanted: Notify,
     needs_draining: Notify,
+    has_written: Notify,
 }
 
 #[derive(Debug, Default)]
@@ -102,13 +108,11 @@ impl Writers {
     fn can_spare_a_sync(&self, since_the_last: Duration) -> bool {
         let is_idle = self.writing == 0
             && self.last_began.is_none_or(|it| it.elapsed() > 3 * self.last_write);
-        is_idle || since_the_last >= WRITES_BETWEEN_FREES * self.last_write
+        is_idle || since_the_last >= WRITES_BETWEEN_SYNCS * self.last_write
     }
 
-    /// How recent a copy must be to pass after a power cut. Under any steady load the frees keep the mark younger, so
-    /// only the first write after a rest pays a second sync for it.
     fn oldest_mark(&self) -> Duration {
-        2 * FREE_EVERY.max(WRITES_BETWEEN_FREES * self.last_write)
+        OLDEST_MARK.max(WRITES_IN_OLDEST_MARK * self.last_write)
     }
 
     /// How many threads should share so many logs' syncs. On a quick disk one will do, and it delays commits least.
@@ -126,16 +130,8 @@ impl Writers {
 
 impl RingDriver {
     pub fn new(dir: Arc<dyn Dir>, rings: Rings, logs: Logs) -> RingDriver {
-        let (writers, is_wanted, needs_draining) = Default::default();
-        RingDriver {
-            dir,
-            rings,
-            logs,
-            writers,
-            has_a_call: Condvar::new(),
-            is_wanted,
-            needs_draining,
-        }
+        let (writers, has_a_call, is_wanted, needs_draining, has_written) = Default::default();
+        RingDriver { dir, rings, logs, writers, has_a_call, is_wanted, needs_draining, has_written }
     }
 
     pub fn start(self: &Arc<Self>) -> RingTask {
@@ -224,6 +220,7 @@ impl RingDriver {
             if let Err(error) = write.finish(oldest_mark) {
                 warn!(%error, "cannot write the ring, so commits go straight to the logs for now");
             }
+            self.has_written.notify_one();
             if ring.is_filling() || ring.is_closed() {
                 self.wake_drain();
             }
@@ -253,7 +250,11 @@ impl RingDriver {
             }
             let Some(ring) = self.blocking(RingDriver::make).await? else { continue };
             lock(&self.writers).ring = Some(ring.clone());
-            let is_stopped = self.keep(&ring, &mut stopped).await?;
+            let is_stopped = tokio::select! {
+                biased;
+                is_stopped = self.keep(&ring, &mut stopped) => is_stopped?,
+                None = self.keep_mark_synced(&ring) => return None,
+            };
             lock(&self.writers).ring = None;
             self.blocking(move |it| it.retire(&ring)).await?;
             if is_stopped {
@@ -311,6 +312,23 @@ impl RingDriver {
         Some(false)
     }
 
+    /// It is apart from the drain, which can take long. It ends only with the runtime.
+    async fn keep_mark_synced(self: &Arc<Self>, ring: &Arc<Ring>) -> Option<Infallible> {
+        loop {
+            let Some(age) = ring.unsynced_mark_age().filter(|_| !ring.is_closed()) else {
+                self.has_written.notified().await;
+                continue;
+            };
+            let ring = ring.clone();
+            if age < SYNC_MARK_AT || !lock(&self.writers).can_spare_a_sync(age) {
+                sleep(SYNC_MARK_AT.checked_sub(age).unwrap_or(SLOW_WRITE)).await;
+            } else if let Err(error) = self.blocking(move |_| ring.sync_mark()).await? {
+                warn!(%error, "cannot sync the ring's end mark, so commits go straight to the logs for now");
+                self.wake_drain();
+            }
+        }
+    }
+
     fn logs(&self) -> Vec<Arc<GroupLog>> {
         lock(&self.logs).values().cloned().collect()
     }
@@ -324,18 +342,7 @@ impl RingDriver {
         let logs = self.logs();
         let undrained = logs.iter().filter(|it| it.has_undrained()).count();
         let settlers = lock(&self.writers).settlers_for(undrained);
-        let (next, failure) = (AtomicUsize::new(0), OnceLock::new());
-        let settle = || {
-            while let Some(log) = logs.get(next.fetch_add(1, SeqCst)) {
-                _ = log.settle().map_err(|error| failure.set(error));
-            }
-        };
-        thread::scope(|scope| {
-            // The others do the share of one that cannot be started.
-            (1..settlers).for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, settle));
-            settle();
-        });
-        failure.into_inner().map_or(Ok(()), Err)
+        share_out(&logs, settlers, |log| log.settle())
     }
 
     /// A log that fails keeps the ring on the disk, for when it is next opened.
@@ -343,5 +350,68 @@ impl RingDriver {
         ring.close_and_wait();
         _ = self.settle_all();
         _ = self.rings.sweep(None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use viewsync_proto::Append;
+    use viewsync_store::MemoryDir;
+
+    use super::*;
+
+    /// The driver does not know of its log, so nothing drains that or frees the ring.
+    struct Server {
+        driver: Arc<RingDriver>,
+        ring: Arc<Ring>,
+        log: GroupLog,
+    }
+
+    impl Server {
+        fn new() -> Server {
+            let dir = Arc::new(MemoryDir::default());
+            let rings = Rings::new(dir.clone());
+            let log = GroupLog::new(dir.clone(), rings.clone(), &"g".parse().unwrap());
+            let driver = Arc::new(RingDriver::new(dir, rings, Logs::default()));
+            let ring = driver.make().unwrap();
+            log.append(&[Bytes::from("first")], false, Some(&ring)).unwrap();
+            lock(&driver.writers).ring = Some(ring.clone());
+            Server { driver, ring, log }
+        }
+
+        async fn commit(&self) {
+            let (done, landed) = oneshot::channel();
+            let append = Append { records: vec![Bytes::from("seat")], ..Append::default() };
+            self.log.offer(&append, Box::new(move || _ = done.send(()))).unwrap();
+            self.driver.wake_writer();
+            landed.await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_is_a_second_old_is_given_away_before_a_write_is_answered() {
+        let server = Server::new();
+        sleep(Duration::from_secs(1)).await;
+        server.commit().await;
+        assert_eq!(server.ring.unsynced_mark_age(), None);
+    }
+
+    #[tokio::test]
+    async fn a_younger_one_is_given_away_without_a_drain_or_another_write() {
+        let server = Server::new();
+        let commit_twice = tokio::time::timeout(Duration::from_secs(60), async {
+            for _ in 0..2 {
+                server.commit().await;
+                server.commit().await;
+                while server.ring.unsynced_mark_age().is_some() {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
+        });
+        tokio::select! {
+            _ = server.driver.keep_mark_synced(&server.ring) => unreachable!(),
+            ended = commit_twice => ended.unwrap(),
+        }
     }
 }

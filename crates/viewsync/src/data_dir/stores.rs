@@ -20,11 +20,13 @@ use super::meter::DiskStatus;
 use super::notes::Notes;
 use super::queues::{Lines, Queues};
 use super::ring::{Logs, RingDriver, RingTask};
-use super::threads::Threads;
+use super::threads::{Threads, share_out};
 use super::worker::Worker;
 use crate::error::Error;
 use crate::state::{DiskJob, Shared};
 
+/// To open a log takes several syncs in series. Those of the directory that overlap share one commit of its journal.
+const OPENING_THREADS: usize = 16;
 const NO_NOTE: &str = "the group's note has been deleted";
 const NO_ROOM: &str = "has no room for a log, so the group does not become durable yet";
 const NOT_STARTED: &str = "nothing stops a server before it has started";
@@ -65,8 +67,9 @@ impl Stores {
         let find_all = move || {
             let dir = self.path.to_path_buf();
             let groups = self.groups().map_err(|it| Error::UnlistedDataDir(dir.clone(), it))?;
-            groups.iter().filter_map(|group| group.parse().ok()).try_for_each(|group| {
-                let is_noted = noted.contains(&group);
+            let groups: Vec<Name> = groups.iter().filter_map(|it| it.parse().ok()).collect();
+            share_out(&groups, OPENING_THREADS, |group| {
+                let (is_noted, group) = (noted.contains(group), group.clone());
                 self.find_saved(&shared, &group, is_noted)
                     .and_then(|()| self.find_log(&shared, &server, &group, is_noted))
                     .map_err(|error| match error.kind() {

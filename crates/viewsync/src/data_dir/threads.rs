@@ -2,7 +2,8 @@
 //!
 //! The runtime wakes its idle threads by turns, so under any steady load it keeps all that it has ever needed.
 
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
 use tokio::sync::{Semaphore, oneshot};
@@ -58,4 +59,26 @@ impl Pool {
         give.send(job).ok()?;
         outcome.await.ok()
     }
+}
+
+/// Does the job for every item, even after a failure, on this thread and on others that end with the call.
+pub(super) fn share_out<T: Sync, E: Send + Sync>(
+    items: &[T],
+    threads: usize,
+    job: impl Fn(&T) -> Result<(), E> + Sync,
+) -> Result<(), E> {
+    let (next, failure) = (AtomicUsize::new(0), OnceLock::new());
+    let work = || {
+        while let Some(item) = items.get(next.fetch_add(1, SeqCst)) {
+            _ = job(item).map_err(|error| failure.set(error));
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 1..threads.min(items.len()) {
+            // The others do the share of one that cannot be started.
+            _ = thread::Builder::new().spawn_scoped(scope, work);
+        }
+        work();
+    });
+    failure.into_inner().map_or(Ok(()), Err)
 }
