@@ -11,7 +11,7 @@ That they are the ones that failed in CI is likely, and cannot be shown. Three w
 | 3 | `a-server-that-missed-a-flush-keeps-its-disk` | A member wrote a checkpoint of the state before a flush, but had reported the smaller size by the time of the log's mark. That forgot the peak, so an empty group kept 350 MiB. | A checkpoint counts as large until another is begun, up to the peak before it. | 11 of 18 runs failed, and then 0 of 6 |
 | 9 | `a-slow-moment-leaves-its-threads-behind` | Tokio wakes idle threads by turns, so each append kept another alive. No thread ever ended: the script passed only if the start had needed fewer than 24. | The ring's writer keeps its thread for 200 ms, and idle threads last 1 s. | Eight runs on one core: 40 to 54 threads, and 12 |
 | 7 | `large-forwarded-writes-get-clusterdown-from-a-healthy-group` | An owner declines a request only once it has all of it, and was asked again within 25 ms. Forty writes of 10 MiB were delivered about 750 times. | The asker pauses for 10 to 30 ms for each 256 KiB. | The slowest took 7.3 s with 96 s of CPU, and 3.6 and 4.9 s with 42 and 48. Sent straight to the owner, they take 22 s of CPU |
-| 1 | `timeouts-on-a-stalled-group-delay-everybodys-dials` | Probably the script. All 300 clients connected, where the bug lets in a dozen, but they shared Python's lock with sixty busy threads. | Those have a process of their own. | 3.1 s once, and then 0.3 to 0.7 |
+| 1 | `timeouts-on-a-stalled-group-delay-everybodys-dials` | The script. Its 300 clients connected in 0.1 s, and then read one after another, which timed the scheduler: its control took up to 2.0 s too. | They read side by side, under the same limit, and no dial may be ignored. The buyers have a process of their own. | 19 of 20 runs failed, and then 0 of 20, at 0.3 s or less. With the bug put back, 3 of 3 fail |
 | 9 | `equally-slow-disks-make-owners-take-turns` | Probably starvation: an owner that is 100 ms behind gives way. | Four cores. | |
 | 4 | `a-large-write-on-a-long-path-makes-a-minority` | Probably starvation: a member heard nothing for a moment. | Spare cores. | |
 | 4 | `one-hung-disk-stops-writes-at-committed` | The group passed to the member whose disk was hung, just as that disk came back, after writes had waited 2.1 s. **A successor with a hung disk may block a takeover that a late owner sets off.** That is a lead, from one log. | Spare cores. | |
@@ -22,6 +22,7 @@ To replay a script that shows its bug was ruled out, since three of these seven 
 **Wrong guesses.**
 
 - That the environment differed: limits on files, the checkout's path, history, or cold caches. None of those matched the four parts, and a fresh clone with empty caches for Go, pip and Maven passes.
+- That the 300 clients waited for Python's lock. With only that changed, the script failed again. It was the one failure in a second play of all twelve parts, three at a time on eight busy cores.
 - That large writes were refused part by part, in the 128 MiB for partly received requests. Offering the parts again after a pause gained nothing. Counting the bytes at each call of `memcpy` found the real cause in one run.
 - That bounding each burst of blocking jobs would bound the threads. It was not built: a starved thread is slow to call itself idle, so the next job starts another all the same.
 
