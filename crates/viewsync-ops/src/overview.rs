@@ -138,10 +138,16 @@ impl Overview {
                             ),
                         }
                     });
+                let blocked = (peer.connected && peer.transport == viewsync::Transport::UdpBlocked)
+                    .then(|| "loses packets, and UDP is blocked, so it uses TCP alone".to_owned());
                 let unconnected = peer.problem.clone().filter(|_| !peer.connected);
                 Some((
                     peer.server.clone(),
-                    lossy.or(relayed).or(unconnected).or(peer.slow.map(|it| it.to_string()))?,
+                    lossy
+                        .or(relayed)
+                        .or(unconnected)
+                        .or(peer.slow.map(|it| it.to_string()))
+                        .or(blocked)?,
                 ))
             };
             let problems: BTreeMap<_, _> = status.peers.iter().filter_map(problem_of).collect();

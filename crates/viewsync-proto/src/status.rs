@@ -240,6 +240,19 @@ impl std::fmt::Display for Slow {
     }
 }
 
+/// What carries broadcasts, and their acknowledgements, on one connection. All else is always on TCP.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    /// The path has lately lost nothing, or is congested, relayed, or leads to an older server.
+    #[default]
+    Tcp,
+    /// Datagrams with parity, since the path has lately lost packets.
+    Datagrams,
+    /// TCP, although the path has lost packets, since datagrams do not get through.
+    UdpBlocked,
+}
+
 /// The connection to one other server.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -262,6 +275,9 @@ pub struct PeerStatus {
     /// How many of a hundred packets the direct path has lately lost, in its worse direction.
     #[serde(default)]
     pub loss_percent: u8,
+    /// What carries this server's broadcasts to it.
+    #[serde(default)]
+    pub transport: Transport,
     /// What went wrong last, if it is not connected.
     pub problem: Option<String>,
     /// Whether the application has messages for it now, and they have not got through for a second.

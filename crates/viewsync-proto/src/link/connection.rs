@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use super::datagrams::Datagrams;
 use super::loss::TcpCounts;
 use crate::format::Format;
 use crate::name::Name;
 use crate::time::Uptime;
-use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello, probe_bytes};
+use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Hello, probe_bytes};
 
 /// A peer that leaves this much of our control traffic unread loses its connection.
 const MAX_URGENT_BYTES: usize = 1 << 20;
@@ -65,13 +66,18 @@ pub(super) struct Connection {
     pub sample_at: Uptime,
     pub deframer: Deframer,
     pub output: Output,
+    pub datagrams: Datagrams,
 }
 
 #[derive(Default)]
 pub(super) struct Output {
     /// Heartbeats and votes, which go ahead of all bulk.
     urgent: Vec<u8>,
+    /// Blocks of [datagrams](super::datagrams) that go this way instead, ahead of any later wave.
+    blocks: VecDeque<Frame>,
     bulk: VecDeque<(Lane, Frame)>,
+    /// Whether the frames of [`Lane::Data`] are left for datagrams.
+    pub is_diverted: bool,
     /// Each with whether it is a reply.
     direct: VecDeque<(Frame, bool)>,
     /// The memory that they all take, and that the replies among them do.
@@ -122,14 +128,47 @@ impl Output {
         self.bulk.push_back((lane, frame));
     }
 
+    pub fn push_block(&mut self, number: u64, bytes: &Bytes) {
+        let mut frame = Frame::new(&Head::Block(number));
+        frame.push(0, 0, bytes);
+        self.blocks.push_back(frame);
+    }
+
+    pub fn has_blocks(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    pub fn has_waves(&self) -> bool {
+        self.bulk.iter().any(|(lane, _)| matches!(lane, Lane::Data(_)))
+    }
+
+    /// The bytes of the first frames of [`Lane::Data`].
+    pub fn take_waves(&mut self) -> Bytes {
+        let (mut segments, mut bytes) = (Vec::new(), 0);
+        while bytes < FRAME_TARGET_BYTES
+            && let Some(frame) = self.pop_bulk(|lane| matches!(lane, Lane::Data(_)))
+        {
+            bytes += frame.len();
+            frame.finish(|segment| segments.push(segment));
+        }
+        if segments.len() == 1 { segments.remove(0) } else { segments.concat().into() }
+    }
+
+    fn pop_bulk(&mut self, is_wanted: impl Fn(Lane) -> bool) -> Option<Frame> {
+        let first = self.bulk.iter().position(|(lane, _)| is_wanted(*lane))?;
+        self.bulk.remove(first).map(|(_, frame)| frame)
+    }
+
     /// Moves whole frames to `out`. Returns whether there were any.
     pub fn drain(&mut self, out: &mut VecDeque<Bytes>) -> bool {
         let mut bytes = self.urgent.len();
         if bytes > 0 {
             out.push_back(std::mem::take(&mut self.urgent).into());
         }
+        let is_diverted = self.is_diverted;
+        let is_for_tcp = |lane| !(is_diverted && matches!(lane, Lane::Data(_)));
         while bytes < FRAME_TARGET_BYTES
-            && let Some((_, frame)) = self.bulk.pop_front()
+            && let Some(frame) = self.blocks.pop_front().or_else(|| self.pop_bulk(is_for_tcp))
         {
             bytes += frame.len();
             frame.finish(|segment| out.push_back(segment));

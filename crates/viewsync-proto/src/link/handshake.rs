@@ -128,6 +128,7 @@ impl Links {
             sample_at: Default::default(),
             deframer: Default::default(),
             output: Default::default(),
+            datagrams: Default::default(),
         };
         self.connections.insert(ConnectionId(self.last_id), connection);
         ConnectionId(self.last_id)
