@@ -193,6 +193,11 @@ impl Network {
         self.ends[socket.0].server
     }
 
+    /// Whether all that is sent to this socket from now on is lost.
+    pub fn is_severed(&self, socket: Socket) -> bool {
+        self.ends[socket.0].severed
+    }
+
     /// What the kernel would say of all that this socket has sent.
     pub fn tcp_counts(&self, socket: Socket) -> TcpCounts {
         self.ends[socket.peer().0].congestion.counts

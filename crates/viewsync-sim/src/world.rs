@@ -3,6 +3,7 @@
 mod backups;
 mod cache;
 mod controls;
+mod datagrams;
 mod driver;
 mod files;
 mod founding;
@@ -69,6 +70,10 @@ pub struct World {
 enum Task {
     Turn {
         server: usize,
+    },
+    Datagram {
+        socket: Socket,
+        bytes: Vec<u8>,
     },
     Timer {
         server: usize,
@@ -182,6 +187,7 @@ struct Handle {
     /// The protocol has announced something to transmit.
     pub wanted: bool,
     pub unwritten: VecDeque<Bytes>,
+    pub udp: Option<datagrams::Udp>,
 }
 
 impl Process {
@@ -314,11 +320,6 @@ impl World {
     /// The state of the network from one server to another.
     pub fn path(&self, from: usize, to: usize) -> Path {
         self.network.path(from, to)
-    }
-
-    /// The times at which copies of a datagram that is sent now would arrive. There may be none.
-    pub fn datagram_arrivals(&mut self, from: usize, to: usize, bytes: usize) -> Vec<Micros> {
-        self.network.datagram_arrivals(from, to, bytes)
     }
 
     /// What one server's kernel has sent to another since the run began.
