@@ -1,6 +1,7 @@
 //! What each fuzz target does with its input. A panic is a finding, and so is running out of memory.
 
 mod client;
+mod datagrams;
 mod forge;
 mod input;
 mod outsiders;
@@ -10,6 +11,7 @@ mod text;
 mod world;
 
 pub use client::client;
+pub use datagrams::datagrams;
 pub use outsiders::outsiders;
 pub use peers::{frames, nonsense};
 pub use restore::restore;

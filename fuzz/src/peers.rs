@@ -84,7 +84,7 @@ impl Meddler<'_> {
     }
 }
 
-fn form(world: &mut World) {
+pub fn form(world: &mut World) {
     let in_view = |world: &mut World| {
         let mut servers = world.servers.iter_mut();
         servers.all(|server| server.node.send(server.group, b"first", None).is_ok())

@@ -26,6 +26,11 @@ fn config() {
 }
 
 #[test]
+fn datagrams() {
+    check("datagrams", viewsync_fuzz::datagrams);
+}
+
+#[test]
 fn frames() {
     check("frames", viewsync_fuzz::frames);
 }

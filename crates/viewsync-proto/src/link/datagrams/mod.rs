@@ -12,6 +12,8 @@ mod packet;
 mod parity;
 mod receiver;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
