@@ -6,8 +6,8 @@ use viewsync::Server;
 /// Callers that have yet to authenticate at the peer and client ports (256 each), the operator port
 /// (128 in and 128 out), both ends of the 256 connections that a server may relay, and files.
 const FIXED_NEEDS: u64 = 256 + 256 + 256 + 512 + 32;
-/// A link and the dial that may replace it.
-const NEEDS_PER_SERVER: u64 = 2;
+/// A link, its UDP socket, and the dial that may replace it.
+const NEEDS_PER_SERVER: u64 = 3;
 /// A segment, a checkpoint and its draft, a load, a note, two spills, and a sync of the directory.
 const NEEDS_PER_GROUP: u64 = 8;
 

@@ -6,8 +6,8 @@ use super::packet::{MOST_PARITY, Shape, Shard};
 
 /// The share of blocks that parity may fail to mend. Each of those costs a round trip or two.
 const UNMENDED: f32 = 1e-4;
-/// Added to the measured loss, which is of a few hundred datagrams.
-const MARGIN: f32 = 0.005;
+/// Added to the measured loss, which may be of a quiet moment.
+const MARGIN: f32 = 0.001;
 const VALID: &str = "the code supports every shape";
 
 /// Builds the code's tables, which takes 8 MiB and some tens of milliseconds, once in a process.
@@ -17,10 +17,10 @@ pub fn prepare() {
     reed_solomon_simd::engine::tables::get_log_walsh();
 }
 
-/// The shape of a block on a path that loses so many of a thousand datagrams.
-pub(super) fn shape(block_bytes: usize, most_shard_bytes: usize, lost_per_mille: u8) -> Shape {
+/// The shape of a block on a path that loses this share of its datagrams.
+pub(super) fn shape(block_bytes: usize, most_shard_bytes: usize, loss: f32) -> Shape {
     let originals = block_bytes.div_ceil(most_shard_bytes);
-    let loss = f32::from(lost_per_mille) / 1000.0 + MARGIN;
+    let loss = loss + MARGIN;
     // The chance that one more is lost than there is parity: `loss` to that power, times the ways to choose them.
     let (mut parity, mut unmended) = (0, originals as f32 * loss);
     while unmended > UNMENDED && parity < MOST_PARITY {

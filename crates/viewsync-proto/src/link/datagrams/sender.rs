@@ -19,6 +19,11 @@ const MOST_WINDOW_BYTES: usize = 2 << 20;
 const GROWTH_BYTES: usize = 16 << 10;
 /// More loss than this is congestion or a bad cable. TCP yields to the one, and its counts show the other.
 const MOST_LOST_PER_MILLE: u8 = 80;
+/// Parity goes by the mean of so many reports, since one is of only a few hundred datagrams. It follows at once a
+/// rise beyond their noise.
+const REPORTS_REMEMBERED: f32 = 256.0;
+const NOISE: f32 = 0.015;
+const FIRST_LOSS: f32 = 0.01;
 /// The wait before a probe doubles with each, and halves for each such time in which datagrams have served.
 const SHORTEST_REST: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_secs(10);
@@ -47,7 +52,10 @@ pub(super) struct Sender {
     window_bytes: usize,
     /// The next block at the time when the window was last halved, if it has been.
     halved_before: Option<u64>,
-    lost_per_mille: u8,
+    /// The share of datagrams that parity allows for.
+    loss: f32,
+    /// Whether it has stopped for loss since this was last taken.
+    pub has_lost_too_much: bool,
 }
 
 impl Sender {
@@ -64,7 +72,8 @@ impl Sender {
             flight_bytes: 0,
             window_bytes: LEAST_WINDOW_BYTES,
             halved_before: None,
-            lost_per_mille: 0,
+            loss: FIRST_LOSS,
+            has_lost_too_much: false,
         }
     }
 
@@ -145,8 +154,10 @@ impl Sender {
                 self.window_bytes = (self.window_bytes + growth).min(MOST_WINDOW_BYTES);
             }
         }
-        self.lost_per_mille = report.lost_per_mille;
-        if report.lost_per_mille > MOST_LOST_PER_MILLE {
+        let reported = f32::from(report.lost_per_mille) / 1000.0;
+        self.loss = (self.loss + (reported - self.loss) / REPORTS_REMEMBERED).max(reported - NOISE);
+        if report.lost_per_mille > MOST_LOST_PER_MILLE && output.is_diverted {
+            self.has_lost_too_much = true;
             self.stop(now, "too many were lost", output);
         }
     }
@@ -166,7 +177,7 @@ impl Sender {
         let (block, bytes) = self.cut();
         self.flight_bytes += bytes.len() + BYTES_FOR_A_BLOCK;
         self.flights.push_back(Flight { block, bytes: bytes.clone(), sent_at: now });
-        let shape = parity::shape(bytes.len(), self.most_shard_bytes, self.lost_per_mille);
+        let shape = parity::shape(bytes.len(), self.most_shard_bytes, self.loss);
         Some((block, bytes, shape))
     }
 

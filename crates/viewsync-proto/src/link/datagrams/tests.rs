@@ -247,7 +247,7 @@ fn frames_arrive_once_and_in_order_in_any_weather() {
 
 #[test]
 fn parity_mends_ordinary_loss_at_a_small_cost() {
-    for (loss, most_cost) in [(0.001, 1.25), (0.01, 1.35), (0.03, 1.5)] {
+    for (loss, most_cost) in [(0.001, 1.2), (0.01, 1.3), (0.03, 1.45)] {
         let mut pair = Pair::new(1, 1);
         pair.weather.loss = loss;
         pair.stream(100 * MS);
@@ -347,7 +347,7 @@ fn any_shards_rebuild_a_block_if_they_are_as_many_as_its_own() {
     for _ in 0..300 {
         let longest = rng.usize(1..=MOST_ORIGINALS * 458);
         let block = Bytes::from_iter((0..rng.usize(1..=longest)).map(|_| rng.u8(..)));
-        let (shape, mut shards) = (parity::shape(block.len(), 458, rng.u8(..)), Vec::new());
+        let (shape, mut shards) = (parity::shape(block.len(), 458, rng.f32() / 4.0), Vec::new());
         parity::encode(&block, shape, |bytes| {
             let padding = vec![0; shape.shard_bytes - bytes.len()];
             shards.push((shards.len(), [bytes, &padding].concat()));
