@@ -38,8 +38,11 @@ pub(crate) fn surge(world: &mut World, dice: &mut Dice) -> Checked {
     // The first one's part of the traffic shrinks while it is still using its share.
     let last = surge.hiccups(&[first, second, second, second], 400 * MS)?;
     surge.demand_stability(second, last)?;
+    // These deadlines are for a network that loses nothing.
+    surge.world.spoils_udp = false;
     surge.demand_promptness()?;
     surge.demand_a_way_around()?;
+    surge.world.spoils_udp = true;
     if surge.dice.one_in(2) { surge.fill_windows(second) } else { Ok(()) }
 }
 

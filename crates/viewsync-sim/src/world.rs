@@ -58,6 +58,8 @@ pub struct World {
     splices: Splices,
     load: Option<Load>,
     /// Tells the current load's bursts from those of an earlier one.
+    /// Whether datagrams have faults of their own, beside those of their paths.
+    pub(crate) spoils_udp: bool,
     load_number: u64,
     unreported: VecDeque<(usize, Mark)>,
     reached: BTreeMap<Mark, u64>,
@@ -243,6 +245,7 @@ impl World {
             handles: Vec::new(),
             splices: Splices::default(),
             load: None,
+            spoils_udp: true,
             load_number: 0,
             unreported: VecDeque::new(),
             reached: BTreeMap::new(),

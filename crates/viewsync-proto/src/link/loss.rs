@@ -103,9 +103,6 @@ impl Links {
         // Only a new high counts, so a retransmission that proves needless pays for the next.
         let lost = counts.lost.wrapping_sub(connection.counted.lost).cast_signed().max(0) as u32;
         if sent > 0 {
-            if lost > 0 {
-                connection.datagrams.note_loss(now);
-            }
             connection.counted =
                 TcpCounts { sent: counts.sent, lost: connection.counted.lost.wrapping_add(lost) };
             peer.loss.count(now, sent, lost);

@@ -2,11 +2,22 @@
 
 use super::Node;
 use crate::action::ConnectionId;
+use crate::link::TcpCounts;
 use crate::link::datagrams::Salt;
 use crate::time::Time;
 
 impl Node {
-    /// Ask after each [`Node::handle_bytes`]. If so, open a UDP socket between the connection's own two
+    /// Call before [`Node::poll_transmit`]. The counts are `read` at most fifty times a second.
+    pub fn look_for_loss(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        read: impl FnOnce() -> Option<TcpCounts>,
+    ) {
+        self.links.look_for_loss(self.uptime(now), connection, read);
+    }
+
+    /// Ask after that, and after [`Node::handle_bytes`]. If so, open a UDP socket between the connection's own two
     /// addresses and ports, and call [`Node::offer_datagrams`].
     pub fn wants_datagrams(&self, connection: ConnectionId) -> bool {
         self.links.wants_datagrams(connection)

@@ -1,10 +1,13 @@
 //! The UDP socket beside a connection, as the real runtime drives it. Nobody forges here, so nothing is sealed.
 
+use viewsync_proto::TcpCounts;
+
 use super::{Task, World};
 use crate::agenda::{MS, Micros, NEVER, SECOND};
 use crate::marks;
 use crate::network::{Host, Socket};
 
+/// What goes wrong with its datagrams, while the world [spoils them](World::spoils_udp).
 pub(super) struct Udp {
     /// From when all that it sends is dropped, as by a firewall, and until when.
     blocked: std::ops::Range<Micros>,
@@ -13,11 +16,19 @@ pub(super) struct Udp {
 }
 
 impl World {
-    /// Bytes have arrived on this socket.
+    /// Bytes have arrived on this socket, or are about to leave it.
     pub(super) fn tend_udp(&mut self, socket: Socket) {
         let (now, server) = (self.now(), self.network.server_at(socket));
         let Some(Some(handle)) = self.handles.get_mut(socket.index()) else { return };
         let Some(process) = &mut self.servers[server].process else { return };
+        // Half of the connections begin with a loss, so that datagrams meet every other fault.
+        let first_loss = u64::from(self.layout.lossy && socket.index() & 2 == 0);
+        let kernel = self.network.tcp_counts(socket);
+        let [sent, lost] =
+            [kernel.segments, kernel.retransmissions + first_loss].map(|it| it as u32);
+        process.node.look_for_loss(process.clock(now), handle.connection, || {
+            Some(TcpCounts { sent, lost })
+        });
         if !process.node.wants_datagrams(handle.connection) {
             return;
         }
@@ -47,9 +58,11 @@ impl World {
         while process.node.salt_of_peer(handle.connection).is_some()
             && let Some(length) = process.node.poll_datagrams(clock, handle.connection, &mut batch)
         {
-            let is_lost = udp.blocked.contains(&now) || self.dice.per_mille(udp.lost_per_mille);
+            let lost = if self.spoils_udp { udp.lost_per_mille } else { 0 };
+            let is_lost =
+                self.spoils_udp && udp.blocked.contains(&now) || self.dice.per_mille(lost);
             for datagram in std::mem::take(&mut batch).chunks(length).filter(|_| !is_lost) {
-                if !self.dice.per_mille(udp.lost_per_mille) {
+                if !self.dice.per_mille(lost) {
                     for at in self.network.datagram_arrivals(from, to, length) {
                         let (socket, bytes) = (socket.peer(), datagram.to_vec());
                         self.agenda.at(at, Task::Datagram { socket, bytes });

@@ -14,6 +14,7 @@ mod receiver;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod trigger;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,9 +22,10 @@ use std::time::Duration;
 use self::channel::Channel;
 pub use self::packet::{NUMBER_BYTES, TAG_BYTES};
 pub use self::parity::prepare;
+use self::trigger::Trigger;
 use super::connection::Connection;
 use super::quality::Quality;
-use super::{Deliver, Links, Source};
+use super::{Deliver, Links, Source, TcpCounts};
 use crate::action::{Action, ConnectionId};
 use crate::format::Format;
 use crate::status::Transport;
@@ -39,6 +41,7 @@ pub type Salt = [u64; 2];
 /// What every connection has.
 #[derive(Default)]
 pub(super) struct Datagrams {
+    trigger: Trigger,
     has_lost: bool,
     theirs: Option<Salt>,
     /// Once this end has made its offer.
@@ -49,12 +52,6 @@ pub(super) struct Datagrams {
 }
 
 impl Datagrams {
-    /// The connection has had to send a packet again.
-    pub fn note_loss(&mut self, now: Uptime) {
-        self.has_lost = true;
-        self.channel.iter_mut().for_each(|it| it.lost_at = now);
-    }
-
     pub fn announce(&mut self) -> bool {
         !std::mem::replace(&mut self.announced, true)
     }
@@ -83,6 +80,21 @@ impl Connection {
 }
 
 impl Links {
+    pub fn look_for_loss(
+        &mut self,
+        now: Uptime,
+        id: ConnectionId,
+        read: impl FnOnce() -> Option<TcpCounts>,
+    ) {
+        if let Some(Connection { datagrams, output, .. }) = self.connections.get_mut(&id)
+            && output.has_waves()
+            && datagrams.trigger.finds_loss(now, read)
+        {
+            datagrams.has_lost = true;
+            datagrams.channel.iter_mut().for_each(|it| it.lost_at = now);
+        }
+    }
+
     pub fn wants_datagrams(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|it| {
             (it.datagrams.has_lost || it.datagrams.theirs.is_some())

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::packet::{MOST_ORIGINALS, Shard};
 use super::parity::{self, Assembly};
 use super::*;
-use crate::link::{Lane, Notice, TcpCounts};
+use crate::link::{Lane, Notice};
 use crate::name::Name;
 use crate::settings::Config;
 use crate::wire::{Message, Transfer};
@@ -54,6 +54,7 @@ struct Pair {
     /// By when it is due: for which end, whether it is a datagram, and its bytes.
     in_flight: BTreeMap<(Uptime, usize), (usize, bool, Vec<u8>)>,
     posted: usize,
+    lost: u32,
 }
 
 impl Pair {
@@ -83,12 +84,10 @@ impl Pair {
         ends[0].links.handle_connected(now, ends[0].id);
         ends[1].id = ends[1].links.handle_accepted(now, None);
         let (rng, weather) = (fastrand::Rng::with_seed(seed), Weather::default());
-        let mut pair = Pair { now, rng, weather, ends, in_flight: BTreeMap::new(), posted: 0 };
+        let mut pair =
+            Pair { now, rng, weather, ends, in_flight: BTreeMap::new(), posted: 0, lost };
         pair.run(10 * MS, |_| None);
-        let End { links, id, peer, .. } = &mut pair.ends[0];
-        links.sample(pair.now + 20 * MS, *id, || Some(TcpCounts { sent: 1000, lost }));
-        links.ping(pair.now, peer);
-        pair.run(10 * MS, |_| None);
+        pair.run(30 * MS, |_| Some((0, 10)));
         pair
     }
 
@@ -125,7 +124,6 @@ impl Pair {
             true => links.handle_datagram(self.now, *id, bytes, &mut check),
             false => links.handle_bytes(self.now, *id, bytes, check),
         }
-        links.offer_datagrams(self.now, *id, [0; 2], 1448);
     }
 
     /// It writes only when it is told to.
@@ -137,6 +135,8 @@ impl Pair {
             links.send_bulk(peer, Lane::Data(1), frame);
             *sent += 1;
         }
+        links.look_for_loss(self.now, *id, || Some(TcpCounts { sent: 1000, lost: self.lost }));
+        links.offer_datagrams(self.now, *id, [0; 2], 1448);
         links.poll(self.now);
         links.notices.retain(|it| !matches!(it, Notice::Drained));
         let (id, actions) = (*id, Vec::from_iter(links.actions.drain(..)));
@@ -279,8 +279,12 @@ fn a_server_of_0_3_0_and_a_relayed_one_are_offered_nothing() {
     let changes: [fn(&mut Connection); 3] =
         [|_| {}, |it| it.format = Format::V7, |it| it.via = "c".parse().ok()];
     let wanted = changes.map(|change| {
-        let Pair { ends: [End { mut links, id, .. }, _], now, .. } = Pair::new(1, 0);
-        links.connections.entry(id).and_modify(change).and_modify(|it| it.datagrams.note_loss(now));
+        let Pair { ends: [End { mut links, id, .. }, _], .. } = Pair::new(1, 0);
+        links
+            .connections
+            .entry(id)
+            .and_modify(change)
+            .and_modify(|it| it.datagrams.has_lost = true);
         links.wants_datagrams(id)
     });
     assert_eq!(wanted, [true, false, false]);
