@@ -58,9 +58,9 @@ pub struct World {
     splices: Splices,
     load: Option<Load>,
     /// Tells the current load's bursts from those of an earlier one.
+    load_number: u64,
     /// Whether datagrams have faults of their own, beside those of their paths.
     pub(crate) spoils_udp: bool,
-    load_number: u64,
     unreported: VecDeque<(usize, Mark)>,
     reached: BTreeMap<Mark, u64>,
     /// By founder's ballot and group: what those who answered it knew.
@@ -245,8 +245,8 @@ impl World {
             handles: Vec::new(),
             splices: Splices::default(),
             load: None,
-            spoils_udp: true,
             load_number: 0,
+            spoils_udp: true,
             unreported: VecDeque::new(),
             reached: BTreeMap::new(),
             participants: BTreeMap::new(),
