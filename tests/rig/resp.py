@@ -33,7 +33,7 @@ class Client:
             self.sock.connect(address)
         else:
             # A server limits the handshakes from each address, and its peers call from 127.0.0.1.
-            self.sock = socket.create_connection(address, timeout, ("127.0.0.200", 0) if tls else None)
+            self.sock = socket.create_connection(address, timeout, ("127.0.0.200", 0) if tls and address[0].startswith("127.") else None)
             self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if tls:
                 self.sock = tls.wrap_socket(self.sock, server_hostname=address[0])
