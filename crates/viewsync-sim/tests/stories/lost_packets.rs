@@ -1,5 +1,6 @@
 //! Paths that lose a few of their packets.
 
+use viewsync_proto::Transport;
 use viewsync_sim::{MS, Path, SECOND};
 
 use crate::stage::Stage;
@@ -15,4 +16,14 @@ fn light_loss_delays_sends_and_shows_only_in_the_retransmissions_of_its_path() {
     let lossy = stage.tcp_counts(a, b);
     assert!((1..lossy.segments / 10).contains(&lossy.retransmissions), "{lossy:?}");
     assert_eq!(stage.tcp_counts(a, c).retransmissions, 0);
+}
+
+#[test]
+fn once_a_path_has_lost_packets_parity_spares_sends_the_wait_for_tcp() {
+    let (mut stage, all @ [a, _, _]) = Stage::of();
+    stage.set_paths(&all, &all, Path::Lossy(20));
+    (0..500).for_each(|_| _ = stage.time_to_stable(a));
+    assert!(stage.peers(a).iter().all(|it| it.transport == Transport::Datagrams));
+    let late = (0..500).filter(|_| stage.time_to_stable(a) >= 20 * MS).count();
+    assert!(late <= 2, "{late} of 500");
 }
