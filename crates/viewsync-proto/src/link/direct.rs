@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tracing::debug;
 
 use super::Links;
-use super::connection::Output;
+use super::output::Output;
 use super::peer::Peer;
 use crate::action::ConnectionId;
 use crate::name::Name;

@@ -6,7 +6,7 @@ use super::packet::{Body, MOST_PACKET_BYTES, OVERHEAD_BYTES, Packet, Shard};
 use super::parity;
 use super::receiver::{REPORT_WAITS, Receiver};
 use super::sender::Sender;
-use crate::link::connection::Output;
+use crate::link::output::Output;
 use crate::time::Uptime;
 
 /// A path that has lost nothing for this long goes back to TCP, which costs less.

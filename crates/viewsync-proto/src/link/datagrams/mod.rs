@@ -12,6 +12,7 @@ mod packet;
 mod parity;
 mod receiver;
 mod sender;
+pub(super) mod state;
 #[cfg(test)]
 mod tests;
 mod trigger;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use self::channel::Channel;
 pub use self::packet::{NUMBER_BYTES, TAG_BYTES};
 pub use self::parity::prepare;
-use self::trigger::Trigger;
+pub use self::state::Salt;
 use super::connection::Connection;
 use super::quality::Quality;
 use super::{Deliver, Links, Source, TcpCounts};
@@ -30,32 +31,10 @@ use crate::action::{Action, ConnectionId};
 use crate::format::Format;
 use crate::status::Transport;
 use crate::time::Uptime;
-use crate::wire::{self, Deframer, Frame, Head, Malformed, Pieces};
+use crate::wire::{self, Frame, Head, Malformed, Pieces};
 
 /// Deadlines are looked at afresh so long before the first, since traffic has usually moved it.
 const REVIEWED_EARLY_BY: Duration = Duration::from_millis(3);
-
-/// A random number from one end of a connection. Both ends' go into the keys of its datagrams.
-pub type Salt = [u64; 2];
-
-/// What every connection has.
-#[derive(Default)]
-pub(super) struct Datagrams {
-    trigger: Trigger,
-    has_lost: bool,
-    theirs: Option<Salt>,
-    /// Once this end has made its offer.
-    channel: Option<Box<Channel>>,
-    deframer: Deframer,
-    /// Whether the driver has been told to poll the channel.
-    announced: bool,
-}
-
-impl Datagrams {
-    pub fn announce(&mut self) -> bool {
-        !std::mem::replace(&mut self.announced, true)
-    }
-}
 
 impl Connection {
     pub(super) fn transport(&self) -> Transport {

@@ -9,7 +9,7 @@ use tracing::debug;
 use super::packet::{MOST_ORIGINALS, OVERHEAD_BYTES, Report, Shape};
 use super::parity;
 use super::receiver::{BYTES_FOR_A_BLOCK, REPORT_AFTER_BYTES};
-use crate::link::connection::Output;
+use crate::link::output::Output;
 use crate::time::Uptime;
 
 /// The limits of what may be unreported. A path that cannot take the least loses too much, or is too slow.
