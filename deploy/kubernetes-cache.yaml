@@ -23,19 +23,19 @@ data:
 
     [servers.cache-0]
     address = "cache-0.cache:7001"
-    listen = "0.0.0.0:7001"
+    listen = "[::]:7001"
     client = "cache-0.cache:6379"
     http = "cache-0.cache:9100"
 
     [servers.cache-1]
     address = "cache-1.cache:7001"
-    listen = "0.0.0.0:7001"
+    listen = "[::]:7001"
     client = "cache-1.cache:6379"
     http = "cache-1.cache:9100"
 
     [servers.cache-2]
     address = "cache-2.cache:7001"
-    listen = "0.0.0.0:7001"
+    listen = "[::]:7001"
     client = "cache-2.cache:6379"
     http = "cache-2.cache:9100"
 
@@ -161,8 +161,8 @@ spec:
             - serve
             - --name=$(POD_NAME)
             - --data-dir=/var/lib/viewsync
-            - --client-listen=0.0.0.0:6379
-            - --http-listen=0.0.0.0:9100
+            - --client-listen=[::]:6379
+            - --http-listen=[::]:9100
             - --log-format=json
           env:
             - { name: VIEWSYNC_FLEET, value: /etc/viewsync/fleet/fleet.toml }

@@ -21,19 +21,19 @@ data:
 
     [servers.seats-0]
     address = "seats-0.seats:7001"
-    listen = "0.0.0.0:7001"
+    listen = "[::]:7001"
     client = "127.0.0.1:7000"
     http = "seats-0.seats:9100"
 
     [servers.seats-1]
     address = "seats-1.seats:7001"
-    listen = "0.0.0.0:7001"
+    listen = "[::]:7001"
     client = "127.0.0.1:7000"
     http = "seats-1.seats:9100"
 
     [servers.seats-2]
     address = "seats-2.seats:7001"
-    listen = "0.0.0.0:7001"
+    listen = "[::]:7001"
     client = "127.0.0.1:7000"
     http = "seats-2.seats:9100"
 
@@ -159,7 +159,7 @@ spec:
             - serve
             - --name=$(POD_NAME)
             - --data-dir=/var/lib/viewsync
-            - --http-listen=0.0.0.0:9100
+            - --http-listen=[::]:9100
             - --log-format=json
           env:
             - { name: VIEWSYNC_FLEET, value: /etc/viewsync/fleet/fleet.toml }

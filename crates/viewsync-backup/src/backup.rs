@@ -11,7 +11,7 @@ use viewsync::{Epoch, Name, Origin};
 use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
 
 use crate::coverage::Entries;
-use crate::draft;
+use crate::draft::{self, Draft};
 use crate::fetch::Fetch;
 use crate::file::{Header, Held, Lineage, Reader, Record, Writer};
 use crate::source::LastLoss;
@@ -42,11 +42,11 @@ impl Backup {
         let cannot_write = || format!("cannot write {shown}");
         let path = draft::follow_links(&self.file).with_context(cannot_write)?;
         let dir = path.parent().context("that is not a file's name")?;
-        let draft = draft::begin(dir, &path).with_context(cannot_write)?;
+        let (draft, file) = Draft::begin(dir, &path).with_context(cannot_write)?;
 
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let header = Header::new(client.fleet().cluster().clone(), now_ms, lacks.clone());
-        let mut writer = Writer::new(BufWriter::new(&draft), &header)?;
+        let mut writer = Writer::new(BufWriter::new(&file), &header)?;
         let mut epochs = BTreeMap::new();
         for group in &groups {
             let (name, copied) = (&group.group, copy(&client, &survey, group, &mut writer).await);
@@ -59,7 +59,9 @@ impl Backup {
                  that file has: restore from it, or give another name"
             );
         }
-        writer.finish().and_then(|()| draft.as_file().sync_all()).with_context(cannot_write)?;
+        writer.finish().and_then(|()| file.sync_all()).with_context(cannot_write)?;
+        let bytes = file.metadata()?.len();
+        drop(file);
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
         let (earlier, held_before) = earlier.unzip();
         for (name, before) in held_before.iter().flatten() {
@@ -73,8 +75,7 @@ impl Backup {
             self.earlier().with_context(will_not_replace)?.map(|it| it.header) == earlier,
             "will not replace {shown}, since it has changed while this backup was taken"
         );
-        let bytes = draft.persist(&path).with_context(cannot_write)?.metadata()?.len();
-        File::open(dir)?.sync_all().with_context(cannot_write)?;
+        draft.persist(dir, &path).with_context(cannot_write)?;
 
         for (group, it) in held {
             let doubt = if it.was_halted { ", but it is halted and may lack some" } else { "" };

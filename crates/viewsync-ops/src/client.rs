@@ -1,5 +1,6 @@
 //! The other end of the operator port: asking many servers at once.
 
+mod dial;
 mod dry_run;
 mod fences;
 pub(crate) mod start_vetoes;
@@ -16,7 +17,6 @@ use hyper_util::rt::TokioIo;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::tls::rustls::pki_types::ServerName;
@@ -25,6 +25,7 @@ use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, explain_handshake, met_plaintext};
 use viewsync::{Fleet, Format, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
+use self::dial::Dialler;
 use self::start_vetoes::foreseen_vetoes;
 use crate::census::Census;
 use crate::error::Error;
@@ -68,11 +69,12 @@ pub struct Client {
     tls: Option<TlsConnector>,
     token: Option<Token>,
     timeout: Duration,
+    dialler: Arc<Dialler>,
 }
 
 impl Client {
     /// Reads the fleet's `ca.pem` and operator token, if it has them. Each server gets `timeout` to
-    /// answer.
+    /// answer, once its name has been looked up.
     pub fn new(fleet: impl Into<Arc<Fleet>>, timeout: Duration) -> Result<Client, Error> {
         let fleet = fleet.into();
         let token = fleet.auth().operator_token()?;
@@ -93,7 +95,7 @@ impl Client {
         authority: Option<Arc<ClientConfig>>,
         timeout: Duration,
     ) -> Client {
-        Client { fleet, tls: authority.map(Into::into), token, timeout }
+        Client { fleet, tls: authority.map(Into::into), token, timeout, dialler: Arc::default() }
     }
 
     /// The fleet whose servers it talks to.
@@ -308,7 +310,7 @@ impl Client {
     /// Asks one server for its status.
     pub async fn status(&self, server: &Name) -> Result<ServerStatus, RequestError> {
         let asking = self.ask(server, Method::GET, "/status", Bytes::new());
-        let Report { status, .. } = within(self.timeout, asking).await?;
+        let Report { status, .. } = self.within(server, self.timeout, asking).await?;
         self.check_sender(server, &status.server, &status.cluster).and(Ok(status))
     }
 
@@ -439,7 +441,12 @@ impl Client {
             let path = path.to_owned();
             asking.spawn(async move {
                 let _turn = turns.acquire().await;
-                (key, within(client.timeout, client.ask(&server, method, &path, body)).await)
+                (
+                    key,
+                    client
+                        .within(&server, client.timeout, client.ask(&server, method, &path, body))
+                        .await,
+                )
             });
         }
         asking.join_all().await.into_iter().collect()
@@ -463,8 +470,7 @@ impl Client {
         path: &str,
         body: Bytes,
     ) -> Result<Bytes, RequestError> {
-        let address = self.fleet.server(server).and_then(|spec| spec.http.as_deref());
-        let address = address.ok_or_else(|| unreachable("no `http` address in the fleet file"))?;
+        let address = self.address_of(server)?;
         let mut request = (Request::builder().method(method).uri(path))
             .header(HOST, address)
             .header(CONTENT_TYPE, "application/json");
@@ -478,7 +484,7 @@ impl Client {
 
     /// Connects to a server's operator port or client port, with TLS if the fleet has it.
     pub async fn connect(&self, address: &str) -> Result<Box<dyn Stream>, RequestError> {
-        let stream = connect(address).await?;
+        let stream = self.dialler.connect(address).await.map_err(unreachable)?;
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
         let host = ServerName::try_from(viewsync::host_of(address).unwrap_or(address).to_owned());
         match tls.connect(host.map_err(unreachable)?, stream).await {
@@ -487,7 +493,7 @@ impl Client {
                 Err(unreachable(explain_handshake(&error, &error)))
             }
             Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
-                Ok(Box::new(connect(address).await?))
+                Ok(Box::new(self.dialler.connect(address).await.map_err(unreachable)?))
             }
             Err(error) if answered_in_plaintext(&error) => {
                 Err(unreachable(format!("it does not answer in TLS: {HOW_TO_TURN_ON}")))
@@ -503,7 +509,29 @@ impl Client {
         request: &impl Serialize,
     ) -> Result<Bytes, RequestError> {
         let asking = self.ask_for_bytes(server, Method::POST, "/app", to_body(request));
-        within(self.timeout + APPLICATION_TAKES, asking).await
+        self.within(server, self.timeout + APPLICATION_TAKES, asking).await
+    }
+
+    /// A slow name server says nothing of the server, so the time begins after the lookup.
+    async fn within<T>(
+        &self,
+        server: &Name,
+        timeout: Duration,
+        reply: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let address = self.address_of(server)?;
+        self.dialler.look_up(address).await.map_err(unreachable)?;
+        let late = |_| Err(unreachable(format_args!("no answer in {timeout:?}")));
+        let outcome = tokio::time::timeout(timeout, reply).await.unwrap_or_else(late);
+        if let Err(RequestError::Unreachable(_)) = outcome {
+            self.dialler.forget(address);
+        }
+        outcome
+    }
+
+    fn address_of(&self, server: &Name) -> Result<&str, RequestError> {
+        let address = self.fleet.server(server).and_then(|spec| spec.http.as_deref());
+        address.ok_or_else(|| unreachable("no `http` address in the fleet file"))
     }
 }
 
@@ -512,25 +540,8 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-async fn within<T>(
-    timeout: Duration,
-    reply: impl Future<Output = Result<T, RequestError>>,
-) -> Result<T, RequestError> {
-    let late = |_| Err(unreachable(format_args!("no answer in {timeout:?}")));
-    tokio::time::timeout(timeout, reply).await.unwrap_or_else(late)
-}
-
 fn to_body(request: &impl Serialize) -> Bytes {
     serde_json::to_vec(request).expect("every key is a string").into()
-}
-
-async fn connect(address: &str) -> Result<TcpStream, RequestError> {
-    let stream = TcpStream::connect(address).await.map_err(|error| match error.kind() {
-        kind @ std::io::ErrorKind::ConnectionRefused => unreachable(kind),
-        _ => unreachable(error),
-    })?;
-    let _ = stream.set_nodelay(true);
-    Ok(stream)
 }
 
 async fn exchange(

@@ -1,6 +1,6 @@
 //! The thread that serves operators.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,12 +74,11 @@ impl OperationsBuilder {
         let fleet = server.fleet();
         let configured = fleet.server(server.name()).and_then(|spec| spec.http.as_ref());
         let bind = |address: &String| {
-            TcpListener::bind(viewsync::address_to_bind(address, is_guarded(&fleet)))
-                .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
-                .and_then(|listener| Ok((listener.local_addr()?, listener)))
+            viewsync::listen(address, is_guarded(&fleet))
+                .and_then(|listeners| Ok((listeners[0].local_addr()?, listeners)))
                 .map_err(Error::io(format!("listen for operators on {address}")))
         };
-        let (address, listener) = listen.as_ref().or(configured).map(bind).transpose()?.unzip();
+        let (address, listeners) = listen.as_ref().or(configured).map(bind).transpose()?.unzip();
 
         // A runtime of its own, so that a flood of connections or a survey of 600 servers takes no
         // turns from the protocol, and an application that hogs its runtime can still be looked at.
@@ -103,8 +102,10 @@ impl OperationsBuilder {
                 if let Some(hangups) = hangups {
                     tokio::spawn(reload_at_each(hangups, served.clone()));
                 }
-                if let Some(listener) = listener {
-                    tokio::spawn(http::serve(listener.try_into()?, served.clone()));
+                if let Some(listeners) = listeners {
+                    for listener in listeners {
+                        tokio::spawn(http::serve(listener.try_into()?, served.clone()));
+                    }
                     tokio::spawn(served.clone().look_around());
                 }
                 let _ = report.send(());

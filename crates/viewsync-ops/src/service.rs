@@ -116,11 +116,15 @@ impl Service {
         &self.operations
     }
 
-    /// [`viewsync::address_to_bind`], for the client port. It blocks on DNS, so call it before joining any group.
-    pub fn client_address_to_bind(&self, address: &str) -> String {
+    /// [`viewsync::listen`], for a client port, which reloads then keep guarded. It blocks on DNS, so call it before joining any group.
+    pub fn listen_for_clients(&self, address: &str) -> Result<Vec<std::net::TcpListener>, Error> {
         let fleet = self.server.fleet();
         let has_token = fleet.authenticates_clients();
-        viewsync::address_to_bind(address, has_token && fleet.tls_dir().is_some())
+        let failed = || Error::io(format!("listen for clients on {address}"));
+        let listeners =
+            viewsync::listen(address, has_token && fleet.tls_dir().is_some()).map_err(failed())?;
+        self.operations.guard_client_port(listeners[0].local_addr().map_err(failed())?);
+        Ok(listeners)
     }
 
     /// Runs until SIGTERM or SIGINT, and then [shuts down](Service::shutdown).

@@ -78,7 +78,7 @@ pub struct Handshake {
     pub protocol: Protocol,
     /// For a [`Conversation`](crate::Conversation): when the kernel took it, which may be long before it was accepted.
     pub connected_at: Option<Instant>,
-    /// It came to a [port for Redis Cluster clients](crate::Listener::bind_cluster).
+    /// It came to a [port for Redis Cluster clients](crate::Listener::add_cluster).
     pub is_cluster: bool,
 }
 

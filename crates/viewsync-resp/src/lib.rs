@@ -20,9 +20,9 @@
 //!     }
 //! }
 //!
-//! # async fn run() -> Result<(), viewsync_resp::ListenError> {
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
 //! let mut listener = Listener::new(Limits::default(), Security::default());
-//! listener.bind_tcp("127.0.0.1:6379").await?;
+//! listener.add_tcp(std::net::TcpListener::bind("127.0.0.1:6379")?)?;
 //! listener.serve(|| Counter(0)).await;
 //! # Ok(()) }
 //! ```

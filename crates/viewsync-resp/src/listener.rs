@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, UnixListener};
+use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 
@@ -86,39 +86,38 @@ impl Listener {
         }
     }
 
-    /// Listens on the first address of `host:port` that can be bound, and says which that was.
+    /// Takes clients from this listener too, and gives its address.
     ///
     /// # Errors
     ///
-    /// If there is none, or if it is off loopback and the [`Security`] does not allow that.
-    pub async fn bind_tcp(&mut self, address: &str) -> Result<SocketAddr, ListenError> {
-        self.bind(address, false).await
+    /// If it is off loopback and the [`Security`] does not allow that.
+    pub fn add_tcp(&mut self, listener: std::net::TcpListener) -> Result<SocketAddr, ListenError> {
+        self.add(listener, false)
     }
 
     /// The same, for Redis Cluster clients. Their [handshakes](Handshake::is_cluster) say so.
     ///
     /// # Errors
     ///
-    /// As for [`Listener::bind_tcp`].
-    pub async fn bind_cluster(&mut self, address: &str) -> Result<SocketAddr, ListenError> {
-        self.bind(address, true).await
+    /// As for [`Listener::add_tcp`].
+    pub fn add_cluster(
+        &mut self,
+        listener: std::net::TcpListener,
+    ) -> Result<SocketAddr, ListenError> {
+        self.add(listener, true)
     }
 
-    async fn bind(&mut self, address: &str, is_cluster: bool) -> Result<SocketAddr, ListenError> {
-        let failed = |error| ListenError::Io(address.to_owned(), error);
-        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-        for candidate in tokio::net::lookup_host(address).await.map_err(failed)? {
-            self.admission.gate.open(candidate)?;
-            match listen_tcp(candidate, &self.admission.limits) {
-                Ok(listener) => {
-                    let bound = listener.local_addr().map_err(failed)?;
-                    self.doors.push(Door::Tcp { listener, is_cluster });
-                    return Ok(bound);
-                }
-                Err(error) => last_error = error,
-            }
-        }
-        Err(failed(last_error))
+    fn add(
+        &mut self,
+        listener: std::net::TcpListener,
+        is_cluster: bool,
+    ) -> Result<SocketAddr, ListenError> {
+        let address = listener.local_addr().map_err(|it| ListenError::Io("a socket".into(), it))?;
+        self.admission.gate.open(address)?;
+        let listener = tune(listener, &self.admission.limits);
+        let listener = listener.map_err(|error| ListenError::Io(address.to_string(), error))?;
+        self.doors.push(Door::Tcp { listener, is_cluster });
+        Ok(address)
     }
 
     /// Listens on a Unix socket that its owner and group may use. One that a dead process left
@@ -235,16 +234,16 @@ impl Drop for Door {
 }
 
 /// Connections inherit its options, which saves five calls for each.
-fn listen_tcp(address: SocketAddr, limits: &Limits) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
+fn tune(listener: std::net::TcpListener, limits: &Limits) -> io::Result<TcpListener> {
+    let socket = SockRef::from(&listener);
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
     let probes = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
-    SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+    socket.set_tcp_keepalive(&probes)?;
     #[cfg(target_os = "linux")]
-    SockRef::from(&socket).set_tcp_user_timeout(limits.unacknowledged)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
+    socket.set_tcp_user_timeout(limits.unacknowledged)?;
+    socket.listen(BACKLOG as i32)?;
+    TcpListener::from_std(listener)
 }
 
 fn listen_unix(path: &Path) -> io::Result<UnixListener> {

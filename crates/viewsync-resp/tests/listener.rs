@@ -64,7 +64,7 @@ impl Drop for Probe {
 
 async fn serve(limits: Limits, token: Option<&str>) -> (SocketAddr, Arc<Counts>, Gate) {
     let mut listener = Listener::new(limits, with_token(token));
-    let address = listener.bind_tcp("127.0.0.1:0").await.unwrap();
+    let address = listener.add_tcp(std::net::TcpListener::bind("127.0.0.1:0").unwrap()).unwrap();
     let (counts, gate) = (Arc::<Counts>::default(), listener.gate());
     let shared = counts.clone();
     tokio::spawn(listener.serve(move || Probe { counts: shared.clone() }));
@@ -360,10 +360,13 @@ async fn a_browser_cannot_smuggle_commands() {
 #[tokio::test]
 async fn off_loopback_needs_a_token_or_saying_insecure() {
     let mut open = Listener::new(Limits::default(), Security::default());
-    assert!(matches!(open.bind_tcp("0.0.0.0:0").await, Err(ListenError::Unprotected(_))));
+    assert!(matches!(
+        open.add_tcp(std::net::TcpListener::bind("0.0.0.0:0").unwrap()),
+        Err(ListenError::Unprotected(_))
+    ));
 
     let mut guarded = Listener::new(Limits::default(), with_token(Some("secret")));
-    guarded.bind_tcp("0.0.0.0:0").await.unwrap();
+    guarded.add_tcp(std::net::TcpListener::bind("0.0.0.0:0").unwrap()).unwrap();
     assert!(guarded.gate().replace(Security::default()).is_err());
     assert!(guarded.gate().replace(Security { insecure: true, ..Security::default() }).is_ok());
 }

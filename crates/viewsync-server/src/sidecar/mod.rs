@@ -81,8 +81,9 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
         listener.bind_unix(path)?;
     }
     if let Some(address) = &address {
-        let address = service.client_address_to_bind(address);
-        service.operations().guard_client_port(listener.bind_tcp(&address).await?);
+        for socket in service.listen_for_clients(address)? {
+            listener.add_tcp(socket)?;
+        }
     }
 
     let slots = Arc::new(MemberSlots::new(server.clone(), limits));

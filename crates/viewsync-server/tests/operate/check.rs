@@ -62,6 +62,8 @@ fn a_token_that_cannot_be_sent_is_not_blamed_on_the_servers() {
     let cluster = Cluster::new("abc", &[SECURED, &group("g", "abc")]);
     fs::write(cluster.path("operator.token"), "the first line of a token\nand its second line")
         .unwrap();
+    cluster.run("status").expect(1, &["each of the token file's two lines would be a token"]);
+    fs::write(cluster.path("operator.token"), "un jeton très secret").unwrap();
     cluster.run("status").expect(1, &["one line of ASCII"]);
 }
 

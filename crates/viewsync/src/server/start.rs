@@ -18,7 +18,7 @@ use super::state_sizes::StateSizes;
 use super::{Inner, Server};
 use crate::alarm::Alarm;
 use crate::answer::Answer;
-use crate::config::{Fleet, Settings, address_to_bind};
+use crate::config::{Fleet, Settings, listen};
 use crate::data_dir::DataDir;
 use crate::driver::Driver;
 use crate::error::Error;
@@ -132,17 +132,19 @@ impl ServerBuilder {
 
         let address = spec.listen_address();
         let cannot_listen = |error| Error::Listen { address: address.to_owned(), error };
-        let listener = match listener {
-            Some(listener) => net::adopt(listener),
+        let listeners = match listener {
+            Some(listener) => vec![listener],
             None => {
                 let (address, has_tls) = (address.to_owned(), credentials.is_some());
-                let found = tokio::task::spawn_blocking(move || address_to_bind(&address, has_tls));
-                net::bind(&found.await.map_err(|_| Error::Stopped)?).await
+                let found = tokio::task::spawn_blocking(move || listen(&address, has_tls));
+                let found = found.await.map_err(|_| Error::Stopped)?.map_err(cannot_listen)?;
+                found.into_iter().map(net::first_to_close).collect()
             }
         };
-        let listener = listener.map_err(cannot_listen)?;
+        let listeners = listeners.into_iter().map(net::adopt).collect::<Result<Vec<_>, _>>();
+        let listeners = listeners.map_err(cannot_listen)?;
         let alarm = Alarm::new().map_err(cannot_listen)?;
-        let local_addr = listener.local_addr().map_err(cannot_listen)?;
+        let local_addr = listeners[0].local_addr().map_err(cannot_listen)?;
         if !net::is_allowed(&fleet, local_addr) {
             return Err(Error::Unprotected(local_addr));
         }
@@ -231,7 +233,7 @@ impl ServerBuilder {
             .for_each(|mut state| server.brief_node(&mut state, &server.fleet()));
         server.renew_warrants(&server.fleet());
         // Only now, or a peer could be told that this server has no note.
-        tokio::spawn(driver.run(listener, alarm));
+        tokio::spawn(driver.run(listeners, alarm));
         tokio::spawn(roll_call.run());
         Ok(server)
     }
