@@ -6,7 +6,7 @@ Replacing one dead machine takes six manual steps, because every server has its 
 
 A deeper design would make it the authority on epochs too. That fails the requirement that a group restarts with the directory dead, so the fences stay as they are.
 
-This is the first of four stages. [The crate](../crates/viewsync-directory/README.md) and [its model](../spec/README.md#the-fleet-directory) are in the tree. The wiring works, but is only [a patch](2027-01-09-the-fleet-directory-wiring.patch): an adoption cannot be undone, and a managed fleet cannot yet remove a group.
+This is the first of four stages. [The crate](../crates/viewsync-directory/README.md) and [its model](../spec/README.md#the-fleet-directory) are in the tree. The wiring works, but was only a patch, until [the next entry](2027-01-10-a-managed-fleet.md): an adoption cannot be undone, and a managed fleet cannot yet remove a group.
 
 ## What changed from the design
 
@@ -53,7 +53,7 @@ A report is 95 bytes and that offer is 115, at any size. Each version rewrites t
 
 ## The wiring
 
-Apply the patch with `git apply`. It adds `viewsync-ops/src/managed/`, `POST /directory`, the file `fleet.record`, and the commands `adopt`, `show` and `apply`. Reports go through the operator port, because peers refuse a parked server's links.
+The patch adds `viewsync-ops/src/managed/`, `POST /directory`, the file `fleet.record`, and the commands `adopt`, `show` and `apply`. Reports go through the operator port, because peers refuse a parked server's links.
 `tests/bugs/run managed` then plays seven scripts on real caches, which all passed:
 
 - A fleet with TLS is adopted and a group is moved, under load, with no failed request. So is one that has just rolled from 0.3.0.

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
+use viewsync::directory::is_directory_group;
 use viewsync::{Epoch, Name, Origin};
 use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
 
@@ -34,7 +35,7 @@ pub struct Backup {
 impl Backup {
     /// After an error, any earlier file is as it was.
     pub async fn run(self) -> anyhow::Result<()> {
-        let (client, shown) = (self.target.client()?, self.file.display());
+        let (client, shown) = (self.target.client().await?, self.file.display());
         let mut survey = client.survey().await;
         let (groups, lacks) = self.choose(&client, &mut survey).await?;
         let will_not_replace = || format!("will not replace {shown}");
@@ -159,12 +160,15 @@ impl Backup {
             );
         }
         let mut groups = Overview::of(client.fleet(), survey).groups;
+        groups.retain(|it| !is_directory_group(&it.group));
         let mut others = BTreeSet::from_iter(groups.iter().map(|it| it.group.clone()));
         for name in &self.groups {
             ensure!(others.contains(name), "the fleet has no group {name}");
         }
         let may_run = |roster: &[Name]| roster.iter().any(|it| !survey.answers.contains_key(it));
-        for (name, _) in rosters.into_iter().filter(|(_, roster)| may_run(roster)) {
+        for (name, _) in
+            rosters.into_iter().filter(|(it, roster)| may_run(roster) && !is_directory_group(it))
+        {
             ensure!(
                 !others.insert(name.clone()) || !self.groups.is_empty(),
                 "nothing was written, since {name} may run on silent servers, and this fleet file \

@@ -45,7 +45,7 @@ pub struct Restore {
 impl Restore {
     /// Nothing changes unless the whole file is sound and belongs to these groups.
     pub async fn run(self) -> anyhow::Result<()> {
-        let (client, shown) = (self.target.client()?, self.file.display());
+        let (client, shown) = (self.target.client().await?, self.file.display());
         let unusable = || format!("cannot restore from {shown}, so nothing was changed");
         let (header, mut held) = self.check_file(&client).with_context(unusable)?;
         self.pass_over_open_groups(&client, &mut held).await.with_context(unusable)?;

@@ -3,21 +3,25 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use viewsync::Fleet;
 use viewsync_ops::Client;
+use viewsync_ops::managed::ManagedFleet;
 
 #[derive(Debug, clap::Args)]
 pub struct Target {
     /// The fleet file
     #[arg(long, short, env = "VIEWSYNC_FLEET", default_value = "fleet.toml", value_name = "FILE")]
     fleet: PathBuf,
+    /// The operator port of any server of a managed fleet, in place of those in the file
+    #[arg(long = "seed", env = "VIEWSYNC_SEED", value_delimiter = ',', value_name = "HOST:PORT")]
+    seeds: Vec<String>,
     /// How long each server gets to say how it is doing
     #[arg(long, default_value_t = 2000, value_name = "MS")]
     timeout_ms: u64,
 }
 
 impl Target {
-    pub fn client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(Fleet::load(&self.fleet)?, Duration::from_millis(self.timeout_ms))?)
+    pub async fn client(&self) -> anyhow::Result<Client> {
+        let timeout = Duration::from_millis(self.timeout_ms);
+        Ok(ManagedFleet::reach(&self.fleet, &self.seeds, timeout).await?.0)
     }
 }

@@ -11,7 +11,12 @@ pub fn of_fleet(fleet: &Fleet) -> anyhow::Result<Layout> {
         filed.roster.sort();
         anyhow::Ok((spec.name.clone(), filed))
     };
-    let groups = fleet.groups().iter().map(group).collect::<Result<_, _>>()?;
+    let groups = fleet
+        .groups()
+        .iter()
+        .filter(|it| !viewsync::directory::is_directory_group(&it.name))
+        .map(group)
+        .collect::<Result<_, _>>()?;
     Ok(Layout { servers: Box::new(ServersOf(fleet.clone())), groups })
 }
 

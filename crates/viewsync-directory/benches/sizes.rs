@@ -30,7 +30,10 @@ fn fleet(size: usize) -> Description {
         let at = |port| format!("{server}.fleet.example:{port}");
         let (client, http, rack) =
             (Some(at(6379)), Some(at(9100)), Some(format!("r{}", index / 40)));
-        fleet.servers.insert(server.clone(), ServerEntry { address: at(7001), client, http, rack });
+        fleet.servers.insert(
+            server.clone(),
+            ServerEntry { address: at(7001), client, http, rack, cluster: None },
+        );
     }
     for (index, roster) in servers.chunks(5).enumerate() {
         let settings = format!("app.prefix = \"event:{index}:\"\n");
@@ -58,9 +61,12 @@ fn measure(size: usize) {
     let disk = Answer { is_borrowed: false, ..copy.answer() };
     let mut reports = Vec::new();
     for (group, GroupEntry { roster, .. }) in &files.groups {
-        let groups =
-            [(group.clone(), GroupReport { agreed: roster.clone(), is_following: true })].into();
-        let report = encode(&Report { process: 1, disk, is_stopping: false, groups });
+        let groups = [(
+            group.clone(),
+            GroupReport { agreed: roster.clone(), is_following: true, ..GroupReport::default() },
+        )]
+        .into();
+        let report = encode(&Report { process: 1, disk, groups, ..Report::default() });
         reports.extend(roster.iter().map(|it| (it, report.clone())));
     }
     let mut hear_everyone = |controller: &mut Controller, directory: &Directory| {

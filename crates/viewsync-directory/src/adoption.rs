@@ -6,7 +6,7 @@ use std::sync::Arc;
 use viewsync_proto::Name;
 
 use crate::description::{Description, GroupEntry, Item};
-use crate::edit::{Refusal, check_size};
+use crate::edit::{Refusal, check_size, some_of};
 use crate::entry::{Change, Entry};
 use crate::message::{Answer, Offer};
 use crate::record::Record;
@@ -75,14 +75,6 @@ pub enum CannotAdopt {
     /// The fleet file cannot be a record.
     #[error(transparent)]
     BadFile(#[from] Refusal),
-}
-
-fn some_of(servers: &[Name]) -> String {
-    let shown = Vec::from_iter(servers.iter().take(5).map(|it| &**it)).join(", ");
-    match servers.len().saturating_sub(5) {
-        0 => shown,
-        more => format!("{shown} and {more} more"),
-    }
 }
 
 /// The first version of a new generation.
@@ -183,7 +175,7 @@ impl Adoption {
     ) -> Result<Plan, CannotAdopt> {
         self.check_names(generation, base, fleet)?;
         let has_answered = |it: &Name| self.answers.contains_key(it);
-        let running = fleet.servers.keys().filter(|it| has_answered(it));
+        let running = fleet.servers.keys().filter(|it| has_answered(it) && !base.is_retired(it));
         let running = Vec::from_iter(running.cloned());
         if running.is_empty() {
             return Err(CannotAdopt::Nobody);
@@ -218,7 +210,7 @@ impl Adoption {
         for server in self.absent.union(&self.gone) {
             if self.answers.contains_key(server) {
                 return Err(CannotAdopt::NotStopped(server.clone()));
-            } else if !fleet.servers.contains_key(server) {
+            } else if !fleet.servers.contains_key(server) && !base.is_retired(server) {
                 return Err(CannotAdopt::Unknown(server.clone()));
             }
         }

@@ -21,6 +21,9 @@ pub struct ServerEntry {
     /// What it fails together with.
     #[n(3)]
     pub rack: Option<String>,
+    /// What Redis Cluster clients dial.
+    #[n(4)]
+    pub cluster: Option<String>,
 }
 
 /// What is wanted of a group.

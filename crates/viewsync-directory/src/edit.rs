@@ -8,7 +8,7 @@ use viewsync_proto::{MAX_MEMBERS, MAX_MESSAGE_BYTES, Name};
 use crate::codec::encode;
 use crate::description::{Description, Item, Key};
 use crate::entry::{Change, Entry};
-use crate::record::{FIRST_COUNT, Record, Site};
+use crate::record::{FIRST_COUNT, Record};
 use crate::version::{Version, is_directory_group};
 
 /// The most servers in a record, parked ones included.
@@ -69,6 +69,9 @@ pub enum Refusal {
     /// The library or the application objects to the result.
     #[error("{0}")]
     Invalid(String),
+    /// The next reports may change this.
+    #[error("{0}")]
+    NotYet(String),
 }
 
 impl Record {
@@ -85,37 +88,69 @@ impl Record {
         if edit.based_on.is_some_and(|it| !self.extends(it)) {
             return Err(Refusal::UnknownVersion);
         }
-        let (entry, mut result) = (self.entry(changes), self.description().clone());
-        entry.items().for_each(|it| result.set(it.clone()));
-        check_size(&result)?;
+        let result = self.result_of(&changes)?;
+        let entry = self.bounded_entry(changes)?;
         let seen = edit.based_on.map_or(FIRST_COUNT, |it| it.count);
-        for item in entry.items() {
-            if self.changed_at(&item.key()) > seen {
-                return Err(Refusal::Stale(item.key()));
+        for key in entry.items().map(Item::key) {
+            if self.changed_at(&key) > seen {
+                return Err(Refusal::Stale(key));
             }
-            self.check_item(item, &result).map_err(|it| Refusal::BadItem(item.key(), it))?;
-        }
-        if encode(&entry).len() > MAX_MESSAGE_BYTES {
-            return Err(Refusal::EditTooLarge);
+            let why = match &key {
+                // Or an old file would bring a removed group back, empty.
+                Key::Group(it) if !self.description().groups.contains_key(it) => {
+                    "there is no such group: take it out of the file, or use `create`"
+                }
+                Key::Group(it) if self.is_starting(it) => {
+                    "it has not started, so it can only be removed"
+                }
+                _ => continue,
+            };
+            return Err(Refusal::BadItem(key, why.into()));
         }
         check(&result).map_err(Refusal::Invalid)?;
         Ok(Some(entry))
     }
 
+    /// The description after these changes, if the record's own rules allow them.
+    pub(crate) fn result_of(&self, changes: &[Change]) -> Result<Description, Refusal> {
+        let items = || changes.iter().filter_map(Change::item);
+        let mut result = self.description().clone();
+        items().for_each(|it| result.set(it.clone()));
+        check_size(&result)?;
+        for item in items() {
+            self.check_item(item, &result).map_err(|it| Refusal::BadItem(item.key(), it))?;
+        }
+        Ok(result)
+    }
+
+    pub(crate) fn bounded_entry(&self, changes: Vec<Change>) -> Result<Entry, Refusal> {
+        let entry = self.entry(changes);
+        // The driver wraps it in a few bytes of its own.
+        (encode(&entry).len() + 16 <= MAX_MESSAGE_BYTES)
+            .then_some(entry)
+            .ok_or(Refusal::EditTooLarge)
+    }
+
     /// Only what the record's own rules rest on.
     pub(crate) fn check_item(&self, item: &Item, result: &Description) -> Result<(), String> {
-        let Item::Group(name, group) = item else { return Ok(()) };
+        let (name, group) = match item {
+            Item::Group(name, group) => (name, group),
+            Item::Server(name, _) if self.is_retired(name) => {
+                return Err("that name has been retired, and cannot be used again".into());
+            }
+            _ => return Ok(()),
+        };
         let old = self.description().groups.get(name);
         if is_directory_group(name) && old.is_none_or(|it| it.settings != group.settings) {
             return Err("such names are the directory's, and only its roster can be changed".into());
         }
-        if let Some(server) = group.roster.iter().find(|it| !result.servers.contains_key(*it)) {
+        let is_unknown = |it: &&Name| !result.servers.contains_key(*it) || self.is_retired(it);
+        if let Some(server) = group.roster.iter().find(is_unknown) {
             return Err(format!(
                 "there is no server {server}: add [servers.{server}], or take it off the roster"
             ));
         }
-        let sites = self.sites.get(name).into_iter().flatten();
-        let agreed = sites.filter(|(_, site)| **site == Site::Present).map(|(server, _)| server);
+        let agreed = self.present_in(name);
         if BTreeSet::from_iter(agreed.chain(&group.roster)).len() > MAX_MEMBERS {
             return Err(format!(
                 "the old and new rosters together have over {MAX_MEMBERS} servers: move in steps"
@@ -128,4 +163,12 @@ impl Record {
 pub(crate) fn check_size(fleet: &Description) -> Result<(), Refusal> {
     let fits = fleet.servers.len() <= MAX_SERVERS && fleet.groups.len() <= MAX_GROUPS;
     fits.then_some(()).ok_or(Refusal::FleetTooLarge)
+}
+
+pub(crate) fn some_of(servers: &[Name]) -> String {
+    let shown = Vec::from_iter(servers.iter().take(5).map(|it| &**it)).join(", ");
+    match servers.len().saturating_sub(5) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
 }

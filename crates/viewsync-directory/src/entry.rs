@@ -1,7 +1,10 @@
 //! One step from a version of the record to the next.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use viewsync_proto::{Name, tagged};
+use viewsync_proto::{Identity, Name, tagged};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::description::Item;
@@ -61,6 +64,52 @@ pub(crate) enum Change {
     /// The version of this count has been published.
     #[n(9)]
     ForgetBefore(#[n(0)] u64),
+    /// Orders these processes to start the group.
+    #[n(10)]
+    Create {
+        #[n(0)]
+        group: Name,
+        #[n(1)]
+        mark: u64,
+        #[n(2)]
+        app: ByteVec,
+        #[n(3)]
+        processes: BTreeMap<Name, u64>,
+    },
+    /// The group has been seen running.
+    #[n(11)]
+    Run {
+        #[n(0)]
+        group: Name,
+        #[n(1)]
+        identity: Identity,
+        #[n(2)]
+        app: Option<ByteVec>,
+    },
+    /// Gives the group a tombstone, or adds to the identities in that.
+    #[n(12)]
+    Remove {
+        #[n(0)]
+        group: Name,
+        #[n(1)]
+        identities: BTreeSet<Identity>,
+    },
+    /// The server has deleted its files of a removed group.
+    #[n(13)]
+    Clean {
+        #[n(0)]
+        group: Name,
+        #[n(1)]
+        server: Name,
+    },
+    #[n(14)]
+    Retire(#[n(0)] Name),
+}
+
+impl Change {
+    pub fn item(&self) -> Option<&Item> {
+        if let Change::Set(item) = self { Some(item) } else { None }
+    }
 }
 
 impl Entry {
@@ -72,6 +121,6 @@ impl Entry {
 
     /// What it adds to the description, or replaces there.
     pub fn items(&self) -> impl Iterator<Item = &Item> {
-        self.changes.iter().filter_map(|it| if let Change::Set(it) = it { Some(it) } else { None })
+        self.changes.iter().filter_map(Change::item)
     }
 }

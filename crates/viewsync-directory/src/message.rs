@@ -1,11 +1,13 @@
 //! What servers, the controller and `adopt` tell each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use viewsync_proto::{Name, tagged};
+use viewsync_proto::{Identity, Name, tagged};
 
+use crate::description::Key;
 use crate::entry::Entry;
 use crate::record::Record;
 use crate::version::{Generation, Version};
@@ -55,6 +57,24 @@ pub struct Report {
     /// The groups in whose primary view it is.
     #[n(3)]
     pub groups: BTreeMap<Name, GroupReport>,
+    /// The other groups that it remembers.
+    #[n(4)]
+    pub idle: BTreeMap<Name, Identity>,
+    /// The groups that have tombstones in its copy, and whose files it has deleted since.
+    #[n(5)]
+    pub cleaned: BTreeSet<Name>,
+    /// The version that it has put into effect.
+    #[n(6)]
+    pub followed: Option<Version>,
+    /// The items and orders of that version that it has not, and why.
+    #[n(7)]
+    pub waiting: BTreeMap<Key, String>,
+}
+
+impl Report {
+    pub(crate) fn identity_in(&self, group: &Name) -> Option<Identity> {
+        self.groups.get(group).and_then(|it| it.identity).or(self.idle.get(group).copied())
+    }
 }
 
 /// One member's word on its group.
@@ -66,6 +86,15 @@ pub struct GroupReport {
     /// Whether it has put its copy's entry for the group into effect, and so asks for no other roster.
     #[n(1)]
     pub is_following: bool,
+    /// Whether its view has the roster and settings that it asks for.
+    #[n(2)]
+    pub is_settled: bool,
+    /// Which group of that name it is.
+    #[n(3)]
+    pub identity: Option<Identity>,
+    /// The agreed `app` table, if its copy has none for the group.
+    #[n(4)]
+    pub app: Option<ByteVec>,
 }
 
 /// The way from one server's copy to a later version.
@@ -83,4 +112,19 @@ pub struct Offer {
     /// Whether the server has nothing more to wait for, if it is stopping.
     #[n(3)]
     pub may_stop: bool,
+    /// The newest version that is known to be published, whose [orders](Record::orders_for) may be obeyed.
+    #[n(4)]
+    pub published: Option<Version>,
+}
+
+impl Offer {
+    /// The whole of this record, which an empty disk only borrows.
+    pub fn lending(record: Arc<Record>) -> Offer {
+        Offer { whole: Some(record), ..Offer::default() }
+    }
+
+    /// Whether it leads to another version.
+    pub fn has_version(&self) -> bool {
+        self.whole.is_some() || !self.entries.is_empty()
+    }
 }

@@ -7,10 +7,11 @@ use viewsync_proto::Name;
 
 use crate::description::{Description, Item, Key};
 use crate::entry::{Change, Entry};
+use crate::life::{Life, Stage};
 use crate::version::{History, Version};
 use crate::voters::Voters;
 
-/// A server that has been on a group's roster. It never ceases to be one.
+/// A server that has been on a group's roster. It ceases to be one only by being retired (D6).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Site {
@@ -45,6 +46,11 @@ pub struct Record {
     named: BTreeSet<Name>,
     #[n(8)]
     is_in_doubt: bool,
+    /// A group from before the first adoption has none until it has been seen running, or is removed.
+    #[n(9)]
+    lives: BTreeMap<Name, Life>,
+    #[n(10)]
+    retired: BTreeSet<Name>,
 }
 
 /// The count that the first adoption makes.
@@ -63,6 +69,8 @@ impl Record {
             sites: BTreeMap::new(),
             named: BTreeSet::new(),
             is_in_doubt: false,
+            lives: BTreeMap::new(),
+            retired: BTreeSet::new(),
         }
     }
 
@@ -91,6 +99,35 @@ impl Record {
         self.version().generation.group()
     }
 
+    /// The servers that may be in that group: its wanted roster first, and then those that have yet to leave.
+    pub fn directory_servers(&self) -> Vec<Name> {
+        let group = self.directory_group();
+        let wanted = self.description.groups.get(&group).map_or(&[][..], |it| &it.roster);
+        let leaving = self.present_in(&group).filter(|it| !wanted.contains(it));
+        wanted.iter().chain(leaving).cloned().collect()
+    }
+
+    /// The life of each group that is starting, has been seen running, or has a tombstone.
+    pub fn lives(&self) -> &BTreeMap<Name, Life> {
+        &self.lives
+    }
+
+    /// The [mark](Life::mark) of the group of this name, unless the name is free.
+    pub fn mark_of(&self, group: &Name) -> Option<u64> {
+        let adopted = || self.description.groups.contains_key(group).then_some(0);
+        self.lives.get(group).map(|it| it.mark).or_else(adopted)
+    }
+
+    /// Whether the group has been created, and has not been seen running.
+    pub fn is_starting(&self, group: &Name) -> bool {
+        self.lives.get(group).is_some_and(|it| matches!(it.stage, Stage::Starting(_)))
+    }
+
+    /// Whether this name can never be a server's again.
+    pub fn is_retired(&self, server: &Name) -> bool {
+        self.retired.contains(server)
+    }
+
     /// Whether a server is to stop counting, because it has stopped with no group or was called gone.
     pub fn is_parked(&self, server: &Name) -> bool {
         self.parked.contains(server)
@@ -117,9 +154,18 @@ impl Record {
     /// A parked server is left out only once it is no voter, which shows that its parking was published. Otherwise a
     /// directory that is cut off could shrink the fleet to its own side, where nobody has heard of a `force`.
     pub fn fleet_for(&self, me: &Name) -> Description {
+        self.fleet_with(Some(me))
+    }
+
+    /// The same, for a caller that is no server.
+    pub fn counted_fleet(&self) -> Description {
+        self.fleet_with(None)
+    }
+
+    fn fleet_with(&self, me: Option<&Name>) -> Description {
         let (mut fleet, busy) = (self.description.clone(), self.on_rosters());
         for server in &self.parked {
-            if server != me && !self.is_voter(server) && !busy.contains(server) {
+            if Some(server) != me && !self.is_voter(server) && !busy.contains(server) {
                 fleet.servers.remove(server);
             }
         }
@@ -135,6 +181,22 @@ impl Record {
     /// Whether a server is on some wanted roster, or may be on an agreed one.
     pub fn is_on_a_roster(&self, server: &Name) -> bool {
         self.sites.values().any(|it| it.get(server) == Some(&Site::Present))
+    }
+
+    pub(crate) fn present_in(&self, group: &Name) -> impl Iterator<Item = &Name> + use<'_> {
+        let sites = self.sites.get(group).into_iter().flatten();
+        sites.filter(|(_, site)| **site == Site::Present).map(|(server, _)| server)
+    }
+
+    /// Whether some server has yet to leave this group.
+    pub(crate) fn is_leaving(&self, group: &Name) -> bool {
+        let wanted = self.description.groups.get(group);
+        self.present_in(group).any(|server| wanted.is_none_or(|it| !it.roster.contains(server)))
+    }
+
+    /// Whether the group's entry was made by that version, or a later one.
+    pub fn has_changed_since(&self, group: &Name, version: Version) -> bool {
+        self.changed_at(&Key::Group(group.clone())) >= version.count
     }
 
     pub(crate) fn changed_at(&self, key: &Key) -> u64 {
@@ -160,7 +222,19 @@ impl Record {
         }
         self.history.push(version);
         entry.changes.iter().for_each(|change| self.make(change.clone(), version.count));
+        self.forget_what_has_ended();
         true
+    }
+
+    /// A tombstone ends with the last site's files, and a retired server's entry with its vote.
+    fn forget_what_has_ended(&mut self) {
+        self.lives.retain(|_, life| !matches!(&life.stage, Stage::Removed(it) if it.is_empty()));
+        let has_ended = |it: &&Name| self.retired.contains(*it) && !self.voters.contains(it);
+        for server in Vec::from_iter(self.parked.iter().filter(has_ended).cloned()) {
+            self.parked.remove(&server);
+            self.description.servers.remove(&server);
+            self.changed.remove(&Key::Server(server));
+        }
     }
 
     fn make(&mut self, change: Change, count: u64) {
@@ -185,10 +259,54 @@ impl Record {
                 self.voters.since = count;
             }
             Change::DropFormerVoters => (self.voters.former, self.voters.since) = (None, count),
-            Change::Name(server) => _ = self.named.insert(server),
+            Change::Name(server) if self.is_retired(&server) => {}
+            Change::Name(server) => {
+                self.awaited().for_each(|it| _ = it.insert(server.clone()));
+                self.named.insert(server);
+            }
             Change::SetDoubt(is_in_doubt) => self.is_in_doubt = is_in_doubt,
             Change::ForgetBefore(count) => self.history.forget_before(count),
+            Change::Create { group, mark, app, processes } => {
+                let (stage, app) = (Stage::Starting(processes), Some(app));
+                self.lives
+                    .insert(group, Life { mark, stage, app, ordered_at: count, ..Life::default() });
+            }
+            Change::Run { group, identity, app } => {
+                let life = self.lives.entry(group).or_default();
+                (life.stage, life.app) = (Stage::Started, life.app.take().or(app));
+                life.identities.insert(identity);
+            }
+            Change::Remove { group, identities } => {
+                let life = self.lives.entry(group.clone()).or_default();
+                if let Some(sites) = self.sites.remove(&group) {
+                    life.stage =
+                        Stage::Removed(sites.into_keys().chain(self.named.clone()).collect());
+                }
+                life.identities.extend(identities);
+                life.ordered_at = count;
+                self.description.groups.remove(&group);
+                self.changed.remove(&Key::Group(group));
+            }
+            Change::Clean { group, server } => {
+                if let Some(Life { stage: Stage::Removed(awaited), .. }) =
+                    self.lives.get_mut(&group)
+                {
+                    awaited.remove(&server);
+                }
+            }
+            Change::Retire(server) => {
+                self.sites.values_mut().for_each(|it| _ = it.remove(&server));
+                self.awaited().for_each(|it| _ = it.remove(&server));
+                self.named.remove(&server);
+                self.parked.insert(server.clone());
+                self.retired.insert(server);
+            }
         }
+    }
+
+    fn awaited(&mut self) -> impl Iterator<Item = &mut BTreeSet<Name>> {
+        let stages = self.lives.values_mut().map(|it| &mut it.stage);
+        stages.filter_map(|it| if let Stage::Removed(awaited) = it { Some(awaited) } else { None })
     }
 
     fn note(&mut self, group: &Name, server: &Name, site: Site) {

@@ -99,6 +99,13 @@ impl History {
         self.newest = next;
     }
 
+    /// The version of this count, which must be of the newest generation.
+    pub fn at(&self, count: u64) -> Option<Version> {
+        let index = count.checked_sub(self.floor())? as usize;
+        let hash = self.earlier.iter().chain([&self.newest.hash]).nth(index)?;
+        Some(Version { count, hash: *hash, ..self.newest })
+    }
+
     /// The count of the oldest version whose hash is kept.
     pub fn floor(&self) -> u64 {
         self.newest.count.saturating_sub(self.earlier.len() as u64)

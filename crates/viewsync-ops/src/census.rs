@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use viewsync::directory::is_directory_group;
 use viewsync::{Configuration, Name, Order, ServerStatus};
 
 use crate::survey::Survey;
@@ -42,7 +43,7 @@ impl Census {
     /// Only the groups that a survey found to have a primary.
     pub(crate) fn of_running(survey: &Survey) -> Census {
         let mut started = Vec::new();
-        for group in survey.groups() {
+        for group in survey.groups().into_iter().filter(|it| !is_directory_group(it)) {
             let views = survey.primaries(group).into_iter();
             started.extend(views.map(|view| (group.clone(), view.configuration.clone())));
         }
@@ -66,6 +67,7 @@ impl Census {
             records.extend(own.map(|(group, note)| (note.as_of, group, &note.configuration)));
         }
         records.sort_by_key(|(as_of, ..)| *as_of);
+        records.retain(|(_, group, _)| !is_directory_group(group));
         let distinct: BTreeMap<_, _> = records.iter().map(|it| ((it.1, &it.2.app), it)).collect();
         let mut distinct: Vec<_> = distinct.into_values().collect();
         distinct.sort_by_key(|(as_of, ..)| *as_of);

@@ -1,6 +1,7 @@
 //! The other end of the operator port: asking many servers at once.
 
 mod dial;
+pub(crate) mod directory;
 mod dry_run;
 mod fences;
 pub(crate) mod start_vetoes;
@@ -19,6 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use viewsync::directory::Record;
 use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
@@ -70,6 +72,7 @@ pub struct Client {
     token: Option<Token>,
     timeout: Duration,
     dialler: Arc<Dialler>,
+    record: Option<Arc<Record>>,
 }
 
 impl Client {
@@ -95,7 +98,7 @@ impl Client {
         authority: Option<Arc<ClientConfig>>,
         timeout: Duration,
     ) -> Client {
-        Client { fleet, tls: authority.map(Into::into), token, timeout, dialler: Arc::default() }
+        Client { fleet, tls: authority.map(Into::into), token, timeout, dialler: Arc::default(), record: None }
     }
 
     /// The fleet whose servers it talks to.
@@ -287,7 +290,7 @@ impl Client {
         let mut replies = self.ask_each(others, Method::GET, "/status", Bytes::new()).await;
         replies.extend(own.map(|own| (own.status.server.clone(), Ok(own))));
 
-        let mut survey = Survey::default();
+        let mut survey = Survey { record: self.record.clone(), ..Survey::default() };
         for (server, reply) in replies {
             match reply.and_then(|it| {
                 self.check_sender(&server, &it.status.server, &it.status.cluster).and(Ok(it))
@@ -471,15 +474,24 @@ impl Client {
         body: Bytes,
     ) -> Result<Bytes, RequestError> {
         let address = self.address_of(server)?;
+        let request = self.request(address, method, path, body)?;
+        exchange(self.connect(address).await?, request).await
+    }
+
+    fn request(
+        &self,
+        address: &str,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Request<Full<Bytes>>, RequestError> {
         let mut request = (Request::builder().method(method).uri(path))
             .header(HOST, address)
             .header(CONTENT_TYPE, "application/json");
         if let Some(token) = &self.token {
             request = request.header(AUTHORIZATION, format!("Bearer {}", token.reveal()));
         }
-        let request = request.body(Full::new(body)).map_err(unreachable)?;
-
-        exchange(self.connect(address).await?, request).await
+        request.body(Full::new(body)).map_err(unreachable)
     }
 
     /// Connects to a server's operator port or client port, with TLS if the fleet has it.
@@ -512,14 +524,22 @@ impl Client {
         self.within(server, self.timeout + APPLICATION_TAKES, asking).await
     }
 
-    /// A slow name server says nothing of the server, so the time begins after the lookup.
     async fn within<T>(
         &self,
         server: &Name,
         timeout: Duration,
         reply: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
-        let address = self.address_of(server)?;
+        self.within_at(self.address_of(server)?, timeout, reply).await
+    }
+
+    /// A slow name server says nothing of the server, so the time begins after the lookup.
+    async fn within_at<T>(
+        &self,
+        address: &str,
+        timeout: Duration,
+        reply: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
         self.dialler.look_up(address).await.map_err(unreachable)?;
         let late = |_| Err(unreachable(format_args!("no answer in {timeout:?}")));
         let outcome = tokio::time::timeout(timeout, reply).await.unwrap_or_else(late);
@@ -550,15 +570,18 @@ async fn exchange(
 ) -> Result<Bytes, RequestError> {
     let handshake = hyper::client::conn::http1::handshake(TokioIo::new(stream));
     let (mut sender, connection) = handshake.await.map_err(unreachable)?;
-    let answer = async move {
-        let (head, body) = sender.send_request(request).await.map_err(unreachable)?.into_parts();
-        let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await.map_err(unreachable)?;
-        let body = body.to_bytes();
-        if head.status.is_success() {
-            return Ok(body);
-        }
-        let reason = String::from_utf8_lossy(&body[..body.len().min(1024)]);
-        Err(RequestError::Refused(reason.trim().replace(char::is_control, " ")))
-    };
+    let answer =
+        async move { body_of(sender.send_request(request).await.map_err(unreachable)?).await };
     tokio::join!(answer, connection).0
+}
+
+async fn body_of(response: hyper::Response<hyper::body::Incoming>) -> Result<Bytes, RequestError> {
+    let (head, body) = response.into_parts();
+    let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await.map_err(unreachable)?;
+    let body = body.to_bytes();
+    if head.status.is_success() {
+        return Ok(body);
+    }
+    let reason = String::from_utf8_lossy(&body[..body.len().min(1024)]);
+    Err(RequestError::Refused(reason.trim().replace(char::is_control, " ")))
 }

@@ -49,6 +49,9 @@ pub enum Error {
         /// How long they were given.
         limit: Duration,
     },
+    /// A managed fleet's record cannot be used, or its directory has not made a change.
+    #[error("{0}")]
+    Directory(String),
     /// Nothing is left of a local cluster.
     #[error("every server has ended")]
     AllServersEnded,

@@ -4,11 +4,12 @@
 //! thread that holds no lock and that can be abandoned. Everything else uses what was read then.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+use viewsync::directory::LocalCopy;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::{ConfigError, Fleet, Name, Token};
 
@@ -30,8 +31,27 @@ pub(crate) async fn read<T: Send + 'static>(
     }
 }
 
-pub(crate) async fn read_fleet(path: PathBuf) -> Result<Fleet, Error> {
-    read("the fleet file", || Ok(Fleet::load(path)?)).await
+/// A managed fleet's file need list no server.
+pub(crate) async fn read_fleet(path: PathBuf, is_managed: bool) -> Result<Fleet, Error> {
+    let load = if is_managed { Fleet::load_local } else { Fleet::load };
+    read("the fleet file", move || Ok(load(path)?)).await
+}
+
+/// The copy of a managed fleet's record in this data directory. It blocks on the disk.
+pub(crate) fn read_copy(dir: Option<&Path>) -> Result<Option<LocalCopy>, Error> {
+    let Some(dir) = dir else { return Ok(None) };
+    viewsync::read_copy(dir)
+        .map_err(|it| viewsync::Error::UnlistedDataDir(dir.into(), it).into())
+}
+
+/// What was found, or else that of an empty disk.
+pub(crate) fn own_copy(found: Option<LocalCopy>, cluster: &Name) -> Result<LocalCopy, Error> {
+    match found.as_ref().and_then(|it| it.record()).map(|it| it.cluster()) {
+        Some(other) if other != cluster => Err(Error::Directory(format!(
+            "the data directory has the record of cluster {other}, and not {cluster}: give this server its own"
+        ))),
+        _ => Ok(found.unwrap_or_else(|| LocalCopy::blank(cluster.clone()))),
+    }
 }
 
 /// The tokens of a fleet, as they were read at the start or at the latest reload.

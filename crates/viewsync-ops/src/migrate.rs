@@ -39,7 +39,7 @@ impl MigrateArgs {
     pub async fn run(self) -> Result<(), Error> {
         let dir = self.data_dir.unwrap_or_else(|| default_data_dir(&self.fleet, &self.name));
         let provenance = if self.original { Provenance::Original } else { Provenance::Copy };
-        let fleet = files::read_fleet(self.fleet).await?;
+        let fleet = files::read_fleet(self.fleet, false).await?;
         let migrated = viewsync::migrate(&fleet, &self.name, &dir, provenance)?;
         if migrated.is_empty() {
             print_line(format!("{} has nothing to migrate, and is unchanged", dir.display()));

@@ -25,8 +25,10 @@ fn limit() -> u64 {
 }
 
 fn reserved(server: &Server) -> u64 {
+    // The controller has a connection from each server, for its reports.
+    let reports = u64::from(server.all_groups().len() > server.groups().len());
     FIXED_NEEDS
-        + NEEDS_PER_SERVER * server.fleet().servers().len() as u64
+        + (NEEDS_PER_SERVER + reports) * server.fleet().servers().len() as u64
         + NEEDS_PER_GROUP * server.groups().len() as u64
 }
 

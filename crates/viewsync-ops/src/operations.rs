@@ -9,12 +9,14 @@ use prometheus_client::registry::Registry;
 use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
+use viewsync::directory::LocalCopy;
 use viewsync::{Configuration, Name, Server};
 
 use crate::application::Application;
 use crate::error::Error;
-use crate::files::Secrets;
+use crate::files::{self, Secrets};
 use crate::http::{self, Answerer, OrderWatcher, Port};
+use crate::managed::{BesideDirectory, GroupAdmin};
 use crate::reload::{Reloader, is_guarded};
 use crate::signals::catch_hangups;
 use crate::usage::Usage;
@@ -54,7 +56,8 @@ impl OperationsBuilder {
 
     /// Opens the operator port, if there is an address for it. Off the loopback address that takes
     /// TLS and an operator token, unless the fleet is `insecure`. It blocks while it reads those
-    /// and resolves the address, so call it before the server joins any group.
+    /// and resolves the address, so call it before the server joins any group. In a managed fleet, the
+    /// server then takes up the record in its data directory.
     ///
     /// # Panics
     ///
@@ -62,13 +65,17 @@ impl OperationsBuilder {
     pub fn start(self) -> Result<Operations, Error> {
         let secrets = Secrets::load(&self.server.fleet())?;
         let hangups = self.fleet_file.is_some().then(catch_hangups).transpose()?;
-        self.start_with(secrets, hangups)
+        let (dir, fleet) = (self.server.data_dir(), self.server.fleet());
+        let copy =
+            dir.map(|_| files::own_copy(files::read_copy(dir)?, fleet.cluster())).transpose()?;
+        self.start_with(secrets, hangups, copy)
     }
 
     pub(crate) fn start_with(
         self,
         secrets: Secrets,
         hangups: Option<Signal>,
+        copy: Option<LocalCopy>,
     ) -> Result<Operations, Error> {
         let OperationsBuilder { server, fleet_file, listen, application } = self;
         let fleet = server.fleet();
@@ -86,13 +93,16 @@ impl OperationsBuilder {
         let reloader = Reloader::new(
             &server,
             &home,
-            application,
+            Arc::new(BesideDirectory(application)),
             fleet_file,
             address,
             listen.is_none(),
             secrets,
         )?;
-        let port = Arc::new(Port::new(server, home, reloader));
+        if let Some(record) = copy.as_ref().and_then(|it| it.record()) {
+            reloader.follow(record).map_err(Error::Directory)?;
+        }
+        let port = Arc::new(Port::new(server, home, reloader, copy));
         let (stop, stopped) = oneshot::channel();
         let (report, started) = std::sync::mpsc::channel();
         let served = port.clone();
@@ -109,6 +119,7 @@ impl OperationsBuilder {
                     tokio::spawn(served.clone().look_around());
                 }
                 let _ = report.send(());
+                tokio::spawn(crate::managed::run(served.keeper.clone()));
                 tokio::spawn(keep_renewing(served.clone()));
                 tokio::spawn(keep_sampling(served));
                 let _ = stopped.await;
@@ -210,6 +221,17 @@ impl Operations {
     /// Where the application says which groups it owns.
     pub fn owned_groups(&self) -> crate::OwnedGroups {
         self.port.owned.clone()
+    }
+
+    /// Creates and removes groups, if the fleet is managed.
+    pub fn group_admin(&self) -> GroupAdmin {
+        GroupAdmin(self.port.keeper.clone())
+    }
+
+    /// In a managed fleet, tells the directory that this server is stopping. If it has no group, this waits
+    /// until restarts no longer count on it, for up to ten seconds. Call it before [`Server::shutdown`].
+    pub async fn park(&self) {
+        self.port.keeper.wait_until_parked().await;
     }
 
     /// Makes `/readyz` fail from now on. Call it before [`Server::shutdown`].

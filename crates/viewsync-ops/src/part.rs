@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use viewsync::directory::is_directory_group;
 use viewsync::{Name, Need, Phase, Server, ServerStatus};
 
 use crate::survey::in_primary;
@@ -24,6 +25,8 @@ impl Part {
     /// A server that has been taken off a roster has no part in that group, whatever its file says.
     pub fn all(server: &Server, status: &ServerStatus) -> Vec<Part> {
         let joined = status.groups.iter().map(|joined| joined.group.clone());
+        // Nothing that a client needs ever waits for the directory.
+        let joined = joined.filter(|it| !is_directory_group(it));
         let groups: BTreeSet<Name> = server.groups().into_iter().chain(joined).collect();
         let part = |group: Name| {
             let joined = status.group(&group);

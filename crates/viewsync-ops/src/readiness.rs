@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
+use viewsync::directory::is_directory_group;
 use viewsync::{AppState, Fleet, Name, Origin, Server, ServerStatus};
 
 use crate::overview::{GroupOverview, Overview};
@@ -127,7 +128,8 @@ impl Readiness {
 
     fn doubt_after(&self, overview: &Overview, fleet: &Fleet) -> Option<String> {
         let those = |test: &dyn Fn(&GroupOverview) -> bool| {
-            few(overview.groups.iter().filter(|it| test(it)).map(|it| &it.group), 8)
+            let groups = overview.groups.iter().filter(|it| !is_directory_group(&it.group));
+            few(groups.filter(|it| test(it)).map(|it| &it.group), 8)
         };
         let (me, own) = (self.server.name(), BTreeSet::from_iter(self.server.groups()));
         let missing =

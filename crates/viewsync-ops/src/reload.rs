@@ -1,5 +1,7 @@
 //! Reading a running server's fleet file again.
 
+mod following;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,10 +15,12 @@ use viewsync::tls::Credentials;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::{BUILD, Configuration, Fleet, Name, Permission, Server, ServerStatus, Token};
 
+use self::following::Following;
 use crate::application::Application;
 use crate::census::Census;
 use crate::error::Error;
 use crate::files::{self, Secrets};
+use crate::record_files::fleet_of;
 use crate::requests::{Preview, Verdict};
 
 /// What came of a reload that was not refused.
@@ -104,6 +108,7 @@ pub(crate) struct Reloader {
     reloading: tokio::sync::Mutex<()>,
     /// Held from a look at the running fleet until its replacement, and never while a file is read.
     replacing: Mutex<()>,
+    following: Mutex<Following>,
 }
 
 impl Reloader {
@@ -131,6 +136,7 @@ impl Reloader {
             refused: AtomicBool::new(false),
             reloading: tokio::sync::Mutex::default(),
             replacing: Mutex::default(),
+            following: Mutex::default(),
         })
     }
 
@@ -180,7 +186,12 @@ impl Reloader {
     }
 
     async fn try_reload(&self, elsewhere: &Census) -> Result<Reloaded, Error> {
-        let file = files::read_fleet(self.file.clone().ok_or(Error::NoFleetFile)?).await?;
+        let (path, followed) = (self.file.clone(), self.following().description.clone());
+        let file = files::read_fleet(path.ok_or(Error::NoFleetFile)?, followed.is_some()).await?;
+        let file = match followed {
+            Some(followed) => fleet_of(&file, &followed).map_err(Error::Directory)?,
+            None => file,
+        };
         let (wanted, me) = (self.admit(&file, elsewhere)?, self.server.name().clone());
         let (secrets, credentials) = files::read(Secrets::FILES, move || {
             let own = wanted.tls_dir().map(|dir| Credentials::load(dir, wanted.cluster(), &me));
@@ -225,7 +236,10 @@ impl Reloader {
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.
     pub(crate) fn preview(&self, text: &str, census: Option<Census>) -> Result<Verdict, Error> {
         let running = self.server.fleet();
-        let (file, census) = (Fleet::from_toml(text)?, census.unwrap_or_else(|| self.own_census()));
+        let (file, census) = (
+            Fleet::from_toml(text)?,
+            census.map_or_else(|| self.own_census(), |it| self.with_record(it)),
+        );
         let fleet = match census.is_for_force() {
             true => self.application.prepare(&file, &census).map_err(Error::Vetoed)?,
             false => self.accept(&file, &census, &census)?,
@@ -275,6 +289,7 @@ impl Reloader {
         let _replacing = self.replacing.lock().unwrap_or_else(PoisonError::into_inner);
         let (running, mut census) = (self.server.fleet(), self.own_census());
         census.started.extend(heard);
+        let census = self.with_record(census);
         let wanted = self.application.prepare(&running, &census).map_err(Error::Vetoed)?;
         if wanted != *running {
             if let Err(why) = self.application.allow_reload(&running, &wanted, &census) {
@@ -287,7 +302,7 @@ impl Reloader {
     }
 
     fn own_census(&self) -> Census {
-        Census::of_answers([&self.server.status()])
+        self.with_record(Census::of_answers([&self.server.status()]))
     }
 
     /// The edit is judged by all that is `known`, and the fleet is prepared from `census`.

@@ -4,13 +4,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use viewsync::Server;
+use viewsync::directory::{LocalCopy, Offer, Unsynced};
+use viewsync::{Fleet, Name, Server};
 
 use crate::application::Application;
 use crate::census::Census;
 use crate::error::Error;
 use crate::files::{self, Secrets};
 use crate::logging::{LogFormat, init_logging};
+use crate::managed::{BesideDirectory, JoinArgs, fleet_of};
 use crate::open_files;
 use crate::operations::Operations;
 use crate::output::flush_output;
@@ -44,6 +46,17 @@ pub struct ServeArgs {
     /// End when the parent process does. `dev` gives this to its children.
     #[arg(long, hide = true)]
     supervised: bool,
+    #[command(flatten)]
+    joining: JoinArgs,
+}
+
+/// What a server starts from.
+struct Start {
+    /// Its fleet file or, in a managed fleet, the record in that form.
+    file: Fleet,
+    copy: Option<LocalCopy>,
+    /// A copy from a seed, which it has yet to sync.
+    next: Option<Unsynced>,
 }
 
 impl ServeArgs {
@@ -68,22 +81,29 @@ impl ServeArgs {
         let hangups = catch_hangups()?;
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
-        let file = files::read_fleet(self.fleet.clone()).await?;
-        let fleet = application.prepare(&file, &Census::default()).map_err(Error::Vetoed)?;
+        let Start { file, copy, next } = self.read().await?;
+        let beside = Arc::new(BesideDirectory(application.clone()));
+        let fleet = beside.prepare(&file, &Census::default()).map_err(Error::Vetoed)?;
         drop(file);
         let mut server = Server::builder(fleet.clone(), &self.name);
         let secrets = files::read(Secrets::FILES, move || Secrets::load(&fleet)).await?;
-        server = Rivalries::new(application.clone()).teach(server);
+        server = Rivalries::new(beside).teach(server);
         if let Some(dir) = &self.data_dir {
             server = server.data_dir(dir);
         }
         let server = server.start().await?;
+        let copy = match next {
+            Some(next) => {
+                Some(server.sync_copy(next).await.map_err(Error::io("keep the fleet's record"))?)
+            }
+            None => copy,
+        };
         let mut operations =
             Operations::builder(&server).fleet_file(&self.fleet).application(application);
         if let Some(address) = &self.http_listen {
             operations = operations.listen(address);
         }
-        let operations = operations.start_with(secrets, Some(hangups))?;
+        let operations = operations.start_with(secrets, Some(hangups), copy)?;
         // The server has now read its notes, and has joined nothing yet.
         operations.prepare_again(None)?;
         tracing::info!(
@@ -94,6 +114,39 @@ impl ServeArgs {
             "started"
         );
         Ok(Service { server, operations, termination })
+    }
+
+    async fn read(&self) -> Result<Start, Error> {
+        let dir = self.data_dir.clone();
+        let found =
+            files::read("the fleet's record", move || files::read_copy(dir.as_deref())).await?;
+        let own = found.as_ref().and_then(|it| it.record()).cloned();
+        let is_managed = own.is_some() || self.joining.has_seeds();
+        let file = files::read_fleet(self.fleet.clone(), is_managed).await?;
+        let copy =
+            self.data_dir.as_ref().map(|_| files::own_copy(found, file.cluster())).transpose()?;
+        if !is_managed {
+            return Ok(Start { file, copy, next: None });
+        }
+        let wrong = |why: &dyn std::fmt::Display| Error::Directory(why.to_string());
+        let held = copy
+            .as_ref()
+            .ok_or_else(|| wrong(&"a server of a managed fleet needs a --data-dir"))?;
+        let me: Name = self.name.parse().map_err(|it| wrong(&it))?;
+        let lent = self.joining.record(&file, &me, own.as_deref()).await?;
+        let next = lent.clone().map(|it| held.take(&Offer::lending(it), 0)).transpose();
+        let next = next
+            .map_err(|it| wrong(&format_args!("cannot take the seed's record: {it}")))?
+            .flatten();
+        let record = lent.or(own).expect("a server with neither has failed to join");
+        if record.is_retired(&me) {
+            return Err(wrong(&format_args!("{me} has been retired: join under another name")));
+        }
+        Ok(Start {
+            file: fleet_of(&file, &record.fleet_for(&me)).map_err(Error::Directory)?,
+            copy,
+            next,
+        })
     }
 }
 
@@ -145,6 +198,7 @@ impl Service {
     /// 3 if a state was not saved.
     pub async fn shutdown(mut self) -> ExitCode {
         self.operations.begin_leaving();
+        self.operations.park().await;
         let status = self.leave().await;
         let _ = tokio::task::spawn_blocking(flush_output).await;
         status

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use viewsync::directory::Record;
 use viewsync::{
     Answers, Attendance, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order,
     Phase, Plan, ServerStatus, Standing, View, Wait, Why,
@@ -35,6 +36,8 @@ pub struct Survey {
     /// Likewise, for each group, the servers to which earlier files gave it, or some of its data. Those
     /// that only a present file gives it are left out.
     pub past_servers: BTreeMap<Name, BTreeSet<Name>>,
+    /// A managed fleet's record, if its directory vouches that it has every server that each group has been on.
+    pub record: Option<Arc<Record>>,
 }
 
 impl Survey {
@@ -167,7 +170,10 @@ impl Survey {
     /// The servers that an order would have to be told are absent: those that might be running the group
     /// unseen, although no participant names them. No present file need list them.
     pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
-        plan.unheard(self.silent_about(group))
+        // No other server can have the group, and no other group its data (D6).
+        let record = self.record.as_ref().filter(|it| it.description().groups.contains_key(group));
+        let is_site = |server: &&Name| record.is_none_or(|it| it.site(group, server).is_some());
+        plan.unheard(self.silent_about(group).filter(is_site))
     }
 
     /// The servers that any file has listed, that may have had this group, and that do not answer.

@@ -156,6 +156,11 @@ impl Fences {
         self.since_gap.as_ref().is_some_and(|it| !it.contains_key(group))
     }
 
+    /// Forgets the epochs that it knows to be later than its gap, since another group is taking this name.
+    pub fn reopen_gap_for(&mut self, group: &Name) -> bool {
+        self.since_gap.as_mut().is_some_and(|it| it.remove(group).is_some())
+    }
+
     /// All that these servers of a fleet have recorded. That includes whatever any other has forgotten, if
     /// they are four fifths of the fleet with no gap, or the whole of it. If not, it has a gap with these passes.
     pub fn pool<'a>(

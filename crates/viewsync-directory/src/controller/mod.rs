@@ -1,12 +1,15 @@
 //! The directory's owner, which turns the record and servers' reports into offers and next steps.
 
+mod commands;
 mod steps;
+mod summary;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use viewsync_proto::{Name, Time};
 
+pub use self::summary::Summary;
 use crate::description::Description;
 use crate::directory::Directory;
 use crate::edit::{Edit, Refusal, Trouble};
@@ -49,13 +52,21 @@ impl Controller {
         Controller { began: now, heard: BTreeMap::new(), published: None }
     }
 
-    /// Takes a server's report, unless the record has no such server.
-    pub fn handle_report(&mut self, now: Time, directory: &Directory, from: &Name, report: Report) {
-        if directory.record().description().servers.contains_key(from) {
+    /// Takes a server's report, unless the record has no such server. Returns whether it is news.
+    pub fn handle_report(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        from: &Name,
+        report: Report,
+    ) -> bool {
+        let (record, is_news) = (directory.record(), self.fresh(now, from) != Some(&report));
+        if record.description().servers.contains_key(from) && !record.is_retired(from) {
             let is_behind_barrier = (self.heard.get(from))
                 .is_some_and(|it| it.is_behind_barrier && it.report.process == report.process);
             self.heard.insert(from.clone(), Heard { at: now, report, is_behind_barrier });
         }
+        is_news
     }
 
     /// What to send a server: in reply to its report, and whenever the record or [`Controller::published`] changes.
@@ -72,6 +83,7 @@ impl Controller {
         Offer {
             given_to: (heard.is_behind_barrier && disk.vote().is_none()).then_some(*process),
             may_stop: *is_stopping && (is_parked || record.is_on_a_roster(to)),
+            published: self.published.and_then(|it| record.history.at(it)),
             ..directory.offer(disk.version)
         }
     }
@@ -134,6 +146,15 @@ impl Controller {
         fresh.map(|(server, it)| (server, &it.report))
     }
 
+    /// The servers that may not know where to report, parked ones included.
+    pub fn silent(&self, now: Time, directory: &Directory) -> Vec<Name> {
+        let record = directory.record();
+        let is_heard =
+            |it: &Name| self.heard.get(it).is_some_and(|it| now - it.at < 2 * REPORT_EVERY);
+        let servers = record.description().servers.keys();
+        servers.filter(|it| !is_heard(it) && !record.is_retired(it)).cloned().collect()
+    }
+
     fn fresh(&self, now: Time, server: &Name) -> Option<&Report> {
         self.heard.get(server).filter(|it| now - it.at < SILENT_AFTER).map(|it| &it.report)
     }
@@ -147,10 +168,7 @@ impl Controller {
         edit: &Edit,
         check: impl FnOnce(&Description) -> Result<(), String>,
     ) -> Result<Option<Entry>, Refusal> {
-        match self.trouble(now, directory) {
-            Some(trouble) => Err(trouble.into()),
-            None => directory.record().prepare(edit, check),
-        }
+        self.editable(now, directory)?.prepare(edit, check)
     }
 }
 

@@ -2,17 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync_proto::{Name, Time};
+use viewsync_proto::{MAX_APP_BYTES, MAX_MESSAGE_BYTES, Name, Time};
 
 use super::{Controller, PARK_AFTER};
 use crate::description::Key;
 use crate::directory::Directory;
 use crate::entry::{Change, Entry};
+use crate::life::Stage;
 use crate::message::GroupReport;
 use crate::record::{Record, Site};
+use crate::version::is_directory_group;
 
 /// The most changes of one kind in an entry, so that it fits in a message.
-const MOST_AT_ONCE: usize = 512;
+const MOST_AT_ONCE: usize = 400;
+/// Each may have an `app` table.
+const MOST_STARTS_AT_ONCE: usize = MAX_MESSAGE_BYTES / 4 / MAX_APP_BYTES;
 /// From this many to twice as many hashes are kept.
 const HASHES_KEPT: u64 = 1024;
 
@@ -34,7 +38,12 @@ impl Controller {
             changes.extend(self.parkings(now, record).take(MOST_AT_ONCE));
         }
         changes.extend(self.next_voters(now, record, published));
-        if record.is_in_doubt() && record.sites.keys().all(|it| members.contains_key(it)) {
+        let starts = Vec::from_iter(starts(record, &members).take(MOST_STARTS_AT_ONCE));
+        // A creation must know every group's keys, so the doubt outlasts the noting of those.
+        let is_noted = starts.is_empty();
+        changes.extend(starts);
+        changes.extend(self.cleanings(now, record).take(MOST_AT_ONCE));
+        if record.is_in_doubt() && is_noted && self.unreported(now, record).is_empty() {
             changes.push(Change::SetDoubt(false));
         }
         if let Some(count) = published.filter(|it| *it >= record.history.floor() + 2 * HASHES_KEPT)
@@ -45,17 +54,37 @@ impl Controller {
     }
 
     /// A server whose copy is of an earlier generation may yet obey that, so its word is not final.
-    fn members(&self, now: Time, record: &Record) -> Members<'_> {
+    pub(super) fn members(&self, now: Time, record: &Record) -> Members<'_> {
         let mut members = Members::new();
         for (server, report) in self.reports(now) {
             let ours =
                 report.disk.version.filter(|it| it.generation == record.version().generation);
             let Some(version) = ours else { continue };
-            for (group, word) in &report.groups {
+            // A copy from before a group's creation can tell only of an earlier one of that name.
+            let knows =
+                |it: &Name| record.lives().get(it).is_none_or(|it| it.ordered_at <= version.count);
+            for (group, word) in report.groups.iter().filter(|(it, _)| knows(it)) {
                 members.entry(group).or_default().push((server, version.count, word));
             }
         }
         members
+    }
+
+    /// An earlier group of the name may have had a tombstone too, so only a copy that has this one counts.
+    fn cleanings<'a>(&'a self, now: Time, record: &'a Record) -> impl Iterator<Item = Change> {
+        self.reports(now).flat_map(move |(server, report)| {
+            let ours =
+                report.disk.version.filter(|it| it.generation == record.version().generation);
+            let is_news = move |group: &&Name| {
+                record.lives().get(*group).is_some_and(|life| {
+                    matches!(&life.stage, Stage::Removed(awaited) if awaited.contains(server))
+                        && ours.is_some_and(|it| it.count >= life.ordered_at)
+                })
+            };
+            let clean =
+                |group: &Name| Change::Clean { group: group.clone(), server: server.clone() };
+            report.cleaned.iter().filter(is_news).map(clean)
+        })
     }
 
     fn parkings(&self, now: Time, record: &Record) -> impl Iterator<Item = Change> {
@@ -63,7 +92,8 @@ impl Controller {
         record.description().servers.keys().filter_map(move |server| {
             let report = self.fresh(now, server);
             if record.is_parked(server) {
-                let is_back = report.is_some_and(|it| !it.is_stopping);
+                let is_back =
+                    report.is_some_and(|it| !it.is_stopping) && !record.is_retired(server);
                 return is_back.then(|| Change::Unpark(server.clone()));
             }
             let silence = now - self.heard.get(server).map_or(self.began, |it| it.at);
@@ -94,6 +124,25 @@ impl Controller {
     }
 }
 
+/// Groups that are seen running for the first time, or under a new identity.
+fn starts<'a>(record: &'a Record, members: &'a Members) -> impl Iterator<Item = Change> {
+    let groups = record.description().groups.keys().filter(|it| !is_directory_group(it));
+    groups.filter_map(|group| {
+        let life = record.lives().get(group);
+        members.get(group)?.iter().find_map(|(server, _, word)| {
+            let identity = word.identity?;
+            let is_news = life.map_or(word.app.is_some(), |it| {
+                let is_ordered = match &it.stage {
+                    Stage::Starting(processes) => processes.contains_key(*server),
+                    _ => true,
+                };
+                is_ordered && !it.identities.contains(&identity)
+            });
+            is_news.then(|| Change::Run { group: group.clone(), identity, app: word.app.clone() })
+        })
+    })
+}
+
 /// A server has left a group once a majority of the wanted roster asks for that and has agreed on it, and no member says otherwise.
 fn moves<'a>(record: &'a Record, members: &'a Members) -> impl Iterator<Item = Change> {
     record.description().groups.iter().flat_map(|(group, wanted)| {
@@ -107,7 +156,9 @@ fn moves<'a>(record: &'a Record, members: &'a Members) -> impl Iterator<Item = C
             && agreed == BTreeSet::from_iter(&wanted.roster);
 
         let mut changes = Vec::new();
-        for &server in agreed.iter().filter(|it| record.site(group, it) != Some(Site::Present)) {
+        let is_new =
+            |it: &Name| record.site(group, it) != Some(Site::Present) && !record.is_retired(it);
+        for &server in agreed.iter().filter(|it| is_new(it)) {
             changes.push(Change::Arrive { group: group.clone(), server: server.clone() });
         }
         for (server, site) in record.sites.get(group).into_iter().flatten() {

@@ -25,7 +25,7 @@ fn a_file_overwrites_only_what_it_has_seen() {
     world.settle();
     world.adopt(&[], &[]).unwrap();
     for (based_on, roster) in [(None, [1, 2]), (shown, [0, 2])] {
-        let (before, moved) = (world.record(), Item::Group(name("other"), group(&roster)));
+        let (before, moved) = (world.record(), Item::Group(name("seats"), group(&roster)));
         let edit = Edit { based_on, items: described([moved, setting("x", 2)]) };
         assert_eq!(world.apply_at(1, &edit), Err(Refusal::Stale(Key::Setting("x".into()))));
         assert_eq!(world.record(), before);
@@ -45,6 +45,7 @@ fn a_bad_edit_is_refused_whole_with_the_reason() {
     for (items, reason) in [
         (vec![Item::Group(name("seats"), group(&[500]))], "groups.seats: there is no server s500"),
         (vec![Item::Group(Generation::default().group(), group(&[0]))], "are the directory's"),
+        (vec![Item::Group(name("gala"), group(&[0]))], "use `create`"),
         (vec![Item::Group(own, group(&[0]))], "only its roster can be changed"),
         (vec![Item::Group(name("seats"), group(&Vec::from_iter(2..130)))], "move in steps"),
         (vec![setting("app", "x".repeat(1 << 20))], "apply the file in parts"),
@@ -75,10 +76,4 @@ fn of_two_entries_for_one_version_only_the_first_applies() {
         controller.edit(world.now, directory, &edit, |_| Ok(())).unwrap().unwrap()
     });
     assert_eq!(entries.map(|it| directory.handle_entry(it)), [true, false]);
-}
-
-#[test]
-fn an_operators_group_may_be_called_directory() {
-    let groups = ["directory", "directory.1.a"].map(|it| Item::Group(name(it), group(&[0])));
-    World::new(1, &[0]).apply(groups).unwrap();
 }

@@ -2,6 +2,7 @@
 
 mod bytes;
 mod edits;
+mod groups;
 mod oracle;
 mod seeds;
 mod stories;

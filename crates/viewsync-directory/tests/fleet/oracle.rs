@@ -1,8 +1,9 @@
 //! Judges a run by its own tree of versions, and not by the record's history.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use viewsync_directory::Version;
+use viewsync_proto::Identity;
 
 #[derive(Default)]
 pub struct Oracle {
@@ -11,6 +12,10 @@ pub struct Oracle {
     /// The adoptions at which the operator was told that edits may be lost.
     excused: Vec<Version>,
     pub acts: usize,
+    /// The marks of the groups that have started.
+    pub starts: HashSet<u64>,
+    /// The groups that an operator has asked to remove, by mark and by identity.
+    condemned: (HashSet<u64>, HashSet<Identity>),
 }
 
 impl Oracle {
@@ -30,6 +35,25 @@ impl Oracle {
     pub fn synced(&self, old: Version, new: Version) {
         let is_forward = new.generation > old.generation || self.extends(new, old);
         assert!(is_forward, "a copy went from {old} to {new}");
+    }
+
+    /// The `holders` have files of an earlier group of its name, and are not retired.
+    pub fn started(&mut self, mark: u64, holders: &[usize]) {
+        assert!(self.starts.insert(mark), "a group was started twice");
+        assert!(holders.is_empty() || !self.excused.is_empty(), "{holders:?} have its namesake");
+    }
+
+    pub fn condemn(&mut self, mark: u64, identities: impl Iterator<Item = Identity>) {
+        self.condemned.0.insert(mark);
+        self.condemned.1.extend(identities);
+    }
+
+    pub fn destroyed(&self, mark: u64, identity: Identity) {
+        let (marks, identities) = &self.condemned;
+        assert!(
+            marks.contains(&mark) || identities.contains(&identity),
+            "a live group was destroyed"
+        );
     }
 
     pub fn acted_on(&mut self, version: Version) {

@@ -22,6 +22,8 @@ struct Faults {
     deaths: u8,
 }
 
+const GROUPS: [&str; 2] = ["gala", "ball"];
+
 enum Message {
     Report { from: usize, owner: usize, report: Report },
     Offer { to: usize, offer: Offer },
@@ -34,7 +36,6 @@ struct Run {
     network: Vec<Message>,
     cut_off: BTreeSet<usize>,
     dead: Vec<usize>,
-    has_old_disk: bool,
     adoptions: Vec<(Generation, Adoption)>,
 }
 
@@ -55,16 +56,7 @@ impl Run {
         };
         let roster = Vec::from_iter(0..if faults.has_changes { 2 } else { servers });
         let (world, network, adoptions) = (World::new(servers, &roster), Vec::new(), Vec::new());
-        Run {
-            world,
-            rng,
-            faults,
-            network,
-            cut_off: BTreeSet::new(),
-            dead: Vec::new(),
-            has_old_disk: false,
-            adoptions,
-        }
+        Run { world, rng, faults, network, cut_off: BTreeSet::new(), dead: Vec::new(), adoptions }
     }
 
     fn step(&mut self) {
@@ -93,6 +85,37 @@ impl Run {
             (930..945, Some(owner)) => self.hurt_directory(owner),
             (945..999, _) if !self.dead.contains(&host) => self.hurt_server(host),
             (999, _) => self.world.wait(PARK_AFTER),
+            _ => {}
+        }
+    }
+
+    /// Groups of two names come and go, and some lose their files.
+    fn step_groups(&mut self) {
+        let (host, group) = (self.rng.usize(..self.world.hosts.len()), GROUPS[self.rng.usize(..2)]);
+        let owners = (0..self.world.owners.len()).filter(|it| !self.world.owners[*it].is_dead);
+        let owners = Vec::from_iter(owners);
+        let owner =
+            if self.rng.u8(..4) == 0 { self.rng.choice(owners) } else { owners.last().copied() };
+        match (self.rng.u16(..1000), owner) {
+            (0..40, Some(owner)) => {
+                let roster = self.some_servers();
+                let _ = self.world.create_at(owner, group, &roster);
+            }
+            (40..50, Some(owner)) => _ = self.world.remove_at(owner, group),
+            (50..52, _) if self.world.hosts[host].process.is_some() => {
+                self.world.hosts[host].groups.clear();
+                self.world.start(host);
+            }
+            (52..60, Some(owner)) if self.dead.contains(&host) => {
+                let _ = self
+                    .world
+                    .command(owner, |it, now, directory| it.retire(now, directory, &server(host)));
+            }
+            (60..350, _) => self.world.obey(host),
+            (350..500, Some(owner)) => self.world.poll(owner),
+            (500.., Some(owner)) if !self.cut_off.contains(&host) => {
+                self.world.exchange(owner, host)
+            }
             _ => {}
         }
     }
@@ -135,7 +158,8 @@ impl Run {
         };
         let edit = Edit { based_on: Some(record.version()), items: described([item]) };
         let outcome = self.world.apply_at(owner, &edit);
-        assert!(matches!(outcome, Ok(()) | Err(Refusal::Trouble(_))), "{outcome:?}");
+        let has_retired = self.dead.iter().any(|it| record.is_retired(&server(*it)));
+        assert!(matches!(outcome, Ok(()) | Err(Refusal::Trouble(_))) || has_retired, "{outcome:?}");
     }
 
     fn lend(&mut self, to: usize) {
@@ -153,7 +177,6 @@ impl Run {
             (2..4, Some(process)) if *has_changes => process.is_stopping = true,
             (4, _) if *old_disks > 0 && !images.is_empty() => {
                 *old_disks -= 1;
-                self.has_old_disk = true;
                 let image = self.rng.choice(images.iter()).cloned();
                 self.world.restart_with(host, image);
             }
@@ -253,7 +276,7 @@ impl Run {
 
     /// With every living server running, `adopt` must lead to an edit that all of them have. It takes a second only if a group
     /// turns out to remember a generation that the survivors missed.
-    fn heal(mut self) -> usize {
+    fn heal(&mut self) -> usize {
         let world = &mut self.world;
         let living = Vec::from_iter((0..world.hosts.len()).filter(|it| !self.dead.contains(it)));
         living.iter().for_each(|it| world.start(*it));
@@ -265,12 +288,13 @@ impl Run {
         if !is_running || !world.can_publish() {
             let look = world.survey(&living, None);
             let source = look.source().unwrap().map(|it| it.0.clone());
+            let has_old_disk = living.iter().any(|it| world.has_gone_back(*it));
             match world.adopt(&[], &self.dead) {
                 Err(CannotAdopt::Branched(..)) if self.faults.has_rollbacks => {
                     world.adopt_among(&living, Adoption { pick: source, ..look }).unwrap();
                 }
-                // The operator has been told that one old disk could hide an edit, and there is one.
-                Ok(plan) if plan.assurance == Assurance::BareMajority && self.has_old_disk => {
+                // The operator has been told that one old disk could hide an edit, and one that votes is still old.
+                Ok(plan) if plan.assurance == Assurance::BareMajority && has_old_disk => {
                     world.oracle.excuse(plan.record.version());
                 }
                 outcome => _ = outcome.unwrap(),
@@ -285,6 +309,12 @@ impl Run {
         if !self.dead.is_empty() && matches!(world.trouble(), Some(Trouble::Superseded(_))) {
             world.adopt(&[], &self.dead).unwrap();
             world.settle();
+        }
+        for group in GROUPS.repeat(2) {
+            if world.record().mark_of(&name(group)).is_some() {
+                world.remove(group);
+                world.settle();
+            }
         }
         assert!(world.may_act(), "the last version is not published");
         for host in living {
@@ -315,4 +345,31 @@ fn no_published_edit_is_lost_and_every_fleet_heals() {
     }
     println!("{acts} versions were acted on");
     assert!(acts as u64 >= 3 * count || count < 100, "the faults leave too little to check");
+}
+
+#[test]
+fn no_group_is_started_twice_and_only_a_removed_one_is_destroyed() {
+    let (from, count) = (number("FROM", 0), number("SEEDS", 2000) / 4);
+    let mut starts = 0;
+    for seed in from..from + count {
+        let run = || {
+            let mut run = Run::new(seed);
+            for _ in 0..1500 {
+                run.step();
+                (0..3).for_each(|_| run.step_groups());
+            }
+            run.heal();
+            for life in run.world.record().lives().values() {
+                let Stage::Removed(awaited) = &life.stage else { continue };
+                assert!(
+                    awaited.iter().all(|it| run.dead.contains(&index_of(it))),
+                    "a removal never ends"
+                );
+            }
+            run.world.oracle.starts.len()
+        };
+        starts += std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("seed {seed} failed"));
+    }
+    println!("{starts} groups were started");
+    assert!(starts as u64 >= 2 * count || count < 100, "the faults leave too little to check");
 }

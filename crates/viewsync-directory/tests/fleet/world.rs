@@ -7,6 +7,7 @@ use std::time::Duration;
 use viewsync_directory::*;
 use viewsync_proto::{Name, Time};
 
+use crate::groups::{Files, identity};
 use crate::oracle::Oracle;
 
 pub fn name(text: &str) -> Name {
@@ -48,12 +49,16 @@ pub struct Host {
     /// All that the disk has held.
     pub images: Vec<Vec<u8>>,
     pub process: Option<Process>,
+    pub groups: BTreeMap<Name, Files>,
 }
 
 pub struct Process {
     pub id: u64,
     pub copy: LocalCopy,
     pub is_stopping: bool,
+    pub published: Option<Version>,
+    /// The tombstones that it has obeyed.
+    pub cleaned: BTreeMap<Name, Life>,
 }
 
 pub struct Owner {
@@ -119,7 +124,9 @@ impl World {
     pub fn start(&mut self, host: usize) {
         let disk = self.hosts[host].disk.as_deref();
         let copy = disk.map_or_else(|| LocalCopy::blank(name("c")), |it| decode(it).unwrap());
-        self.hosts[host].process = Some(Process { id: self.draw(), copy, is_stopping: false });
+        let (is_stopping, published, cleaned) = Default::default();
+        self.hosts[host].process =
+            Some(Process { id: self.draw(), copy, is_stopping, published, cleaned });
     }
 
     pub fn crash(&mut self, hosts: &[usize]) {
@@ -127,8 +134,16 @@ impl World {
     }
 
     pub fn restart_with(&mut self, host: usize, disk: Option<Vec<u8>>) {
-        self.hosts[host].disk = disk;
+        let Host { disk: present, images, .. } = &mut self.hosts[host];
+        images.extend(std::mem::replace(present, disk.clone()).filter(|_| disk.is_some()));
         self.start(host);
+    }
+
+    /// Whether its copy has a vote, and lacks a version that its disk once held.
+    pub fn has_gone_back(&self, host: usize) -> bool {
+        let now = self.copy(host).answer();
+        let mut images = self.hosts[host].images.iter().map(|it| decode::<LocalCopy>(it).unwrap());
+        !now.is_borrowed && images.any(|it| it.answer().version > now.version)
     }
 
     pub fn running(&self) -> Vec<usize> {
@@ -152,6 +167,7 @@ impl World {
     pub fn deliver(&mut self, host: usize, offer: &Offer) {
         let Some(process) = &mut self.hosts[host].process else { return };
         let offer: Offer = decode(&encode(offer)).unwrap();
+        process.published = offer.published.or(process.published);
         let stops = process.is_stopping && offer.may_stop;
         if let Ok(Some(next)) = process.copy.take(&offer, process.id) {
             self.sync(host, next);
@@ -180,16 +196,33 @@ impl World {
     }
 
     pub fn report(&self, host: usize) -> Option<Report> {
-        let Process { id, is_stopping, .. } = self.hosts[host].process.as_ref()?;
+        let Process { id, is_stopping, cleaned, copy, .. } = self.hosts[host].process.as_ref()?;
         let groups = (self.agreed.iter())
             .filter(|(group, roster)| {
                 roster.contains(&server(host)) && !self.stuck.contains(*group)
             })
-            .map(|(it, roster)| {
-                (it.clone(), GroupReport { agreed: roster.clone(), is_following: true })
-            });
-        let (disk, groups) = (self.answer(host), groups.collect());
-        let report = Report { process: *id, disk, is_stopping: *is_stopping, groups };
+            .map(|(it, roster)| (it, roster, identity(1)));
+        let created =
+            self.hosts[host].groups.iter().map(|(it, files)| (it, &files.roster, files.identity));
+        let groups = groups.chain(created).map(|(group, roster, identity)| {
+            let (agreed, identity, app) = (roster.clone(), Some(identity), Some(Vec::new().into()));
+            (
+                group.clone(),
+                GroupReport { agreed, is_following: true, is_settled: true, identity, app },
+            )
+        });
+        let cleaned = cleaned.iter().filter(|(group, obeyed)| {
+            let life = copy.record().and_then(|it| it.lives().get(*group));
+            life.is_some_and(|it| (it.mark, it.ordered_at) == (obeyed.mark, obeyed.ordered_at))
+        });
+        let report = Report {
+            process: *id,
+            disk: self.answer(host),
+            is_stopping: *is_stopping,
+            groups: groups.collect(),
+            cleaned: cleaned.map(|(group, _)| group.clone()).collect(),
+            ..Report::default()
+        };
         Some(decode(&encode(&report)).unwrap())
     }
 
@@ -231,6 +264,7 @@ impl World {
     /// The controller acts, passes its barrier and takes its next step, as far as it can.
     pub fn poll(&mut self, owner: usize) {
         let Owner { directory, controller, is_deposed, .. } = &mut self.owners[owner];
+        controller.published(directory);
         if controller.may_act_on(directory) {
             self.obeyed = self.obeyed.max(directory.record().version().generation);
             self.oracle.acted_on(directory.record().version());
@@ -332,6 +366,7 @@ impl World {
         for _ in 0..16 {
             self.wait(REPORT_EVERY);
             hosts.iter().for_each(|it| self.exchange(self.newest(), *it));
+            hosts.iter().for_each(|it| self.obey(*it));
             self.move_groups();
             self.poll(self.newest());
         }

@@ -72,7 +72,7 @@ async fn greet(
 
 /// `private` says whether the connection is safe from eavesdroppers.
 async fn answer(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     private: bool,
     deadline: Instant,
     port: Arc<Port>,
@@ -89,5 +89,6 @@ async fn answer(
         .timer(TokioTimer::new())
         .header_read_timeout(deadline.saturating_duration_since(Instant::now()))
         .serve_connection(TokioIo::new(stream), service_fn(respond))
+        .with_upgrades()
         .await;
 }

@@ -9,11 +9,14 @@ use std::time::{Duration, Instant};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
 use hyper::header::{self, HeaderValue};
+use hyper::upgrade::OnUpgrade;
 use hyper::{Request, StatusCode};
+use hyper_util::rt::TokioIo;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
+use viewsync::directory::{LocalCopy, is_directory_group};
 use viewsync::{Name, Server};
 
 use super::access;
@@ -21,6 +24,8 @@ use super::callers::Caller;
 use super::glance::Glance;
 use crate::census::Census;
 use crate::client::Client;
+use crate::client::directory::REPORTS;
+use crate::managed::{Keeper, Reply};
 use crate::metrics::{self, Scrape, Waited};
 use crate::output::lost_log_lines;
 use crate::overview::Overview;
@@ -81,7 +86,8 @@ pub(crate) struct Port {
     pub home: Handle,
     pub monitor: Monitor,
     pub renewal: Option<Renewal>,
-    reloader: Reloader,
+    pub reloader: Arc<Reloader>,
+    pub keeper: Arc<Keeper>,
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
     pub answerer: OnceLock<Answerer>,
@@ -97,11 +103,18 @@ pub(crate) struct Port {
 }
 
 impl Port {
-    pub(crate) fn new(server: Server, home: Handle, reloader: Reloader) -> Port {
+    pub(crate) fn new(
+        server: Server,
+        home: Handle,
+        reloader: Reloader,
+        copy: Option<LocalCopy>,
+    ) -> Port {
+        let reloader = Arc::new(reloader);
         Port {
             readiness: Readiness::new(&server),
             monitor: Monitor::default(),
             renewal: server.credentials().cloned().map(Renewal::new),
+            keeper: Keeper::new(server.clone(), home.clone(), reloader.clone(), copy),
             server,
             home,
             reloader,
@@ -158,7 +171,8 @@ impl Port {
         private: bool,
         caller: &Caller,
     ) -> Response {
-        let (request, body) = request.into_parts();
+        let (mut request, body) = request.into_parts();
+        let upgrade = request.extensions.remove::<OnUpgrade>();
         let method = match request.method.as_str() {
             "HEAD" => "GET",
             method => method,
@@ -210,6 +224,7 @@ impl Port {
                 with_body(body, async |it: Vec<_>| json(&self.own().past_rosters(&it, known))).await
             }
             (("POST", "/app"), _) => with_body(body, |it| self.ask_application(it)).await,
+            (("POST", "/directory"), _) => self.directory(body, upgrade).await,
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
             (("POST", "/fences"), _) => with_body(body, |it| self.record_orders(it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
@@ -217,8 +232,31 @@ impl Port {
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
-                 POST /app, /check, /check-own, /conflicts, /reload, /standings, /rosters, /settled, /fences, /found or /remove",
+                 POST /app, /check, /check-own, /conflicts, /directory, /reload, /standings, /rosters, /settled, /fences, /found or /remove",
             ),
+        }
+    }
+
+    async fn directory(&self, body: Incoming, upgrade: Option<OnUpgrade>) -> Response {
+        let answer = match Limited::new(body, MAX_BODY_BYTES).collect().await {
+            Ok(body) => self.keeper.answer(&body.to_bytes()).await,
+            Err(error) => Err(error.to_string()),
+        };
+        match (answer, upgrade) {
+            (Ok(Reply::Bytes(bytes)), _) => reply(StatusCode::OK, "application/cbor", bytes),
+            // There is one for each server of the fleet, so they are outside the limits on callers.
+            (Ok(Reply::Reports(reports)), Some(upgrade)) => {
+                tokio::spawn(async {
+                    if let Ok(stream) = upgrade.await {
+                        reports.serve(TokioIo::new(stream)).await;
+                    }
+                });
+                let mut response = reply(StatusCode::SWITCHING_PROTOCOLS, TEXT, "");
+                response.headers_mut().insert(header::UPGRADE, REPORTS);
+                response
+            }
+            (Ok(_), None) => say(StatusCode::UPGRADE_REQUIRED, "reports need an upgrade"),
+            (Err(why), _) => say(StatusCode::CONFLICT, why),
         }
     }
 
@@ -355,19 +393,28 @@ impl Port {
 
     async fn record_orders(&self, fences: Vec<viewsync::Fence>) -> Response {
         if let Some(OrderWatcher(hear)) = self.order_watcher.get() {
-            fences.iter().for_each(|it| hear(&it.group, &it.configuration.roster));
+            fences
+                .iter()
+                .filter(|it| !is_directory_group(&it.group))
+                .for_each(|it| hear(&it.group, &it.configuration.roster));
         }
         let server = self.server.clone();
         self.carry_out(async move { server.record_orders(fences).await }).await
     }
 
     async fn found(&self, Founding { group, plan }: Founding) -> Response {
+        if let Err(why) = self.keeper.check_plan(&group, &plan) {
+            return say(StatusCode::CONFLICT, why);
+        }
         tracing::warn!(%group, order = ?plan.order, "an operator gives this server a plan");
         let server = self.server.clone();
         self.carry_out(async move { server.found(&group, plan).await }).await
     }
 
     async fn remove(&self, Removal { group }: Removal) -> Response {
+        if let Err(why) = self.keeper.check_removal(&group) {
+            return say(StatusCode::CONFLICT, why);
+        }
         tracing::warn!(%group, "an operator removes the group");
         let server = self.server.clone();
         self.carry_out(async move { server.remove(&group).await }).await

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use viewsync::directory::is_directory_group;
 use viewsync::{
     AppState, Cause, Configuration, DiskStatus, Fleet, GroupStatus, Name, Need, Obstacle, Order,
     Origin, Phase, View, ViewChange, Wait, Why,
@@ -259,6 +260,9 @@ impl GroupOverview {
                 .or_else(|| Remedy::upgrade(group, survey))
                 .or_else(|| Remedy::make_room(group, survey)),
         };
+        if is_directory_group(group) && !overview.has_primary {
+            overview.remedy = Some(Remedy::replace_the_directory(survey));
+        }
         if let Some(remedy) = Remedy::end_contest(group, newest, survey) {
             overview.health = overview.health.min(Health::Contested);
             overview.remedy.get_or_insert(remedy);

@@ -79,6 +79,19 @@ impl Remedy {
         Remedy { advice, command: Some(command), risk: Some(risk) }
     }
 
+    /// The directory is never forced.
+    pub(super) fn replace_the_directory(survey: &Survey) -> Remedy {
+        let mut advice = "This is the fleet's directory. Other groups run and restart without it, but the \
+                          fleet cannot be changed. Start its servers or, if that does not bring it back, replace it"
+            .to_owned();
+        let mut command = "viewsync adopt".to_owned();
+        if !survey.unreachable.is_empty() {
+            advice += ". Name with --absent instead any server that will be back";
+            command += &format!(" --gone {}", as_argument(survey.unreachable.keys()));
+        }
+        Remedy { advice: advice + ":", command: Some(command), risk: None }
+    }
+
     /// The operator can reach enough servers, so what holds them up is between them.
     pub(super) fn mend_links(waits: &[Wait]) -> Remedy {
         let broken = Vec::from_iter(waits.iter().filter(|it| it.why == Why::BrokenDisk).cloned());

@@ -98,6 +98,11 @@ impl Standing {
         &self.server
     }
 
+    /// Which run of that server it is from.
+    pub fn process(&self) -> u64 {
+        self.process
+    }
+
     /// Whether this server could have said it. Check that of one which has come over the network.
     pub fn is_sound_for(&self, server: &Name) -> bool {
         let noted = self.note.legible().map(|note| &note.configuration);

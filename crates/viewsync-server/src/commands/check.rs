@@ -6,8 +6,14 @@ mod program;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
+use viewsync::directory::is_directory_group;
+use viewsync_ops::Client;
+use viewsync_ops::managed::Command;
+
 use self::findings::Findings;
 use self::program::Program;
+use super::apply;
 use super::plan::Plan;
 use super::target::{RunningFleet, TROUBLE};
 use super::text::{count, say, say_problems};
@@ -38,16 +44,28 @@ pub struct Args {
 pub async fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.target.file.fleet = args.file.unwrap_or(args.target.file.fleet);
     let (path, fleet) = (&args.target.file.fleet, args.target.file.load()?);
+    let directories =
+        fleet.groups().iter().map(|it| it.name.clone()).filter(|it| is_directory_group(it));
+    let fleet = fleet.clone().without_groups(&Vec::from_iter(directories));
     let Findings { errors, warnings } = Findings::of(&fleet, args.program);
     errors.iter().for_each(|error| say(format_args!("error: {error}")));
     warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
     anyhow::ensure!(errors.is_empty(), "servers would not start with {}", path.display());
     if !args.offline {
-        anyhow::ensure!(
-            try_on_servers(&args.target).await,
-            "a reload of {} would be refused",
-            path.display()
-        );
+        match args.target.reach().await {
+            Ok((client, Some(mut fleet))) => {
+                let edit = apply::edit_in(path, &args.target, fleet.record())?;
+                apply::say_plan(client.fleet(), fleet.record(), &edit)?;
+                let refused = || format!("`apply` would refuse {}", path.display());
+                fleet.change(Command::Check(edit)).await.with_context(refused)?;
+            }
+            Ok((client, None)) => anyhow::ensure!(
+                try_on_servers(&client).await,
+                "a reload of {} would be refused",
+                path.display()
+            ),
+            Err(error) => say(format_args!("no server was asked what would change: {error}")),
+        }
     }
     say(format_args!(
         "{} is valid: {}, {}, {}",
@@ -60,15 +78,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// Says what a reload would do. Returns false if anything would be refused.
-async fn try_on_servers(target: &RunningFleet) -> bool {
-    let client = match target.client() {
-        Ok(client) => client,
-        Err(error) => {
-            say(format_args!("no server was asked what would change: {error}"));
-            return true;
-        }
-    };
-    let plan = Plan::make(&client).await;
+async fn try_on_servers(client: &Client) -> bool {
+    let plan = Plan::make(client).await;
     plan.say();
     say_problems("refused by", &plan.refusals);
     say_problems("no answer from", &plan.unreachable);

@@ -2,19 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use tokio::time::Instant;
+use viewsync::directory::{Adoption, Description, Edit, GroupEntry, is_directory_group};
 use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
+use viewsync_ops::managed::{Command, ManagedFleet};
 use viewsync_ops::{
     Client, GroupOverview, Overview, SECOND_LOOK_AFTER, Survey, explain_obstacle, veto_for_silence,
     vetoes_of_plans,
 };
 
+use super::adopt::Proposal;
 use super::order::{check_names, say_plan};
 use super::status::{asks_for_force, say_remedy, say_servers};
 use super::target::{RunningFleet, look};
 use super::text::{confirm, confirm_by, count, few, say};
+
+/// Time for a directory whose servers are running to change its controller, and for that to hear from the fleet.
+const DIRECTORY_RETURNS_IN: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -46,7 +53,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = args.target.client()?;
+    let (mut client, mut managed) = args.target.reach().await?;
+    let mut adoption = None;
+    if let Some(fleet) = &mut managed {
+        adoption = args.adoption(fleet).await?;
+        client = fleet.client()?;
+    }
     let (groups, survey) = args.look(&client).await?;
     let second_look = Instant::now() + SECOND_LOOK_AFTER;
     ensure!(!groups.is_empty(), "no group asks for `force`: see `viewsync status`");
@@ -59,12 +71,19 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plans = args.plans(&groups, fleet, &survey)?;
     plans.iter().for_each(|(name, plan)| say_risks(name, plan, &survey));
     args.check_fences(&plans, &survey)?;
+    if let Some(adoption) = &adoption {
+        say("\nThe fleet's directory cannot publish, so it is replaced first.");
+        adoption.say();
+    }
     match &args.group {
         _ if args.yes => {}
         Some(name) => confirm(name)?,
         None => confirm_by(&format!("`all`, for these {},", count(names.len(), "group")), "all")?,
     }
 
+    if let Some(adoption) = adoption {
+        managed = Some(adoption.carry_out().await?);
+    }
     tokio::time::sleep_until(second_look).await;
     let (groups, survey) = args.look(&client).await?;
     ensure!(
@@ -97,7 +116,11 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         bail!("{}", failures.join("\n"));
     }
     let gone: Vec<_> = args.gone.iter().filter(|it| &***it != UNVERIFIED_CALLER).collect();
-    if !gone.is_empty() {
+    if let Some(fleet) = &mut managed {
+        take_off_rosters(fleet, &names, &gone)
+            .await
+            .context("the gone are still on the rosters: take them off with `apply`")?;
+    } else if !gone.is_empty() {
         say(format_args!(
             "Now take {} off the roster in every file, and reload. Until then, any later recovery \
              waits for them too.",
@@ -107,7 +130,63 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+async fn take_off_rosters(
+    fleet: &mut ManagedFleet,
+    groups: &[Name],
+    gone: &[&Name],
+) -> anyhow::Result<()> {
+    fleet.refresh().await;
+    let (record, mut items) = (fleet.record().clone(), Description::default());
+    for (name, group) in record.description().groups.iter().filter(|(it, _)| groups.contains(it)) {
+        let roster = Vec::from_iter(group.roster.iter().filter(|it| !gone.contains(it)).cloned());
+        if (1..group.roster.len()).contains(&roster.len()) {
+            items.groups.insert(name.clone(), GroupEntry { roster, ..group.clone() });
+        }
+    }
+    if !items.groups.is_empty() {
+        let changed = few(items.groups.keys(), 8);
+        fleet.change(Command::Apply(Edit { based_on: Some(record.version()), items })).await?;
+        say(format_args!(
+            "Took {} off the roster of {changed}. Put other servers there with `apply`, and `retire` these.",
+            few(gone, 8)
+        ));
+    }
+    Ok(())
+}
+
 impl Args {
+    /// An order waits until the rosters that it may use are published (D2). If they cannot be, this plans an adoption
+    /// with the same names.
+    async fn adoption(&self, fleet: &mut ManagedFleet) -> anyhow::Result<Option<Proposal>> {
+        ensure!(
+            self.group.as_ref().is_none_or(|it| !is_directory_group(it)),
+            "the directory is never forced: run `viewsync adopt`"
+        );
+        fleet
+            .wait_until(DIRECTORY_RETURNS_IN, |it, summary| {
+                it.is_published() || summary.trouble.is_some()
+            })
+            .await;
+        if fleet.is_published() {
+            return Ok(None);
+        }
+        let record = fleet.record();
+        let servers = |named: &[Name]| {
+            named
+                .iter()
+                .filter(|it| record.description().servers.contains_key(*it))
+                .cloned()
+                .collect()
+        };
+        let orders = Adoption {
+            absent: servers(&self.absent),
+            gone: servers(&self.gone),
+            ..Adoption::default()
+        };
+        let proposal = Proposal::new(fleet.client()?, orders).await;
+        proposal.map(Some).context("the directory cannot publish, and cannot be replaced")
+    }
+
     async fn look(&self, client: &Client) -> anyhow::Result<(Vec<GroupOverview>, Survey)> {
         if let Some(name) = &self.group {
             return look(client, name).await.map(|(group, survey)| (vec![group], survey));

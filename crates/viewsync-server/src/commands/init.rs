@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use viewsync::directory::is_directory_group;
 use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
 use viewsync_ops::{
     Client, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
@@ -51,7 +52,10 @@ struct Outcome {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = args.target.client()?;
+    let (client, managed) = args.target.reach().await?;
+    if managed.is_some() {
+        return in_a_managed_fleet(&client, &args.groups).await;
+    }
     let order = Order::Init { absent: args.absent.iter().cloned().collect() };
     let (Outcome { running, mut plans, mut failed }, survey) =
         prepare(&client, &args, &order).await?;
@@ -83,6 +87,23 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         say(format_args!("The fleet has now run, so the rest must be named:\n    {command}"));
     }
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Only `create` starts a group there. A script that runs `init` at every start goes on working.
+async fn in_a_managed_fleet(client: &Client, named: &[Name]) -> anyhow::Result<ExitCode> {
+    let (survey, mut groups) = (client.survey().await, named.to_vec());
+    if named.is_empty() {
+        groups = target::groups(client.fleet(), &[])?;
+        groups.retain(|it| !is_directory_group(it));
+    }
+    match few(groups.iter().filter(|it| survey.primaries(it).is_empty()), 8) {
+        idle if idle.is_empty() => say(format_args!("already running: {}", few(groups, 8))),
+        idle => bail!(
+            "this fleet is managed, so nothing was started. Not running: {idle}. A new group takes \
+             `viewsync create`. For any other, see `viewsync status`"
+        ),
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Looks until every group is running, has failed, or has had the same plan for long enough. No order

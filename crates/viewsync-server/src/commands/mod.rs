@@ -1,7 +1,10 @@
 //! The operator's subcommands: looking at a fleet, and acting on it.
 
+mod adopt;
+mod apply;
 mod certs;
 mod check;
+mod create;
 mod force;
 mod init;
 mod order;
@@ -41,8 +44,20 @@ pub enum Command {
     Reload(reload::Args),
     /// Recover a group without servers that are gone for good. Data may be lost
     Force(force::Args),
-    /// Drop a group that has been taken out of the fleet file. All its data is lost
+    /// Drop a group of a managed fleet, or one that has been taken out of the fleet file. All its data is lost
     Remove(remove::Args),
+    /// Have a running fleet keep its own description, or replace its directory
+    Adopt(adopt::Args),
+    /// Print a managed fleet's description, as a fleet file
+    Show(apply::ShowArgs),
+    /// Change a managed fleet to agree with a file, or part of one. Whatever that omits stays
+    ///
+    /// Exits with 1 if the edit is refused, and with 3 if it is made but a group has not finished moving.
+    Apply(apply::Args),
+    /// Add groups to a managed fleet, and start them
+    Create(create::Args),
+    /// Take stopped servers out of a managed fleet, and ban their names for good
+    Retire(create::RetireArgs),
 }
 
 impl Command {
@@ -55,6 +70,11 @@ impl Command {
             Command::Init(args) => init::run(args).await,
             Command::Reload(args) => reload::run(args).await,
             Command::Remove(args) => remove::run(args).await,
+            Command::Adopt(args) => adopt::run(args).await,
+            Command::Show(args) => apply::show(args).await,
+            Command::Apply(args) => apply::run(args).await,
+            Command::Create(args) => create::run(args).await,
+            Command::Retire(args) => create::retire(args).await,
             Command::Force(args) => force::run(args).await,
         }
     }

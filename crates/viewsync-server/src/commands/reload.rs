@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use viewsync::{Fleet, Name, Phase};
+use viewsync_ops::managed::{ManagedFleet, edit_of};
 use viewsync_ops::{Client, GroupOverview, Health, Reloaded, RequestError, Survey};
 
 use super::plan::{Plan, Target};
@@ -33,11 +34,13 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = args.target.client()?;
+    let (client, managed) = args.target.reach().await?;
+    let unapplied = managed.as_ref().map(|it| unapplied(&args.target, it)).transpose()?.flatten();
     let servers = target::servers(client.fleet(), &args.servers)?;
     let authorities =
         client.fleet().tls_dir().map(viewsync::tls::authorities_digest).transpose()?;
-    let plan = Plan::make(&client).await;
+    // A managed fleet's servers take only their certificates, tokens and listeners from their files.
+    let plan = if managed.is_some() { Plan::default() } else { Plan::make(&client).await };
     plan.say();
     anyhow::ensure!(!plan.is_refused_whole(), "no server was told to reload");
 
@@ -49,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut other_authorities = Vec::new();
     for (server, reply) in &replies {
         match reply {
-            Ok(reloaded) if !agrees(reloaded) => differing.push(server),
+            Ok(reloaded) if managed.is_none() && !agrees(reloaded) => differing.push(server),
             Ok(reloaded) if reloaded.token_checksums != tokens => other_tokens.push(server),
             Ok(reloaded) if Some(&reloaded.user_checksums) != users.as_ref() => {
                 other_tokens.push(server)
@@ -90,13 +93,29 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     targets.retain(|_, target| target.concerns.iter().any(|server| replies.contains_key(server)));
     let is_finished =
         args.no_wait || follow(&client, targets, Duration::from_secs(args.wait.into())).await;
-    Ok(if failed > 0 {
+    unapplied.iter().for_each(say);
+    Ok(if failed > 0 || unapplied.is_some() {
         ExitCode::FAILURE
     } else if !unreachable.is_empty() || !unseen.is_empty() || !is_finished {
         TROUBLE.into()
     } else {
         ExitCode::SUCCESS
     })
+}
+
+/// An operator who has edited the file must not take it that the fleet has changed.
+fn unapplied(target: &RunningFleet, fleet: &ManagedFleet) -> anyhow::Result<Option<String>> {
+    let text = std::fs::read_to_string(&target.file.fleet)?;
+    let keys = match edit_of(&Fleet::load_local(&target.file.fleet)?, fleet.record(), &text) {
+        Ok(edit) => few(edit.items.beyond(fleet.record().description()).map(|it| it.key()), 8),
+        Err(why) => format!("some way ({why})"),
+    };
+    Ok((!keys.is_empty()).then(|| {
+        format!(
+            "This fleet is managed, so only certificates and tokens were read. The file differs from its record in \
+             {keys}: use `viewsync apply` or, if the file is out of date, `viewsync show --save`."
+        )
+    }))
 }
 
 /// Those of these servers that missed the dry run, if it may have taken a running group for a new one.

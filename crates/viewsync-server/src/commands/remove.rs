@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use viewsync::Name;
+use viewsync::directory::is_directory_group;
+use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Client, GroupOverview, RequestError, Survey};
 
 use super::target::{RunningFleet, TROUBLE, is_known};
@@ -12,7 +14,7 @@ use super::text::{confirm, few, say, say_problems};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The group, which the fleet file must no longer have
+    /// The group. Unless the fleet is managed, its file must no longer have it
     group: Name,
     // Gains: runs with no terminal. Off because the group's state is then gone for good. Turn it
     // on only in a script that means that. Nothing was measured, and it has no journal entry.
@@ -24,7 +26,14 @@ pub struct Args {
 }
 
 pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<ExitCode> {
-    let client = target.client()?;
+    let (client, managed) = target.reach().await?;
+    // A group that the record lacks is removed as in any other fleet, once the directory has said so.
+    if managed.is_some() {
+        let fleet = target.directory().await?;
+        if fleet.record().mark_of(&name).is_some() {
+            return by_tombstone(fleet, &name, yes).await;
+        }
+    }
     let (mut group, mut survey) = look(&client, &name).await?;
     let mut holders = holders(&group, &survey)?;
     if !holders.is_empty() {
@@ -72,6 +81,29 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
         (true, false) => TROUBLE.into(),
         (false, _) => ExitCode::FAILURE,
     })
+}
+
+async fn by_tombstone(mut fleet: ManagedFleet, name: &Name, yes: bool) -> anyhow::Result<ExitCode> {
+    ensure!(!is_directory_group(name), "the directory cannot be removed");
+    match fleet.record().description().groups.get(name) {
+        Some(group) => say(format_args!("{name} is on {}.", few(&group.roster, 8))),
+        None => {
+            say(format_args!("{name} has been removed, and some servers still have its files."))
+        }
+    }
+    say("All of its state will be lost, for good.");
+    if !yes {
+        confirm(name)?;
+    }
+    let awaited = few(fleet.remove_group(name).await?, 8);
+    say(format_args!("removed {name}"));
+    if awaited.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    say(format_args!(
+        "Its name and keys are free once {awaited} have deleted their files, or are retired."
+    ));
+    Ok(TROUBLE.into())
 }
 
 /// A group that no answer knows may yet be at the silent servers. If an earlier file had it, it has been removed already.

@@ -1,5 +1,7 @@
 //! `viewsync status`: why a group is stuck, in ten seconds.
 
+mod directory;
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -9,6 +11,8 @@ use viewsync_ops::{
     Concern, GroupOverview, Health, Move, Overview, Role, ServerInGroup, size, word,
 };
 
+use self::directory::Standing;
+pub use self::directory::say_waiting_items;
 use super::target::{self, FleetFile, RunningFleet, TROUBLE};
 use super::text::{Table, count, duration, few, say, say_problems, waits};
 
@@ -38,13 +42,18 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = args.target.client()?;
+    let (client, managed) = args.target.reach().await?;
     let mut overview = target::overview(&client, &args.groups).await?;
     if !overview.failing_paths.is_empty() && overview.is_well_but_for_paths() {
         tokio::time::sleep(REDIALLED_WITHIN).await;
         overview = target::overview(&client, &args.groups).await?;
     }
-    if args.json {
+    let directory = managed.as_ref().map(|it| Standing::of(it, &mut overview));
+    if let Some(directory) = directory.as_ref().filter(|_| args.json) {
+        let mut all = serde_json::to_value(&overview)?;
+        all["directory"] = directory.to_json();
+        say(serde_json::to_string_pretty(&all)?);
+    } else if args.json {
         say(serde_json::to_string_pretty(&overview)?);
     } else {
         say(groups_table(&overview));
@@ -53,9 +62,11 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         // Last, because that is what is still on the screen after 150 groups.
         say_remedies(&overview, &args.target.file);
-        say_summary(&overview);
+        say_summary(&overview, directory.as_ref());
     }
-    Ok(if overview.is_well() { ExitCode::SUCCESS } else { TROUBLE.into() })
+    let is_well = overview.is_well()
+        && directory.is_none_or(|it| it.trouble.is_none() || !args.groups.is_empty());
+    Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 
 fn groups_table(overview: &Overview) -> Table<6> {
@@ -265,8 +276,9 @@ fn say_app_troubles(overview: &Overview) {
     }
 }
 
-fn say_summary(overview: &Overview) {
+fn say_summary(overview: &Overview, directory: Option<&Standing>) {
     say("");
+    directory.into_iter().for_each(Standing::say);
     say_builds(overview);
     say_problems("no status from", &overview.unreachable);
     overview.concerns.iter().rev().for_each(say_concern);

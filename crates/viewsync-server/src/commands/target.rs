@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use viewsync::{ConfigError, Fleet, Name};
+use viewsync_ops::managed::{ManagedFleet, PATIENCE};
 use viewsync_ops::{Client, GroupOverview, Overview, Survey};
 
 /// The exit code for a command that worked and found trouble. 1 is for a command that failed, and
@@ -38,14 +39,39 @@ impl FleetFile {
 pub struct RunningFleet {
     #[command(flatten)]
     pub file: FleetFile,
+    /// The operator port of any server of a managed fleet, in place of those in the file
+    #[arg(long = "seed", env = "VIEWSYNC_SEED", value_delimiter = ',', value_name = "HOST:PORT")]
+    seeds: Vec<String>,
     /// How long each server gets to answer
     #[arg(long, default_value_t = 2000, value_name = "MS")]
     timeout_ms: u64,
 }
 
 impl RunningFleet {
-    pub fn client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(self.file.load()?, Duration::from_millis(self.timeout_ms))?)
+    /// A client for a managed fleet's record, or else for the file.
+    pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
+        let timeout = Duration::from_millis(self.timeout_ms);
+        Ok(ManagedFleet::reach(&self.file.fleet, &self.seeds, timeout).await?)
+    }
+
+    pub async fn client(&self) -> anyhow::Result<Client> {
+        Ok(self.reach().await?.0)
+    }
+
+    /// Fails for any other fleet.
+    pub async fn managed(&self) -> anyhow::Result<ManagedFleet> {
+        match self.reach().await? {
+            (_, Some(fleet)) => Ok(fleet),
+            (client, None) => Err(ManagedFleet::why_not_found(&client, &[]).await.into()),
+        }
+    }
+
+    /// The same, once its controller has answered.
+    pub async fn directory(&self) -> anyhow::Result<ManagedFleet> {
+        let mut fleet = self.managed().await?;
+        let is_up = fleet.summary().is_some() || fleet.wait_until(PATIENCE, |_, _| true).await;
+        anyhow::ensure!(is_up, fleet.why_down());
+        Ok(fleet)
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use viewsync::{Name, Phase, Refusal, SendError};
+use viewsync_ops::managed::GroupAdmin;
 use viewsync_resp::{Account, Command, CommandSpec, Reply, Reserve, Session, Value};
 
 use super::channel::{Channels, Cursor};
@@ -12,7 +13,7 @@ use super::request::{self, Batch, Call, Message, Request};
 use super::slot::{MemberSlots, Membership};
 use super::stream::{Stream, not_joined};
 use super::waiting::Queue;
-use super::{calls, replies, snapshots};
+use super::{admin, calls, replies, snapshots};
 
 /// A client that has just restarted may join before its old connection is seen to have closed.
 const SLOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,6 +21,7 @@ const SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Client {
     slots: Arc<MemberSlots>,
     channels: Arc<Channels>,
+    admin: GroupAdmin,
     account: Arc<Account>,
     streams: HashMap<Name, Stream>,
     cursors: HashMap<Name, Cursor>,
@@ -46,15 +48,21 @@ impl Session for Client {
         match command.name {
             "info" => self.info().into(),
             "groups" => self.groups().into(),
+            "create" | "remove" => admin::call(&self.admin, command).unwrap_or_else(Reply::Now),
             _ => self.call_on_group(command).await.unwrap_or_else(Reply::Now),
         }
     }
 }
 
 impl Client {
-    pub fn new(slots: Arc<MemberSlots>, channels: Arc<Channels>, account: Arc<Account>) -> Client {
+    pub fn new(
+        slots: Arc<MemberSlots>,
+        channels: Arc<Channels>,
+        admin: GroupAdmin,
+        account: Arc<Account>,
+    ) -> Client {
         let (streams, cursors, left) = Default::default();
-        Client { slots, channels, account, streams, cursors, left }
+        Client { slots, channels, admin, account, streams, cursors, left }
     }
 
     async fn call_on_group(&mut self, command: Command) -> Result<Reply, Value> {

@@ -4,6 +4,7 @@
 //! answers; a [`client`] is one connection. A connection that joins takes the server's [`slot`] in
 //! that group and reads its [`stream`]. In a [`channel`], the sidecar takes the slot itself.
 
+mod admin;
 mod calls;
 mod channel;
 mod client;
@@ -24,7 +25,7 @@ use anyhow::{Context, ensure};
 use tokio::sync::watch;
 use viewsync::{Name, Plaintext, Server, Token};
 use viewsync_ops::{Secrets, print_line};
-use viewsync_resp::{Gate, Limits, Listener, Security, Unread};
+use viewsync_resp::{Gate, Limits, Listener, Operator, Security, Unread};
 
 use channel::Channels;
 use client::Client;
@@ -89,13 +90,14 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
     let slots = Arc::new(MemberSlots::new(server.clone(), limits));
     let channels = Arc::new(Channels::new(slots.clone()));
     let (gate, unread) = (listener.gate(), Unread::new(MAX_UNREAD_BYTES));
+    let admin = service.operations().group_admin();
     let mut status = ExitCode::FAILURE;
     tokio::select! {
         biased;
         () = channels.run() => {}
         () = heap::keep_trimmed() => {}
         () = follow_reloads(&server, secrets, gate) => {}
-        () = listener.serve(|| Client::new(slots.clone(), channels.clone(), unread.open())) => {}
+        () = listener.serve(|| Client::new(slots.clone(), channels.clone(), admin.clone(), unread.open())) => {}
         () = async {
             status = service.run().await;
             tokio::time::sleep(FAREWELL).await;
@@ -130,6 +132,12 @@ fn security(server: &Server, secrets: &Secrets) -> anyhow::Result<Security> {
         tls: server.credentials().map(|credentials| credentials.server_config()),
         allow_plaintext: fleet.allow_plaintext() >= Plaintext::Clients,
         insecure: fleet.insecure(),
+        // A sidecar with no operator port need not have that token, and then has no operator.
+        operator: match secrets.operator_token() {
+            Ok(Some(token)) => Operator::Tokens(token.secrets().map(String::from).collect()),
+            Ok(None) => Operator::AnyClient,
+            Err(_) => Operator::default(),
+        },
         ..Security::default()
     })
 }

@@ -46,6 +46,13 @@ pub const COMMANDS: &[CommandSpec] = &[
         "group SERVING|DEGRADED reason|FAILING reason|HALTED reason",
         "Tells operators the member's state",
     ),
+    CommandSpec::new(
+        "create",
+        -3,
+        "group server,... [setting ...]",
+        "Adds a group to a managed fleet",
+    ),
+    CommandSpec::new("remove", 2, "group", "Destroys a group of a managed fleet"),
     CommandSpec::new("groups", 1, "", "Lists this server's groups"),
     CommandSpec::new("info", -1, "", "Describes this server"),
 ];

@@ -14,6 +14,7 @@ mod init;
 mod large_fleet;
 mod leftovers;
 mod load;
+mod managed;
 mod moves;
 mod port;
 mod power_loss;

@@ -118,6 +118,14 @@ impl FenceFile {
         self.news.notify_one();
     }
 
+    pub fn expect_new_group(&self, hold: &Hold, group: &Name) {
+        let has_changed = self.kept.list().orders.reopen_gap_for(group);
+        if has_changed {
+            self.publish(hold);
+        }
+        self.expect_new_epochs();
+    }
+
     /// For a change that would be made again if a crash undid it.
     fn publish(&self, hold: &Hold) -> Option<()> {
         self.brief(&mut hold.lock()?.node);

@@ -1,5 +1,7 @@
 //! One process's part in a fleet.
 
+mod copy_file;
+mod creation;
 mod fences;
 mod first_logs;
 mod init;
@@ -37,6 +39,7 @@ use crate::group::Group;
 use crate::net::Network;
 use crate::state::{Hold, State};
 use crate::tls::Credentials;
+pub use copy_file::read_copy;
 pub use init::SECOND_LOOK_AFTER;
 use past_files::{PastFiles, Summary};
 pub use past_rosters::PastRosters;
@@ -156,6 +159,14 @@ impl Server {
     /// or as last agreed. So a group that a file leaves out by mistake is still here after a restart.
     /// So is any group of which it has a saved state, since the others may need that.
     pub fn groups(&self) -> Vec<Name> {
+        self.all_groups()
+            .into_iter()
+            .filter(|it| !viewsync_directory::is_directory_group(it))
+            .collect()
+    }
+
+    /// Those, and the groups of the fleet's directory, which are not the application's to join.
+    pub fn all_groups(&self) -> Vec<Name> {
         let has_saved =
             |group: &Name| self.0.hold.lock().is_some_and(|it| it.node.has_saved(group));
         let noted = self.notes().into_iter().filter(|(group, note)| {
@@ -183,7 +194,7 @@ impl Server {
     }
 
     /// The newest note of each group that this server remembers.
-    fn notes(&self) -> BTreeMap<Name, SavedNote> {
+    pub fn notes(&self) -> BTreeMap<Name, SavedNote> {
         self.0.hold.lock().map_or_else(BTreeMap::new, |state| state.notes.clone())
     }
 
@@ -212,6 +223,14 @@ impl Server {
     ///
     /// A group that has never run waits for [`Server::init`] or `viewsync init`, unless [`Fleet::auto_init`] is set.
     pub fn join(&self, group: &str) -> Result<(Group, Events), Error> {
+        if viewsync_directory::is_directory_group(group) {
+            return Err(Error::UnknownGroup(group.to_owned()));
+        }
+        self.join_any(group)
+    }
+
+    /// The same, for any of [`Server::all_groups`]. It is for `viewsync-ops`, which runs the directory.
+    pub fn join_any(&self, group: &str) -> Result<(Group, Events), Error> {
         let unknown = || Error::UnknownGroup(group.to_owned());
         let name: Name = group.parse().map_err(|_| unknown())?;
         let budget_bytes = (self.fleet().settings().group_budget_mib as usize) << 20;

@@ -1,0 +1,188 @@
+//! What operators and newcomers ask of the controller, besides an edit. Each call gives the entry that
+//! does it, or `None` if it is done already, so each can be repeated.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use viewsync_proto::{Name, Time};
+
+use super::{Controller, SILENT_AFTER};
+use crate::description::{Description, GroupEntry, Item, Key, ServerEntry};
+use crate::directory::Directory;
+use crate::edit::{Refusal, some_of};
+use crate::entry::{Change, Entry};
+use crate::life::Stage;
+use crate::record::Record;
+use crate::version::is_directory_group;
+
+fn bad_group(name: &Name, why: impl Into<String>) -> Refusal {
+    Refusal::BadItem(Key::Group(name.clone()), why.into())
+}
+
+fn bad_server(name: &Name, why: impl Into<String>) -> Refusal {
+    Refusal::BadItem(Key::Server(name.clone()), why.into())
+}
+
+impl Controller {
+    pub(super) fn editable<'a>(
+        &self,
+        now: Time,
+        directory: &'a Directory,
+    ) -> Result<&'a Record, Refusal> {
+        self.trouble(now, directory).map_or(Ok(directory.record()), |it| Err(it.into()))
+    }
+
+    /// Orders the start of new groups (D4). The `mark` must be random, and the same in a repeat. `check` is given
+    /// the whole result, and returns the `app` table that each new group is to start with.
+    pub fn create(
+        &self,
+        now: Time,
+        directory: &Directory,
+        groups: &BTreeMap<Name, GroupEntry>,
+        mark: u64,
+        check: impl FnOnce(&Description) -> Result<BTreeMap<Name, Vec<u8>>, String>,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        if groups.keys().all(|it| record.lives().get(it).is_some_and(|it| it.mark == mark)) {
+            return Ok(None);
+        }
+        groups.keys().try_for_each(|it| self.check_free(now, record, it))?;
+        if record.is_in_doubt() {
+            return Err(Refusal::NotYet(format!(
+                "no group can be created until every group has run since `adopt`: start, force or remove {}",
+                some_of(&self.unreported(now, record))
+            )));
+        } else if let Some((unknown, _)) = record.lives().iter().find(|(_, it)| it.app.is_none()) {
+            return Err(bad_group(
+                unknown,
+                "its keys were never recorded, so its removal must end first",
+            ));
+        }
+        let items = groups.iter().map(|(it, group)| Item::Group(it.clone(), group.clone()));
+        let mut changes = Vec::from_iter(items.map(Change::Set));
+        let mut apps = check(&record.result_of(&changes)?).map_err(Refusal::Invalid)?;
+        for (name, group) in groups {
+            let process_of = |server: &Name| {
+                let report = self.fresh(now, server).filter(|it| !it.is_stopping);
+                let absent =
+                    || Refusal::NotYet(format!("{server} is not running, so {name} cannot start"));
+                report.map(|it| (server.clone(), it.process)).ok_or_else(absent)
+            };
+            let processes = group.roster.iter().map(process_of).collect::<Result<_, _>>()?;
+            let app = apps.remove(name).unwrap_or_default().into();
+            changes.push(Change::Create { group: name.clone(), mark, app, processes });
+        }
+        record.bounded_entry(changes).map(Some)
+    }
+
+    fn check_free(&self, now: Time, record: &Record, name: &Name) -> Result<(), Refusal> {
+        if let Some(Stage::Removed(awaited)) = record.lives().get(name).map(|it| &it.stage) {
+            let awaited = some_of(&Vec::from_iter(awaited.iter().cloned()));
+            let why = format!("its removal waits for {awaited}: start or retire them");
+            Err(bad_group(name, why))
+        } else if record.description().groups.contains_key(name) {
+            Err(bad_group(name, "it exists already"))
+        } else if let Some((at, _)) = self.reports(now).find(|(_, it)| it.groups.contains_key(name))
+        {
+            Err(bad_group(name, format!("{at} runs a group of that name, which the record lacks")))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Gives the group with this mark a tombstone (D5). That names the identities which servers now report, so
+    /// a repeat extends it to files that have turned up since.
+    pub fn remove(
+        &self,
+        now: Time,
+        directory: &Directory,
+        group: &Name,
+        mark: u64,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        if is_directory_group(group) {
+            return Err(bad_group(group, "the directory cannot be removed"));
+        } else if record.mark_of(group) != Some(mark) {
+            return Ok(None);
+        }
+        let life = record.lives().get(group).cloned().unwrap_or_default();
+        let reported = self.reports(now).filter_map(|(_, it)| it.identity_in(group));
+        let identities = BTreeSet::from_iter(reported.filter(|it| !life.covers(Some(*it))));
+        let is_news = !matches!(life.stage, Stage::Removed(_)) || !identities.is_empty();
+        Ok(is_news.then(|| record.entry(vec![Change::Remove { group: group.clone(), identities }])))
+    }
+
+    /// Adds a server under a name that nobody has listed. A parked one may come back at other addresses.
+    pub fn join(
+        &self,
+        now: Time,
+        directory: &Directory,
+        name: &Name,
+        entry: &ServerEntry,
+        check: impl FnOnce(&Description) -> Result<(), String>,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        match record.description().servers.get(name).filter(|_| !record.is_retired(name)) {
+            Some(listed) if listed == entry => return Ok(None),
+            Some(listed) if !record.is_parked(name) => {
+                let why = format!(
+                    "that name is in use, at {}: choose another, or change its entry with `apply`",
+                    listed.address
+                );
+                return Err(bad_server(name, why));
+            }
+            _ => {}
+        }
+        let changes = vec![Change::Set(Item::Server(name.clone(), entry.clone()))];
+        check(&record.result_of(&changes)?).map_err(Refusal::Invalid)?;
+        record.bounded_entry(changes).map(Some)
+    }
+
+    /// The next entry towards retiring a server for good (D6). It may first have to leave the directory's own roster.
+    pub fn retire(
+        &self,
+        now: Time,
+        directory: &Directory,
+        name: &Name,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        let Description { servers, groups, .. } = record.description();
+        let (own, lists_it) =
+            (record.directory_group(), |it: &GroupEntry| it.roster.contains(name));
+        let wanting = groups.iter().filter(|(it, group)| **it != own && lists_it(group));
+        let wanting = Vec::from_iter(wanting.map(|(it, _)| it.clone()));
+        if record.is_retired(name) {
+            return Ok(None);
+        } else if !servers.contains_key(name) {
+            return Err(bad_server(name, "there is no such server"));
+        } else if !wanting.is_empty() {
+            let why =
+                format!("it is on the roster of {}: take it off with `apply`", some_of(&wanting));
+            return Err(bad_server(name, why));
+        }
+        let is_running = |it: &Name| self.fresh(now, it).is_some_and(|it| !it.is_stopping);
+        let is_unknown = !self.heard.contains_key(name) && now - self.began < SILENT_AFTER;
+        if is_running(name) || is_unknown {
+            return Err(Refusal::NotYet(format!("{name} may still be running: stop it first")));
+        }
+        if lists_it(&groups[&own]) {
+            let mut group = groups[&own].clone();
+            group.roster.retain(|it| it != name);
+            let shares_rack = |it: &&Name| {
+                group
+                    .roster
+                    .iter()
+                    .filter(|other| servers[*other].rack == servers[*it].rack)
+                    .count()
+            };
+            let spares = servers.keys().filter(|it| is_running(it) && !group.roster.contains(it));
+            let spare = spares.min_by_key(shares_rack).cloned();
+            group.roster.extend(spare);
+            return Ok(Some(record.entry(vec![Change::Set(Item::Group(own, group))])));
+        } else if record.is_on_a_roster(name) {
+            let why =
+                format!("a group has yet to agree that {name} has left: see `viewsync status`");
+            return Err(Refusal::NotYet(why));
+        }
+        Ok(Some(record.entry(vec![Change::Retire(name.clone())])))
+    }
+}

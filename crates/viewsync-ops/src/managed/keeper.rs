@@ -1,0 +1,235 @@
+//! One server's copy of the record, how far it has followed that, and its answers to `POST /directory`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use viewsync::directory::{
+    Answer, Description, Generation, Key, Life, LocalCopy, Offer, Record, Rejection, Unsynced,
+    Version, decode, encode,
+};
+use viewsync::{Format, Name, Order, Plan, Server};
+
+use super::member::{self, Member};
+use crate::client::Client;
+use crate::client::directory::{Envelope, Request};
+use crate::record_files::describe;
+use crate::reload::Reloader;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Parking takes three entries, and each is published by a round of reports.
+const LONGEST_PARKING: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub(super) enum Stopping {
+    #[default]
+    No,
+    Waiting,
+    Allowed,
+}
+
+/// Tells one order for a group from every other.
+pub(super) type OrderId = (Generation, u64, u64);
+
+pub(super) fn id_of(record: &Record, life: &Life) -> OrderId {
+    (record.version().generation, life.mark, life.ordered_at)
+}
+
+/// What this server has to report, besides its copy and its groups.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Progress {
+    pub followed: Option<Version>,
+    /// The items of that version which it has not put into effect.
+    pub waiting: BTreeMap<Key, String>,
+    /// For each order that it has taken up, why that is not carried out yet.
+    pub orders: BTreeMap<Name, (OrderId, Result<(), Option<String>>)>,
+    pub stopping: Stopping,
+}
+
+pub(crate) enum Reply {
+    Bytes(Vec<u8>),
+    /// The connection is to carry this server's reports.
+    Reports(member::Reports),
+}
+
+#[derive(Debug)]
+pub(crate) struct Keeper {
+    pub(super) server: Server,
+    /// The runtime that the server runs on.
+    pub(super) home: Handle,
+    pub(super) reloader: Arc<Reloader>,
+    pub(super) process: u64,
+    /// `None` without a data directory.
+    pub(super) copy: watch::Sender<Option<LocalCopy>>,
+    /// Held from a look at the copy until its successor has been synced.
+    syncing: Arc<tokio::sync::Mutex<()>>,
+    /// The latest version of its copy's history that the controller has called published.
+    pub(super) published: watch::Sender<Option<Version>>,
+    pub(super) progress: watch::Sender<Progress>,
+    pub(super) member: watch::Sender<Option<Arc<Member>>>,
+}
+
+impl Keeper {
+    pub fn new(
+        server: Server,
+        home: Handle,
+        reloader: Arc<Reloader>,
+        copy: Option<LocalCopy>,
+    ) -> Arc<Keeper> {
+        let (syncing, published, progress, member) = Default::default();
+        // A server that has stopped reports nothing.
+        let (process, copy) = (server.process().unwrap_or_default(), watch::Sender::new(copy));
+        Arc::new(Keeper {
+            server,
+            home,
+            reloader,
+            process,
+            copy,
+            syncing,
+            published,
+            progress,
+            member,
+        })
+    }
+
+    pub(super) fn copy(&self) -> Result<LocalCopy, String> {
+        self.copy.borrow().clone().ok_or_else(|| "it has no data directory".into())
+    }
+
+    pub(super) fn record(&self) -> Option<Arc<Record>> {
+        self.copy.borrow().as_ref()?.record().cloned()
+    }
+
+    pub(super) fn client(&self) -> Client {
+        let (token, authority) = (self.reloader.token(), self.reloader.authority());
+        Client::with_secrets(self.server.fleet(), token, authority, REQUEST_TIMEOUT)
+    }
+
+    /// A server on a roster is not parked, and so never waits for the directory.
+    pub async fn wait_until_parked(&self) {
+        let Some(record) = self.record() else { return };
+        let mut progress = self.progress.subscribe();
+        self.progress.send_modify(|it| it.stopping = Stopping::Waiting);
+        if !record.is_on_a_roster(self.server.name()) {
+            let allowed = progress.wait_for(|it| it.stopping == Stopping::Allowed);
+            let _ = tokio::time::timeout(LONGEST_PARKING, allowed).await;
+        }
+    }
+
+    /// In a managed fleet only the record starts a group (D4), whatever file an operator's command has read.
+    pub fn check_plan(&self, group: &Name, plan: &Plan) -> Result<(), String> {
+        let Some(record) = self.record() else { return Ok(()) };
+        if !matches!(plan.order, Some(Order::Force { .. })) {
+            Err("this fleet is managed, so new groups take `viewsync create`".into())
+        } else if record.is_starting(group) && plan.identity.is_none() {
+            Err("it was never seen to start: remove it, and create it again".into())
+        } else if record.lives().contains_key(group)
+            && !record.description().groups.contains_key(group)
+        {
+            Err("it has been removed".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Likewise, only a tombstone destroys one of its groups (D5).
+    pub fn check_removal(&self, group: &Name) -> Result<(), String> {
+        match self.record().and_then(|it| it.mark_of(group)) {
+            Some(_) => {
+                Err("this fleet is managed, and its record has that group: run the command again"
+                    .into())
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The write has a task of its own, so that a caller that hangs up cannot let the next overtake it.
+    async fn change(
+        self: &Arc<Self>,
+        next: impl FnOnce(&LocalCopy) -> Result<Option<Unsynced>, Rejection>,
+    ) -> Result<(), String> {
+        let turn = self.syncing.clone().lock_owned().await;
+        let Some(next) = next(&self.copy()?).map_err(|why| why.to_string())? else { return Ok(()) };
+        let keeper = self.clone();
+        let write = tokio::spawn(async move {
+            let _turn = turn;
+            keeper.server.sync_copy(next).await.map(|it| drop(keeper.copy.send_replace(Some(it))))
+        });
+        let outcome = write.await.map_err(|it| it.to_string())?;
+        outcome.map_err(|it| format!("cannot sync its copy: {it}"))
+    }
+
+    pub(super) async fn take(self: &Arc<Self>, offer: &Offer) -> Result<(), String> {
+        self.change(|copy| copy.take(offer, self.process)).await
+    }
+
+    pub async fn answer(self: &Arc<Self>, body: &[u8]) -> Result<Reply, String> {
+        let Envelope { cluster, to, request } = decode(body).map_err(|why| why.to_string())?;
+        let (me, ours) = (self.server.name(), self.server.fleet().cluster().clone());
+        if cluster != ours || to.is_some_and(|it| it != *me) {
+            return Err(format!("{me} of cluster {ours} is at its address"));
+        }
+        let member = || self.member.borrow().clone().ok_or(member::NOT_CONTROLLER);
+        Ok(Reply::Bytes(match request {
+            Request::Look(promise) => encode(&self.look(promise).await?),
+            Request::Fetch => encode(&self.record().as_deref()),
+            Request::Compare(files) => encode(&self.compare(&files)?),
+            Request::Take(offer) => encode(&self.take(&offer).await?),
+            Request::Start(absent) => encode(&self.start(absent).await?),
+            Request::Report(from) => {
+                return member()?
+                    .reports_of(from, self.reloader.watch_secrets())
+                    .map(Reply::Reports);
+            }
+            Request::Show(known) => encode(&member()?.show(known).await?),
+            Request::Change(command) => encode(&member()?.change(&command, &self.reloader).await?),
+        }))
+    }
+
+    async fn look(self: &Arc<Self>, promise: Option<Generation>) -> Result<Answer, String> {
+        if let Some(generation) = promise {
+            // The answer shows the adoption that it has been outbid.
+            self.change(|copy| Ok(copy.promise(generation).ok())).await?;
+        }
+        Ok(self.copy()?.answer())
+    }
+
+    fn compare(&self, files: &Description) -> Result<(), String> {
+        let (running, notes) = (self.server.fleet(), self.server.notes());
+        let formats = self
+            .server
+            .groups()
+            .into_iter()
+            .filter_map(|it| Some(notes.get(&it)?.legible()?.configuration.format));
+        if running.auto_init() {
+            return Err("its file has `auto_init`: take that out, and reload".into());
+        } else if formats.chain(running.named_format()).any(|it| it < Format::V8) {
+            return Err(
+                "its groups are in an older format: put `format = 8` in the file, and reload"
+                    .into(),
+            );
+        }
+        let (theirs, ours) = (describe(&self.reloader.prepared(files)?), describe(&running));
+        let differing = theirs.beyond(&ours).chain(ours.beyond(&theirs)).next();
+        differing.map_or(Ok(()), |it| {
+            Err(format!("its file differs in {}: copy this one there, and reload", it.key()))
+        })
+    }
+
+    async fn start(&self, absent: Vec<Name>) -> Result<(), String> {
+        let group = self.record().ok_or("it has no copy")?.directory_group();
+        let mut members = self.member.subscribe();
+        let joined = members.wait_for(|it| it.as_ref().is_some_and(|it| *it.name() == group));
+        let has_joined = tokio::time::timeout(5 * REQUEST_TIMEOUT, joined).await.is_ok();
+        has_joined.then_some(()).ok_or("it has not joined the directory")?;
+        let server = self.server.clone();
+        let init = self.home.spawn(async move {
+            let fleet = server.fleet();
+            let absent = absent.iter().map(|it| &**it).filter(|it| fleet.server(it).is_some());
+            server.init(&group, &Vec::from_iter(absent)).await
+        });
+        init.await.map_err(|it| it.to_string())?.map_err(|it| it.to_string())
+    }
+}

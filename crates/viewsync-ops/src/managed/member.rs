@@ -1,0 +1,218 @@
+//! One member of the directory's group. The first in its view is the controller.
+
+mod replicated;
+mod requests;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+use viewsync::directory::{
+    Answer, Controller, Directory, Offer, REPORT_EVERY, Report, Time, decode, encode,
+};
+use viewsync::{Bytes, Event, Events, Group, Name, Origin, ViewId};
+
+use self::replicated::{Message, PART_BYTES, Replicated};
+pub(crate) use self::requests::Reports;
+use super::keeper::Keeper;
+use crate::client::directory::{Port, Request};
+
+pub(super) const NOT_CONTROLLER: &str = "it is not the directory's controller";
+/// Some steps follow from silence alone.
+const STEP_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+struct State {
+    replicated: Replicated,
+    /// The view in which this member is the controller, and how its epoch began.
+    owned: Option<(ViewId, Origin)>,
+    is_cut_off: bool,
+    controller: Option<Controller>,
+}
+
+#[derive(Debug)]
+pub(super) struct Member {
+    group: Group,
+    began: Instant,
+    state: Mutex<State>,
+    /// Changes when an offer may have.
+    news: watch::Sender<()>,
+    /// The controller may have a step to take.
+    work: Notify,
+    /// Held from the making of an entry until it is stable.
+    editing: tokio::sync::Mutex<()>,
+}
+
+impl Member {
+    pub fn new(group: Group) -> Arc<Member> {
+        let (state, news, work, editing) = Default::default();
+        Arc::new(Member { group, began: Instant::now(), state, news, work, editing })
+    }
+
+    pub fn name(&self) -> &Name {
+        self.group.name()
+    }
+
+    fn now(&self) -> Time {
+        Time::default() + self.began.elapsed()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Ends when the group has been left.
+    pub async fn run(&self, events: Events, keeper: &Keeper) {
+        tokio::select! {
+            () = self.read(events) => {}
+            () = self.control(keeper) => {}
+            () = self.call_the_silent(keeper) => {}
+        }
+        *self.state() = State::default();
+        self.news.send_replace(());
+    }
+
+    async fn read(&self, mut events: Events) {
+        let mut snapshot = Vec::new();
+        while let Some(event) = events.next().await {
+            let State { replicated, owned, is_cut_off, controller } = &mut *self.state();
+            match event {
+                Event::View { view, me } => {
+                    if view.origin == Origin::MayHaveLost {
+                        replicated.directory.iter_mut().for_each(Directory::handle_possible_loss);
+                    }
+                    *owned = (view.members[0] == *me).then_some((view.id, view.origin));
+                    *is_cut_off = false;
+                    *controller = owned
+                        .map(|_| controller.take().unwrap_or_else(|| Controller::new(self.now())));
+                }
+                Event::Message { payload, .. } | Event::Replay { payload, .. } => {
+                    replicated.apply(payload)
+                }
+                Event::Excluded => (*owned, *controller) = (None, None),
+                Event::Minority => *is_cut_off = true,
+                Event::Primary => *is_cut_off = false,
+                Event::SnapshotWanted(writer) => {
+                    writer.send(
+                        encode(replicated).chunks(PART_BYTES).map(Bytes::copy_from_slice).collect(),
+                    );
+                }
+                Event::Reset => (*replicated, snapshot, *owned, *controller) = Default::default(),
+                Event::SnapshotPart(part) => snapshot.extend(part),
+                Event::SnapshotEnd => match decode(&std::mem::take(&mut snapshot)) {
+                    Ok(state) => *replicated = state,
+                    Err(why) => {
+                        return tracing::error!("cannot read the directory's snapshot: {why}");
+                    }
+                },
+            }
+            self.news.send_replace(());
+            self.work.notify_one();
+        }
+    }
+
+    fn view(&self) -> Result<ViewId, String> {
+        self.state().owned.map(|(view, _)| view).ok_or_else(|| NOT_CONTROLLER.into())
+    }
+
+    fn as_controller<T>(
+        &self,
+        work: impl FnOnce(&mut Controller, &Directory) -> T,
+    ) -> Result<T, String> {
+        match &mut *self.state() {
+            State {
+                replicated: Replicated { directory: Some(directory), .. },
+                controller: Some(controller),
+                is_cut_off: false,
+                ..
+            } => Ok(work(controller, directory)),
+            _ => Err(NOT_CONTROLLER.into()),
+        }
+    }
+
+    /// Returns once the message has been applied, or never will be, or this member has been cut off.
+    async fn broadcast(&self, view: ViewId, message: &Message) -> Result<(), String> {
+        let receipt =
+            self.group.send_in(view, &encode(message)).await.map_err(|it| it.to_string())?;
+        let _ = receipt.await;
+        Ok(())
+    }
+
+    async fn control(&self, keeper: &Keeper) {
+        let mut published = None;
+        loop {
+            let _ = timeout(STEP_EVERY, self.work.notified()).await;
+            let began = Instant::now();
+            let newest = self.as_controller(|it, directory| it.published(directory));
+            if std::mem::replace(&mut published, newest.ok().flatten()) != published {
+                self.news.send_replace(());
+            }
+            // A step reads every report several times over, and reports come in bursts.
+            let rest = 30 * began.elapsed();
+            let editing = self.editing.lock().await;
+            // Whatever fails is found again at the next step.
+            let _ = (self.send_first_version(keeper).await, self.step().await);
+            drop(editing);
+            sleep(rest.min(STEP_EVERY)).await;
+        }
+    }
+
+    async fn send_first_version(&self, keeper: &Keeper) -> Result<(), String> {
+        let view = match &*self.state() {
+            State {
+                replicated: Replicated { directory: None, .. },
+                owned: Some((view, origin)),
+                ..
+            } if *origin != Origin::MayHaveLost => *view,
+            _ => return Ok(()),
+        };
+        let record = keeper.record().filter(|it| it.directory_group() == *self.name());
+        for part in Message::first(&Directory::new(record.ok_or("it has been replaced")?)) {
+            self.broadcast(view, &part).await?;
+        }
+        Ok(())
+    }
+
+    async fn step(&self) -> Result<(), String> {
+        let view = self.view()?;
+        if let Some(barrier) = self.as_controller(|it, _| it.poll_barrier())? {
+            self.group.barrier(view).await.map_err(|it| it.to_string())?;
+            self.as_controller(|it, _| it.handle_barrier_passed(barrier))?;
+            self.news.send_replace(());
+        }
+        match self.as_controller(|it, directory| it.poll_entry(self.now(), directory))? {
+            Some(entry) => self.broadcast(view, &Message::Entry(entry)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// A server with an empty disk or an old copy does not know where to report. Nor does one that an
+    /// interrupted adoption has sent to a directory which never started.
+    async fn call_the_silent(&self, keeper: &Keeper) {
+        loop {
+            sleep(REPORT_EVERY).await;
+            let found = self.as_controller(|it, directory| {
+                (directory.record().clone(), it.silent(self.now(), directory))
+            });
+            let Ok((record, silent)) = found else { continue };
+            let (client, version) = (keeper.client(), record.version());
+            let looks = Vec::from_iter(
+                silent.iter().filter_map(|it| Some((Port::of(&record, it)?, Request::Look(None)))),
+            );
+            let (mut looks, mut gifts) = (client.ask_ports::<Answer>(looks), Vec::new());
+            while let Some(Ok((port, answer))) = looks.join_next().await {
+                let Some((server, disk)) = port.server.clone().zip(answer.ok()) else { continue };
+                if disk.promise > version.generation {
+                    let report = Report { disk, ..Report::default() };
+                    let _ = self.as_controller(|it, directory| {
+                        it.handle_report(self.now(), directory, &server, report)
+                    });
+                } else if disk.version < Some(version) {
+                    gifts.push((port, Request::Take(Offer::lending(record.clone()))));
+                }
+            }
+            client.ask_ports::<()>(gifts).join_all().await;
+        }
+    }
+}

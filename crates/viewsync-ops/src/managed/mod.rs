@@ -1,0 +1,33 @@
+//! A managed fleet: each server's copy of the record, the directory's group, and the requests between them.
+//!
+//! The rules are in [`viewsync::directory`]. In a fleet that nobody has adopted, none of this does anything.
+
+mod admin;
+mod beside;
+mod follower;
+mod frames;
+mod joining;
+mod keeper;
+mod member;
+mod orders;
+mod remote;
+mod reporter;
+
+use std::sync::Arc;
+
+pub use self::admin::GroupAdmin;
+pub(crate) use self::beside::BesideDirectory;
+pub use self::joining::JoinArgs;
+pub(crate) use self::keeper::{Keeper, Reply};
+pub use self::remote::{ManagedFleet, PATIENCE};
+pub use crate::client::directory::{Command, Request};
+pub use crate::record_files::{describe, edit_of, fleet_of, group_table, local_settings, to_text};
+
+/// Does a server's part, from the moment that it has a copy.
+pub(crate) async fn run(keeper: Arc<Keeper>) {
+    let mut copies = keeper.copy.subscribe();
+    let _ = copies.wait_for(|it| it.as_ref().is_some_and(|it| it.record().is_some())).await;
+    tokio::spawn(follower::run(keeper.clone()));
+    tokio::spawn(reporter::run(keeper.clone()));
+    tokio::spawn(orders::run(keeper));
+}

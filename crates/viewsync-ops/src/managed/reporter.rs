@@ -1,0 +1,156 @@
+//! A server's one connection to the controller, which carries its reports there and offers back.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, sleep, sleep_until};
+use viewsync::directory::{GroupReport, Key, Offer, REPORT_EVERY, Report, Stage};
+use viewsync::{GroupStatus, Name};
+
+use super::frames;
+use super::keeper::{Keeper, Stopping, id_of};
+use super::member::NOT_CONTROLLER;
+use crate::client::RequestError;
+use crate::client::directory::Port;
+use crate::survey::in_primary;
+
+/// After any news, it looks at its groups this soon, and then ever more seldom.
+const SHORTEST_REST: Duration = Duration::from_millis(5);
+/// While there is no controller, every server calls the same few, so those of a large fleet call less often.
+const REST_PER_SERVER: Duration = Duration::from_millis(2);
+const LONGEST_SEARCH_REST: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(keeper: Arc<Keeper>) {
+    let keeper = &keeper;
+    let (mut copies, mut progress) = (keeper.copy.subscribe(), keeper.progress.subscribe());
+    let (mut rest, mut told) = (SHORTEST_REST, String::new());
+    while let Some(record) = keeper.record() {
+        let (client, began) = (keeper.client(), Instant::now());
+        for port in Port::of_directory(&record) {
+            match client.open_reports(&port, keeper.server.name()).await {
+                Ok(stream) => {
+                    let (input, output) = tokio::io::split(stream);
+                    tokio::select! {
+                        _ = hear(keeper, input) => {}
+                        _ = tell(keeper, output) => {}
+                    }
+                    break;
+                }
+                Err(RequestError::Refused(why)) if why != NOT_CONTROLLER && why != told => {
+                    tracing::warn!("{} takes no reports from this server: {why}", port.address);
+                    told = why;
+                }
+                Err(_) => {}
+            }
+        }
+        // With no controller, there is nothing for a stop to wait for.
+        allow_stop(keeper);
+        rest = if began.elapsed() > 5 * REPORT_EVERY {
+            SHORTEST_REST
+        } else {
+            LONGEST_SEARCH_REST.min(2 * rest)
+        };
+        let spread = REST_PER_SERVER * record.description().servers.len() as u32;
+        tokio::select! {
+            () = sleep(rest + spread.mul_f64(fastrand::f64())) => {}
+            _ = copies.changed() => rest = SHORTEST_REST,
+            _ = progress.wait_for(|it| it.stopping == Stopping::Waiting) => {}
+        }
+    }
+}
+
+fn allow_stop(keeper: &Keeper) {
+    if keeper.progress.borrow().stopping == Stopping::Waiting {
+        keeper.progress.send_modify(|it| it.stopping = Stopping::Allowed);
+    }
+}
+
+async fn hear(keeper: &Arc<Keeper>, mut input: impl AsyncRead + Unpin) -> io::Result<()> {
+    loop {
+        let offer: Offer = frames::read(&mut input).await?;
+        // An offer that has been overtaken is refused, and the next report brings another.
+        let _ = keeper.take(&offer).await;
+        let is_ours = |it: &_| keeper.record().is_some_and(|record| record.extends(*it));
+        if let Some(version) = offer.published.filter(is_ours) {
+            keeper.published.send_if_modified(|it| it.replace(version) != Some(version));
+        }
+        if offer.may_stop {
+            allow_stop(keeper);
+        }
+    }
+}
+
+async fn tell(keeper: &Keeper, mut output: impl AsyncWrite + Unpin) -> io::Result<()> {
+    let (mut copies, mut progress) = (keeper.copy.subscribe(), keeper.progress.subscribe());
+    let mut agreements = keeper.server.watch_agreed();
+    let (mut last, mut due, mut rest) = (None, Instant::now(), SHORTEST_REST);
+    loop {
+        let began = Instant::now();
+        let report = own_report(keeper).ok_or(io::ErrorKind::NotFound)?;
+        let cost = began.elapsed();
+        if began >= due || last.as_ref() != Some(&report) {
+            frames::write(&mut output, &report).await?;
+            (last, due) = (Some(report), began + REPORT_EVERY);
+        }
+        // A look takes the groups' lock once for each, and there may be a thousand.
+        sleep_until(due.min(began + 10 * cost)).await;
+        rest = tokio::select! {
+            () = sleep_until(due.min(began + rest)) => REPORT_EVERY.min(2 * rest),
+            _ = copies.changed() => SHORTEST_REST,
+            _ = progress.changed() => SHORTEST_REST,
+            Ok(()) = agreements.changed() => SHORTEST_REST,
+        };
+    }
+}
+
+fn own_report(keeper: &Keeper) -> Option<Report> {
+    // The copy is read last. Whatever the rest says of a group is then of one that the copy knows.
+    let (statuses, notes) = (keeper.server.sample_groups(), keeper.server.notes());
+    let (progress, copy) = (keeper.progress.borrow().clone(), keeper.copy().ok()?);
+    let record = copy.record()?;
+    let mut report = Report {
+        process: keeper.process,
+        disk: copy.answer(),
+        is_stopping: progress.stopping != Stopping::No,
+        followed: progress.followed,
+        ..Report::default()
+    };
+    for GroupStatus { group, phase, view, wanted, .. } in statuses {
+        let Some(view) = view.filter(|_| in_primary(phase)) else { continue };
+        let agreed = &view.configuration;
+        let lacks_app = record.lives().get(&group).is_none_or(|it| it.app.is_none());
+        let entry = record.description().groups.get(&group);
+        let asks_for = |roster: &[Name]| {
+            wanted.as_ref().is_some_and(|it| {
+                it.roster.len() == roster.len() && roster.iter().all(|server| it.lists(server))
+            })
+        };
+        let word = GroupReport {
+            agreed: agreed.roster.clone(),
+            is_following: entry.is_some_and(|it| asks_for(&it.roster))
+                && !progress.waiting.contains_key(&Key::Group(group.clone())),
+            is_settled: wanted
+                .as_ref()
+                .is_some_and(|it| it.with_at_least(agreed.format) == **agreed),
+            identity: Some(view.identity),
+            app: lacks_app.then(|| agreed.app.to_vec().into()),
+        };
+        report.groups.insert(group, word);
+    }
+    let idle = notes.into_iter().filter(|(it, _)| !report.groups.contains_key(it));
+    report.idle = idle.filter_map(|(it, note)| Some((it, note.legible()?.identity))).collect();
+    report.waiting = progress.waiting;
+    for (group, (id, outcome)) in progress.orders {
+        let life = record.lives().get(&group).filter(|it| id_of(record, it) == id);
+        match (life.map(|it| &it.stage), outcome) {
+            (Some(Stage::Removed(_)), Ok(())) => _ = report.cleaned.insert(group),
+            (Some(Stage::Starting(_) | Stage::Removed(_)), Err(Some(why))) => {
+                report.waiting.entry(Key::Group(group)).or_insert(why);
+            }
+            _ => {}
+        }
+    }
+    Some(report)
+}

@@ -1,0 +1,160 @@
+//! Between fleet files and the record, which has no paths or listeners.
+
+use std::collections::BTreeMap;
+
+use viewsync::directory::{Description, Edit, GroupEntry, Record, ServerEntry};
+use viewsync::toml::{Table, Value};
+use viewsync::{Fleet, Name, ServerSpec};
+
+/// The keys that stay in each server's own file.
+const LOCAL_KEYS: [&str; 5] = ["cluster", "insecure", "tls", "auth", "users"];
+const VERSION_LINE: &str = "# version ";
+
+fn table_of(fleet: &Fleet) -> Table {
+    fleet.to_toml().parse().expect("it was written from a table")
+}
+
+/// What the record would say of this fleet.
+pub fn describe(fleet: &Fleet) -> Description {
+    let mut description = Description::default();
+    let mut set =
+        |key: &str, value: Value| description.settings.insert(key.into(), value.to_string());
+    let number = |it: u64| Value::Integer(it as i64);
+    set("settings.evict_after_ms", number(fleet.settings().evict_after_ms));
+    set("settings.group_budget_mib", number(fleet.settings().group_budget_mib));
+    set("app", fleet.app().clone().into());
+    fleet.named_format().map(|it| set("format", number(it.0.into())));
+    for spec in fleet.servers() {
+        let ServerSpec { name, address, client, cluster, http, rack, .. } = spec.clone();
+        let rack = rack.as_deref().map(str::to_owned);
+        description.servers.insert(name, ServerEntry { address, client, cluster, http, rack });
+    }
+    let mut file = table_of(fleet);
+    for spec in fleet.groups() {
+        let table = file["groups"][&*spec.name].as_table_mut().expect("a group is a table");
+        table.remove("roster");
+        let group = GroupEntry { roster: spec.roster.clone(), settings: table.to_string() };
+        description.groups.insert(spec.name.clone(), group);
+    }
+    description
+}
+
+fn file_of(local: &Fleet, description: &Description) -> Result<Table, String> {
+    let mut file = table_of(&local.excerpt(&local.servers()[0].name, &[].into()));
+    file.retain(|key, _| LOCAL_KEYS.contains(&key));
+    for (key, value) in &description.settings {
+        merge(
+            &mut file,
+            viewsync::app_table(format!("{key} = {value}").as_bytes())
+                .map_err(|it| format!("{key}: {it}"))?,
+        );
+    }
+    let servers = description.servers.iter().map(
+        |(name, ServerEntry { address, client, cluster, http, rack })| {
+            let listen = local.server(name).and_then(|it| it.listen.as_ref());
+            let keys = [
+                ("address", Some(address)),
+                ("listen", listen),
+                ("client", client.as_ref()),
+                ("cluster", cluster.as_ref()),
+                ("http", http.as_ref()),
+                ("rack", rack.as_ref()),
+            ];
+            let keys =
+                keys.into_iter().filter_map(|(key, it)| Some((key.to_owned(), it?.clone().into())));
+            (name.to_string(), Table::from_iter(keys).into())
+        },
+    );
+    let group = |(name, group): (&Name, &GroupEntry)| {
+        let table = group_table(&group.roster, &group.settings)
+            .map_err(|it| format!("groups.{name}: {it}"))?;
+        Ok::<_, String>((name.to_string(), table.into()))
+    };
+    let groups: Table = description.groups.iter().map(group).collect::<Result<_, _>>()?;
+    file.extend([
+        ("servers".into(), Table::from_iter(servers).into()),
+        ("groups".into(), groups.into()),
+    ]);
+    Ok(file)
+}
+
+/// The described fleet, with the paths and listeners of the `local` one.
+pub fn fleet_of(local: &Fleet, description: &Description) -> Result<Fleet, String> {
+    checked(file_of(local, description)?)
+}
+
+/// What the text of a fleet file says that no record does, with its paths as they are written.
+pub fn local_settings(text: &str) -> Result<Table, String> {
+    let mut file = viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?;
+    file.retain(|key, _| LOCAL_KEYS.contains(&key));
+    Ok(file)
+}
+
+/// A fleet file for this record, with these [`local_settings`]. Its version is in a comment, so that every command can read it.
+pub fn to_text(local: &Fleet, settings: Table, record: &Record) -> Result<String, String> {
+    let mut description = record.description().clone();
+    description.servers.retain(|it, _| !record.is_retired(it));
+    let mut file = file_of(local, &description)?;
+    file.retain(|key, _| !LOCAL_KEYS.contains(&key));
+    file.extend(settings);
+    Ok(format!("{VERSION_LINE}{}\n{}", record.version(), checked(file)?.to_toml()))
+}
+
+/// The edit that the text of a file asks for. Each key that it omits keeps the record's value.
+pub fn edit_of(local: &Fleet, record: &Record, text: &str) -> Result<Edit, String> {
+    let mut lines = text.trim_start_matches('\u{feff}').lines();
+    let version = lines.find_map(|it| it.strip_prefix(VERSION_LINE));
+    let mut file = file_of(local, record.description())?;
+    merge(&mut file, viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?);
+    let fleet = checked(file)?;
+    if fleet.cluster() != record.cluster() || fleet.auto_init() {
+        return Err("a managed fleet can neither change its `cluster` nor have `auto_init`".into());
+    }
+    let listens_elsewhere = |it: &&ServerSpec| {
+        it.listen.is_some() && local.server(&it.name).is_none_or(|was| was.listen != it.listen)
+    };
+    if let Some(it) = fleet.servers().iter().find(listens_elsewhere) {
+        return Err(format!(
+            "servers.{}.listen is not in the record: put it in that server's own file, and restart it",
+            it.name
+        ));
+    }
+    let mut items = Description::default();
+    describe(&fleet).beyond(record.description()).for_each(|it| items.set(it));
+    Ok(Edit { based_on: version.map(|it| it.trim().parse()).transpose()?, items })
+}
+
+/// A group's table in a fleet file, from its roster and the text of the rest.
+pub fn group_table(roster: &[Name], settings: &str) -> Result<Table, String> {
+    let mut table = viewsync::app_table(settings.as_bytes()).map_err(|it| it.to_string())?;
+    match table.insert("roster".into(), Vec::from_iter(roster.iter().map(|it| &**it)).into()) {
+        Some(_) => Err("the roster is given apart from the settings".into()),
+        None => Ok(table),
+    }
+}
+
+/// The record's entries for these tables of groups.
+pub(crate) fn new_groups(
+    local: &Fleet,
+    record: &Record,
+    tables: Table,
+) -> Result<BTreeMap<Name, GroupEntry>, String> {
+    let servers = record.description().servers.clone();
+    let mut file = file_of(local, &Description { servers, ..Description::default() })?;
+    file.insert("groups".into(), tables.into());
+    Ok(describe(&checked(file)?).groups)
+}
+
+/// Its errors have no line numbers, which would be of a text that nobody has seen.
+fn checked(file: Table) -> Result<Fleet, String> {
+    Fleet::from_table(file).map_err(|it| it.to_string())
+}
+
+fn merge(into: &mut Table, from: Table) {
+    for (key, value) in from {
+        match (into.get_mut(&key), value) {
+            (Some(Value::Table(into)), Value::Table(from)) => merge(into, from),
+            (_, value) => _ = into.insert(key, value),
+        }
+    }
+}

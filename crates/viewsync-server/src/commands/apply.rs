@@ -1,0 +1,194 @@
+//! `viewsync show` and `viewsync apply`: reading and editing a managed fleet's record.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Error, bail};
+use viewsync::directory::{Edit, Item, Key, Record, Summary, Version};
+use viewsync::{Fleet, Name};
+use viewsync_ops::managed::{Command, ManagedFleet, edit_of, fleet_of, local_settings, to_text};
+use viewsync_ops::{differences, print_error};
+
+use super::status::say_waiting_items;
+use super::target::{RunningFleet, TROUBLE};
+use super::text::{few, say};
+
+/// The rest of a plan is only counted.
+const MOST_SHOWN: usize = 20;
+
+#[derive(Debug, clap::Args)]
+pub struct ShowArgs {
+    // Gains: one step, where `>` would empty the file before it is read. Off because the file's comments are lost.
+    // Turn it on to edit the file in place. Nothing was measured. See journal/2027-01-10-a-managed-fleet.md.
+    /// Replace the fleet file with it, and print nothing
+    #[arg(long)]
+    save: bool,
+    #[command(flatten)]
+    target: RunningFleet,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// What `show` printed, with your changes, or any part of a fleet file
+    file: PathBuf,
+    // Gains: a part needs no version line. Off because an old file would then undo other people's edits. Turn it on
+    // for a file that has only what you mean to set. Nothing was measured. See journal/2027-01-10-a-managed-fleet.md.
+    /// Set what the file has, even where the record has changed since the file's version
+    #[arg(long)]
+    overwrite: bool,
+    /// How long to wait for groups that are moving. They go on afterwards
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    wait: u32,
+    // It is off for the same reason as that of `reload`.
+    /// Succeed as soon as most servers have the edit
+    #[arg(long, conflicts_with = "wait")]
+    no_wait: bool,
+    #[command(flatten)]
+    target: RunningFleet,
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub async fn show(ShowArgs { save, target }: ShowArgs) -> anyhow::Result<ExitCode> {
+    let (fleet, path) = (target.managed().await?, &target.file.fleet);
+    let settings = local_settings(&read(path)?).map_err(Error::msg)?;
+    let text = to_text(&Fleet::load_local(path)?, settings, fleet.record()).map_err(Error::msg)?;
+    if save {
+        replace(path, &text).with_context(|| format!("cannot write {}", path.display()))?;
+    } else {
+        say(text.trim_end());
+    }
+    let trouble = match fleet.summary() {
+        Some(summary) => summary.trouble.clone(),
+        None => Some(format!("this is one server's copy, since {}", fleet.why_down())),
+    };
+    trouble.iter().for_each(|it| print_error(format!("# {it}")));
+    Ok(trouble.map_or(ExitCode::SUCCESS, |_| TROUBLE.into()))
+}
+
+fn replace(path: &Path, text: &str) -> std::io::Result<()> {
+    let path = path.canonicalize()?;
+    let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    draft.write_all(text.as_bytes())?;
+    draft.as_file().set_permissions(path.metadata()?.permissions())?;
+    draft.as_file().sync_all()?;
+    Ok(draft.persist(&path).map(drop)?)
+}
+
+/// What this file would change. Whatever no record has must be as in the file that the command reaches the fleet by.
+pub fn edit_in(path: &Path, target: &RunningFleet, record: &Record) -> anyhow::Result<Edit> {
+    let (text, local) = (read(path)?, Fleet::load_local(&target.file.fleet)?);
+    let in_file = |why| Error::msg(why).context(path.display().to_string());
+    let ours = local_settings(&read(&target.file.fleet)?).map_err(Error::msg)?;
+    let edit = edit_of(&local, record, &text).map_err(in_file)?;
+    let theirs = local_settings(&text).map_err(in_file)?;
+    let plain = |table| Fleet::from_toml(&to_text(&local, table, record).ok()?).ok();
+    let mut both = ours.clone();
+    both.extend(theirs);
+    if both != ours && plain(both) != plain(ours) {
+        bail!(
+            "`tls`, `auth`, `users` and `insecure` are not in the record: change them in each server's own file, \
+             and run `viewsync reload`"
+        );
+    }
+    Ok(edit)
+}
+
+pub fn say_plan(local: &Fleet, record: &Record, edit: &Edit) -> anyhow::Result<()> {
+    let (old, mut new) = (record.description(), record.description().clone());
+    let items = Vec::from_iter(edit.items.beyond(old));
+    items.iter().for_each(|it| new.set(it.clone()));
+    let (before, after) =
+        (fleet_of(local, old).map_err(Error::msg)?, fleet_of(local, &new).map_err(Error::msg)?);
+    for item in items.iter().take(MOST_SHOWN) {
+        let change = match item {
+            Item::Setting(_, value) => format!("set it to {value}"),
+            Item::Server(name, _) if old.servers.contains_key(name) => "change it".into(),
+            Item::Server(_, server) => format!("add it, at {}", server.address),
+            Item::Group(name, _) => match before.configuration(name).zip(after.configuration(name))
+            {
+                Some((before, after)) if before != after => differences(&before, &after).join("; "),
+                _ => "change it".into(),
+            },
+        };
+        say(format_args!("{}: {change}", item.key()));
+    }
+    if items.len() > MOST_SHOWN {
+        say(format_args!("and {} more", items.len() - MOST_SHOWN));
+    }
+    Ok(())
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut fleet = args.target.directory().await?;
+    let record = fleet.record().clone();
+    let mut edit = edit_in(&args.file, &args.target, &record)?;
+    if args.overwrite {
+        edit.based_on = Some(record.version());
+    }
+    let keys = Vec::from_iter(edit.items.beyond(record.description()).map(|it| it.key()));
+    say_plan(&Fleet::load_local(&args.target.file.fleet)?, &record, &edit)?;
+    let version = fleet.change(Command::Apply(edit)).await?;
+    match few(&keys, 8) {
+        keys if keys.is_empty() => say("the record has all of that already"),
+        keys => say(format_args!("changed {keys}")),
+    }
+    if args.no_wait {
+        return Ok(ExitCode::SUCCESS);
+    }
+    // A repeat waits for whatever an earlier run left moving.
+    let concerns = |group: &Name| {
+        keys.iter().all(|it| !matches!(it, Key::Group(_)))
+            || keys.contains(&Key::Group(group.clone()))
+    };
+    let is_finished =
+        follow(&mut fleet, version, concerns, Duration::from_secs(args.wait.into())).await;
+    Ok(if is_finished { ExitCode::SUCCESS } else { TROUBLE.into() })
+}
+
+/// Returns whether every running server has put the version into effect, and these groups have moved.
+async fn follow(
+    fleet: &mut ManagedFleet,
+    version: Version,
+    concerns: impl Fn(&Name) -> bool,
+    wait: Duration,
+) -> bool {
+    let moving = |it: &Summary| Vec::from_iter(it.moving.iter().filter(|it| concerns(it)).cloned());
+    // A server that is new to this controller has yet to tell it of any group.
+    let has_ended = |_: &ManagedFleet, it: &Summary| {
+        let is_held_up = |group: &Name| {
+            it.waiting.values().any(|it| it.contains_key(&Key::Group(group.clone())))
+        };
+        it.can_publish && it.have_followed(version) && moving(it).iter().all(is_held_up)
+    };
+    fleet.wait_until(wait, has_ended).await;
+    let Some(summary) = fleet.summary() else {
+        say(fleet.why_down());
+        return false;
+    };
+    let behind = summary.behind.iter().filter(|(_, count)| **count < version.count);
+    let stopped = summary
+        .stopped
+        .iter()
+        .filter(|it| concerns(it) && fleet.record().has_changed_since(it, version));
+    let problems = [
+        ("not yet in effect at", few(behind.map(|(server, _)| server), 8)),
+        ("still moving, as `viewsync status` explains:", few(moving(summary), 8)),
+        ("not running, and so not changed yet:", few(stopped, 8)),
+    ];
+    problems
+        .iter()
+        .filter(|(_, it)| !it.is_empty())
+        .for_each(|(label, it)| say(format_args!("{label} {it}")));
+    say_waiting_items(summary);
+    let holds_up_a_group = summary
+        .waiting
+        .values()
+        .flatten()
+        .any(|(it, _)| matches!(it, Key::Group(it) if concerns(it)));
+    problems.iter().all(|(_, it)| it.is_empty()) && !holds_up_a_group
+}

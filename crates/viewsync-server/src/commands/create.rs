@@ -1,0 +1,95 @@
+//! `viewsync create` and `viewsync retire`, in a managed fleet.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Error};
+use viewsync::Name;
+use viewsync::toml::Table;
+use viewsync_ops::managed::group_table;
+
+use super::target::RunningFleet;
+use super::text::{confirm_by, few, say};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The new groups. A cache's groups share a prefix only if they are created together
+    #[arg(required = true)]
+    groups: Vec<Name>,
+    /// Their servers, which must all be running
+    #[arg(long, value_delimiter = ',', required_unless_present = "from", value_name = "SERVER")]
+    roster: Vec<Name>,
+    /// A line of their table in a fleet file, such as 'app.prefix = "gala:"' (repeatable)
+    #[arg(long = "set", value_name = "TOML")]
+    settings: Vec<String>,
+    /// Take each group's roster and settings from its [groups.NAME] table in this file
+    #[arg(long, conflicts_with_all = ["roster", "settings"], value_name = "FILE")]
+    from: Option<PathBuf>,
+    /// How long to wait for applications to join them. They can still start afterwards
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    wait: u32,
+    #[command(flatten)]
+    target: RunningFleet,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RetireArgs {
+    /// The servers, which must be stopped and on no group's roster
+    #[arg(required = true)]
+    servers: Vec<Name>,
+    // Gains: runs with no terminal. Off because the names can never be used again. Turn it on in a script that
+    // means that. Nothing was measured. See journal/2027-01-10-a-managed-fleet.md.
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    target: RunningFleet,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let tables = args.tables()?;
+    let mut fleet = args.target.directory().await?;
+    fleet.create_groups(tables, Duration::from_secs(args.wait.into())).await?;
+    say(format_args!("created {}", few(&args.groups, 8)));
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn tables(&self) -> anyhow::Result<Table> {
+        let Some(path) = &self.from else {
+            let table = group_table(&self.roster, &self.settings.join("\n"))
+                .map_err(Error::msg)
+                .context("in --set")?;
+            return Ok(self
+                .groups
+                .iter()
+                .map(|it| (it.to_string(), table.clone().into()))
+                .collect());
+        };
+        let shown = path.display();
+        let text = std::fs::read(path).with_context(|| format!("cannot read {shown}"))?;
+        let file = viewsync::app_table(&text).with_context(|| shown.to_string())?;
+        let table_of = |name: &Name| {
+            let table = file.get("groups").and_then(|it| it.get(&**name));
+            Ok((
+                name.to_string(),
+                table.with_context(|| format!("{shown} has no [groups.{name}]"))?.clone(),
+            ))
+        };
+        self.groups.iter().map(table_of).collect()
+    }
+}
+
+pub async fn retire(RetireArgs { servers, yes, target }: RetireArgs) -> anyhow::Result<ExitCode> {
+    let mut fleet = target.directory().await?;
+    if !yes {
+        say(format_args!("No server can ever again be called {}.", few(&servers, 8)));
+        confirm_by("`retire`", "retire")?;
+    }
+    for server in &servers {
+        fleet.retire(server).await?;
+        say(format_args!("retired {server}"));
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,92 @@
+//! What `status` adds for a managed fleet.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+use viewsync::Name;
+use viewsync::directory::{Stage, Summary};
+use viewsync_ops::managed::ManagedFleet;
+use viewsync_ops::{Overview, Remedy};
+
+use crate::commands::text::{few, say, say_problems};
+
+pub struct Standing<'a> {
+    fleet: &'a ManagedFleet,
+    /// Why the fleet cannot be changed.
+    pub trouble: Option<String>,
+    parked: Vec<&'a Name>,
+    /// For each removed group, the servers that have yet to delete its files.
+    removals: BTreeMap<&'a Name, Vec<&'a Name>>,
+}
+
+impl<'a> Standing<'a> {
+    /// It also takes back any offer to force a group that has never started.
+    pub fn of(fleet: &'a ManagedFleet, overview: &mut Overview) -> Standing<'a> {
+        let record = fleet.record();
+        for group in &mut overview.groups {
+            if record.is_starting(&group.group) && group.agreed.is_none() {
+                let advice = format!("{}.", fleet.why_not_started(&group.group));
+                group.remedy = Some(Remedy { advice, command: None, risk: None });
+            }
+        }
+        let trouble = match fleet.summary() {
+            None => Some(fleet.why_down()),
+            Some(Summary { trouble: None, can_publish: false, .. }) => {
+                Some("most servers are not reporting to the directory".into())
+            }
+            Some(summary) => summary.trouble.clone(),
+        };
+        let parked =
+            record.description().servers.keys().filter(|it| record.is_parked(it)).collect();
+        let removals = record.lives().iter().filter_map(|(group, life)| match &life.stage {
+            Stage::Removed(awaited) => Some((group, awaited.iter().collect())),
+            _ => None,
+        });
+        Standing { fleet, trouble, parked, removals: removals.collect() }
+    }
+
+    pub fn say(&self) {
+        let record = self.fleet.record();
+        say(format_args!("managed, at version {}", record.version()));
+        self.trouble.iter().for_each(|it| say(format_args!("THE FLEET CANNOT BE CHANGED: {it}")));
+        if !self.parked.is_empty() {
+            say(format_args!("parked, until they return or are retired: {}", few(&self.parked, 8)));
+        }
+        let waits = |it: &[&Name]| format!("{} must delete their files, or be retired", few(it, 8));
+        say_problems("removing", self.removals.iter().map(|(group, it)| (*group, waits(it))));
+        let Some(summary) = self.fleet.summary() else { return };
+        say_waiting_items(summary);
+        if record.is_in_doubt() && !summary.stopped.is_empty() {
+            say(format_args!(
+                "no group can be created until {} have run",
+                few(&summary.stopped, 8)
+            ));
+        }
+    }
+
+    pub fn to_json(&self) -> Value {
+        let waiting = self
+            .fleet
+            .summary()
+            .iter()
+            .flat_map(|it| &it.waiting)
+            .map(|(server, items)| {
+                (server, BTreeMap::from_iter(items.iter().map(|(key, why)| (key.to_string(), why))))
+            })
+            .collect::<BTreeMap<_, _>>();
+        json!({
+            "version": self.fleet.record().version().to_string(),
+            "trouble": self.trouble,
+            "parked": self.parked,
+            "removals": self.removals,
+            "waiting": waiting,
+        })
+    }
+}
+
+pub fn say_waiting_items(summary: &Summary) {
+    let items = summary.waiting.iter().flat_map(|(server, items)| {
+        items.iter().map(move |(key, why)| (server, format!("{key}: {why}")))
+    });
+    say_problems("not in effect at", items);
+}

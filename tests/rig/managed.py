@@ -1,0 +1,66 @@
+"""A cache whose fleet has been adopted."""
+
+import json
+import tomllib
+from typing import Any, Self
+
+from .cache import Cache
+from .fleet import Said
+from .machines import Name, Names, each
+from .servers import label
+from .waits import need, wait_for
+
+
+class Managed(Cache):
+    _seeds: dict[Name, Name] = {}  # noqa: RUF012
+
+    def adopt(self, *words: str) -> Self:
+        need(self.tool("adopt", "--yes", *words).code == 0, "adopt fails")
+        return self
+
+    def shown(self) -> dict[str, Any]:
+        said = self._run("viewsync", "show")
+        need(said.code == 0, "show fails")
+        return tomllib.loads(said.words)
+
+    def standing(self) -> dict[str, Any]:
+        """What `status` says of the directory."""
+        words = self._run("viewsync", "status", "--json").words
+        return dict(json.loads(words)["directory"])
+
+    def apply(self, text: str, *words: str) -> Said:
+        self.save("edit.toml", text)
+        return self.tool("apply", "edit.toml", *words)
+
+    def edit(self, text: str) -> None:
+        """Applies part of a file, and waits for any move."""
+        need(self.apply(text, "--overwrite").code == 0, "apply fails")
+
+    def create(self, group: str, roster: Names, prefix: str, *words: str) -> Said:
+        return self.tool("create", group, "--roster", ",".join(map(label, each(roster))), "--set", f'app.prefix = "{prefix}"', *words)
+
+    def directory(self) -> str:
+        return str(next(it for it in self.shown()["groups"] if it.startswith("directory.")))
+
+    def move_directory(self, roster: Names) -> None:
+        self.edit(f'groups."{self.directory()}".roster = {json.dumps(list(map(label, each(roster))))}')
+
+    def files_of(self, name: Name, group: str) -> list[str]:
+        return [it.name for it in (self.home / "data" / label(name)).glob(f"{group}.*")]
+
+    def join(self, names: Names, seed: Name, wait: bool = True) -> None:
+        """Starts servers that nobody has listed, from a file that lists none."""
+        self._seeds = self._seeds | dict.fromkeys(each(names), seed)
+        for name in each(names):
+            self.save(f"{label(name)}.toml", self.text([]).split("[groups.")[0])
+        self.start(names)
+        for it in each(names) if wait else []:
+            wait_for(lambda: self.get(it, "/readyz") == 200, 60, f"{it} does not become ready")  # noqa: B023
+
+    def _options(self, name: Name) -> list[str]:
+        options = super()._options(name)
+        if name in self._seeds:
+            options += ["--seed", "%s:%d" % self.address(self._seeds[name], "http")]
+            for flag, kind in ("--address", "peer"), ("--client", "client"), ("--http", "http"):
+                options += [flag, "%s:%d" % self.address(name, kind)]
+        return options
