@@ -51,9 +51,9 @@ pub enum Request {
     /// Has the server sync an offer.
     #[n(3)]
     Take(#[n(0)] Offer),
-    /// Starts the directory's group, without these servers.
+    /// Starts the directory's group.
     #[n(4)]
-    Start(#[n(0)] Vec<Name>),
+    Start,
     /// Turns the connection over to this server's reports, and the offers that answer them.
     #[n(5)]
     Report(#[n(0)] Name),
@@ -175,7 +175,7 @@ impl Client {
         request: Request,
     ) -> Result<T, RequestError> {
         let timeout = match request {
-            Request::Start(_) => self.timeout + 2 * FORMING_TAKES,
+            Request::Start => self.timeout + 2 * FORMING_TAKES,
             Request::Change(_) | Request::Take(_) | Request::Look(Some(_)) => 3 * self.timeout,
             _ => self.timeout,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -19,6 +19,7 @@ use crate::record_files::describe;
 use crate::reload::Reloader;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const DIRECTORY_STARTS_IN: Duration = Duration::from_secs(15);
 /// Parking takes three entries, and each is published by a round of reports.
 const LONGEST_PARKING: Duration = Duration::from_secs(10);
 
@@ -177,7 +178,7 @@ impl Keeper {
             Request::Fetch => encode(&self.record().as_deref()),
             Request::Compare(files) => encode(&self.compare(&files)?),
             Request::Take(offer) => encode(&self.take(&offer).await?),
-            Request::Start(absent) => encode(&self.start(absent).await?),
+            Request::Start => encode(&self.start().await?),
             Request::Report(from) => {
                 return member()?
                     .reports_of(from, self.reloader.watch_secrets())
@@ -218,18 +219,25 @@ impl Keeper {
         })
     }
 
-    async fn start(&self, absent: Vec<Name>) -> Result<(), String> {
-        let group = self.record().ok_or("it has no copy")?.directory_group();
-        let mut members = self.member.subscribe();
-        let joined = members.wait_for(|it| it.as_ref().is_some_and(|it| *it.name() == group));
-        let has_joined = tokio::time::timeout(5 * REQUEST_TIMEOUT, joined).await.is_ok();
-        has_joined.then_some(()).ok_or("it has not joined the directory")?;
-        let server = self.server.clone();
-        let init = self.home.spawn(async move {
-            let fleet = server.fleet();
-            let absent = absent.iter().map(|it| &**it).filter(|it| fleet.server(it).is_some());
-            server.init(&group, &Vec::from_iter(absent)).await
+    /// Its name is new, and this is asked once.
+    async fn start(&self) -> Result<(), String> {
+        let (server, group) =
+            (self.server.clone(), self.record().ok_or("it has no copy")?.directory_group());
+        let start = self.home.spawn(async move {
+            let deadline = Instant::now() + DIRECTORY_STARTS_IN;
+            loop {
+                match server.start_ordered(&group, fastrand::u64(..), &BTreeMap::new()).await {
+                    Ok(true) => return Ok(()),
+                    _ if Instant::now() < deadline => {
+                        tokio::time::sleep(Duration::from_millis(20)).await
+                    }
+                    Ok(false) => {
+                        return Err("the directory's founder has not started it".to_owned());
+                    }
+                    Err(error) => return Err(error.to_string()),
+                }
+            }
         });
-        init.await.map_err(|it| it.to_string())?.map_err(|it| it.to_string())
+        start.await.map_err(|it| it.to_string())?
     }
 }

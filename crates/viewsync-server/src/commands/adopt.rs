@@ -100,12 +100,7 @@ impl Proposal {
             .iter()
             .map(|(it, answer)| (it.clone(), Request::Take(plan.offer(answer))));
         all_agree(client.ask_directories(offers).await).context(again)?;
-        let named = Vec::from_iter(adoption.absent.union(&adoption.gone).cloned());
-        let starts = plan
-            .record
-            .directory_servers()
-            .into_iter()
-            .map(|it| (it, Request::Start(named.clone())));
+        let starts = plan.record.directory_servers().into_iter().map(|it| (it, Request::Start));
         all_agree(client.ask_directories(starts).await).context(again)?;
 
         let mut fleet = ManagedFleet::at(client, plan.record);

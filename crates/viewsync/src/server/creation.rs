@@ -9,15 +9,21 @@ use super::standings::Standings;
 use crate::error::Error;
 
 impl Server {
-    /// Tries once to start a group on just these processes, if this server is to be its founder. Nobody else is
-    /// asked, so it is only for an order that the fleet's directory has published. Returns whether the group runs.
+    /// Tries once to start a group of its fleet, if this server is to be its founder, and only if these `processes`
+    /// take part. Nobody off the roster is asked, so it is only for a name that a managed fleet knows to be new.
+    /// Returns whether the group runs.
     pub async fn start_ordered(
         &self,
         group: &Name,
         mark: u64,
         processes: &BTreeMap<Name, u64>,
     ) -> Result<bool, Error> {
-        let roster = Vec::from_iter(processes.keys().cloned());
+        let roster = self
+            .fleet()
+            .group(group)
+            .ok_or_else(|| Error::UnknownGroup(group.to_string()))?
+            .roster
+            .clone();
         let asking = Standings::new(self.0.hold.clone(), self.name().clone());
         let standings = asking.of_each(&roster, group).await;
         let answers = Answers::gather(&standings);
@@ -30,7 +36,7 @@ impl Server {
         match verdict {
             Err(it) if it.cause == Cause::Running => Ok(true),
             Err(it) => Err(Error::NotFormed(it.waiting_for)),
-            Ok(plan) if plan.participants != *processes => {
+            Ok(plan) if processes.iter().any(|(it, id)| plan.participants.get(it) != Some(id)) => {
                 let others =
                     processes.iter().filter(|(it, id)| plan.participants.get(*it) != Some(id));
                 let crashed =
