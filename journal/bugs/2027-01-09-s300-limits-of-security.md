@@ -1,6 +1,6 @@
 # S300 to S302. Three limits of security that had no test (open)
 
-**Found by** reading. Each now has an expected failure. These are arguments, and no cure was built.
+**Found by** reading. Each now has an expected failure. These are arguments, and no cure was built. [S302 has since been cured](../2027-01-10-revoking-a-key.md).
 
 | bug | why it stays | test |
 | --- | --- | --- |

@@ -21,10 +21,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::directory::Record;
-use viewsync::tls::rustls::pki_types::ServerName;
+use viewsync::tls::rustls::pki_types::{CertificateDer, ServerName};
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
-use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, explain_handshake, met_plaintext};
+use viewsync::tls::{
+    HOW_TO_TURN_ON, Revocations, answered_in_plaintext, explain_handshake, met_plaintext,
+};
 use viewsync::{Fleet, Format, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
 use self::dial::Dialler;
@@ -70,6 +72,7 @@ pub struct Client {
     fleet: Arc<Fleet>,
     tls: Option<TlsConnector>,
     token: Option<Token>,
+    revocations: Option<Revocations>,
     timeout: Duration,
     dialler: Arc<Dialler>,
     record: Option<Arc<Record>>,
@@ -83,7 +86,9 @@ impl Client {
         let token = fleet.auth().operator_token()?;
         token.iter().try_for_each(Client::check_token)?;
         let authority = fleet.tls_dir().map(viewsync::tls::client_config).transpose()?;
-        Ok(Client::with_secrets(fleet, token, authority, timeout))
+        let revocations =
+            fleet.tls_dir().map(|it| Revocations::load(it, fleet.cluster())).transpose()?;
+        Ok(Client::with_secrets(fleet, token, authority, revocations, timeout))
     }
 
     /// Fails if this operator token cannot go in an HTTP header.
@@ -96,9 +101,11 @@ impl Client {
         fleet: Arc<Fleet>,
         token: Option<Token>,
         authority: Option<Arc<ClientConfig>>,
+        revocations: Option<Revocations>,
         timeout: Duration,
     ) -> Client {
-        Client { fleet, tls: authority.map(Into::into), token, timeout, dialler: Arc::default(), record: None }
+        let (tls, dialler) = (authority.map(Into::into), Arc::default());
+        Client { fleet, tls, token, revocations, timeout, dialler, record: None }
     }
 
     /// The fleet whose servers it talks to.
@@ -500,6 +507,9 @@ impl Client {
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
         let host = ServerName::try_from(viewsync::host_of(address).unwrap_or(address).to_owned());
         match tls.connect(host.map_err(unreachable)?, stream).await {
+            Ok(stream) if self.is_revoked(stream.get_ref().1.peer_certificates()) => {
+                Err(unreachable("its certificate has been revoked"))
+            }
             Ok(stream) => Ok(Box::new(stream)),
             Err(error) if !met_plaintext(&error) => {
                 Err(unreachable(explain_handshake(&error, &error)))
@@ -512,6 +522,24 @@ impl Client {
             }
             Err(_) => Err(unreachable("it hung up during the TLS handshake")),
         }
+    }
+
+    fn is_revoked(&self, chain: Option<&[CertificateDer<'_>]>) -> bool {
+        self.revocations
+            .as_ref()
+            .zip(chain.and_then(|it| it.first()))
+            .is_some_and(|(all, it)| all.covers(it))
+    }
+
+    /// Gives these servers the lists of revoked certificates.
+    pub async fn revoke(
+        &self,
+        servers: impl IntoIterator<Item = &Name>,
+        revocations: &Revocations,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
+        let lists = revocations.lists();
+        let body = to_body(&Vec::from_iter(lists.iter().map(|it| &it[..])));
+        self.ask_each(servers, Method::POST, "/revoked", body).await
     }
 
     /// Puts a request to what a server's program has given [`Operations::answer_with`](crate::Operations::answer_with).

@@ -40,8 +40,7 @@ pub(crate) async fn read_fleet(path: PathBuf, is_managed: bool) -> Result<Fleet,
 /// The copy of a managed fleet's record in this data directory. It blocks on the disk.
 pub(crate) fn read_copy(dir: Option<&Path>) -> Result<Option<LocalCopy>, Error> {
     let Some(dir) = dir else { return Ok(None) };
-    viewsync::read_copy(dir)
-        .map_err(|it| viewsync::Error::UnlistedDataDir(dir.into(), it).into())
+    viewsync::read_copy(dir).map_err(|it| viewsync::Error::UnlistedDataDir(dir.into(), it).into())
 }
 
 /// What was found, or else that of an empty disk.

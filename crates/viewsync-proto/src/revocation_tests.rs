@@ -83,22 +83,6 @@ fn a_caller_that_no_file_had_stays_only_while_another_server_names_it() {
     assert!(!is_let_in(&mut a, "y"));
 }
 
-/// This server was down while `x` was taken off the roster, so it still has the old file.
-#[test]
-#[should_panic(expected = "the revoked key is let in")]
-// known issue: A removed key is still trusted
-fn known_issue_a_server_that_missed_a_keys_removal_shuts_it_out() {
-    let mut a = Victim::new("abx");
-    a.join("abx", FirstStart::WhenTold);
-    let b = a.connect("b");
-    let place =
-        Place { view: Some(Arc::new(view_of("b", "ab"))), primary: true, ..Place::default() };
-    let standing = Standing { place, ..a.blank_standing("b") };
-    a.hear(b, Recovery::Standing(Box::new(standing)));
-    a.wait(Duration::from_millis(200));
-    assert!(!is_let_in(&mut a, "x"), "the revoked key is let in");
-}
-
 /// One edit may replace a server and delete it. The newcomer has to reach it before it can join.
 #[test]
 fn a_deleted_server_is_let_in_while_a_server_of_the_file_says_that_it_is_on_the_roster() {

@@ -190,8 +190,10 @@ impl Client {
         let body = self.envelope(port, Request::Report(me.clone()));
         let mut request = self.request(&port.address, Method::POST, PATH, body)?;
         request.headers_mut().extend([(CONNECTION, UPGRADE.into()), (UPGRADE, REPORTS)]);
-        self.within_at(&port.address, self.timeout, async { upgrade(self.connect(&port.address).await?, request).await })
-            .await
+        self.within_at(&port.address, self.timeout, async {
+            upgrade(self.connect(&port.address).await?, request).await
+        })
+        .await
     }
 
     fn envelope(&self, port: &Port, request: Request) -> Bytes {

@@ -23,7 +23,6 @@ use super::access;
 use super::callers::Caller;
 use super::glance::Glance;
 use crate::census::Census;
-use crate::client::Client;
 use crate::client::directory::REPORTS;
 use crate::managed::{Keeper, Reply};
 use crate::metrics::{self, Scrape, Waited};
@@ -151,10 +150,11 @@ impl Port {
     }
 
     async fn look(&self) -> Overview {
-        let fleet = self.server.fleet();
-        let (token, authority) = (self.reloader.token(), self.reloader.authority());
-        let client = Client::with_secrets(fleet.clone(), token, authority, SURVEY_TIMEOUT);
-        Overview::of(&fleet, &client.survey_knowing(Some((self.own(), self.report())), None).await)
+        let client = self.reloader.client(SURVEY_TIMEOUT);
+        Overview::of(
+            client.fleet(),
+            &client.survey_knowing(Some((self.own(), self.report())), None).await,
+        )
     }
 
     /// Takes the present moment to stand for the `period` since the last call.
@@ -225,6 +225,7 @@ impl Port {
             }
             (("POST", "/app"), _) => with_body(body, |it| self.ask_application(it)).await,
             (("POST", "/directory"), _) => self.directory(body, upgrade).await,
+            (("POST", "/revoked"), _) => with_body(body, async |it| self.revoke(it)).await,
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
             (("POST", "/fences"), _) => with_body(body, |it| self.record_orders(it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
@@ -232,7 +233,7 @@ impl Port {
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
-                 POST /app, /check, /check-own, /conflicts, /directory, /reload, /standings, /rosters, /settled, /fences, /found or /remove",
+                 POST /app, /check, /check-own, /conflicts, /directory, /reload, /revoked, /standings, /rosters, /settled, /fences, /found or /remove",
             ),
         }
     }
@@ -373,6 +374,16 @@ impl Port {
         match inquiry.put_to(&self.server) {
             Ok(standings) => json(&standings),
             Err(error) => say(StatusCode::SERVICE_UNAVAILABLE, error),
+        }
+    }
+
+    fn revoke(&self, lists: Vec<Vec<u8>>) -> Response {
+        let Some(credentials) = self.server.credentials() else {
+            return say(StatusCode::CONFLICT, "this server has no TLS");
+        };
+        match lists.iter().try_for_each(|it| credentials.revocations().add(it).map(drop)) {
+            Ok(()) => json(&()),
+            Err(error) => say(StatusCode::CONFLICT, error),
         }
     }
 

@@ -104,8 +104,7 @@ impl Keeper {
     }
 
     pub(super) fn client(&self) -> Client {
-        let (token, authority) = (self.reloader.token(), self.reloader.authority());
-        Client::with_secrets(self.server.fleet(), token, authority, REQUEST_TIMEOUT)
+        self.reloader.client(REQUEST_TIMEOUT)
     }
 
     /// A server on a roster is not parked, and so never waits for the directory.

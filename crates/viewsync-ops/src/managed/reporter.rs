@@ -35,6 +35,7 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
                     tokio::select! {
                         _ = hear(keeper, input) => {}
                         _ = tell(keeper, output) => {}
+                        () = until_revoked(keeper, port.server.as_ref()) => {}
                     }
                     break;
                 }
@@ -58,6 +59,13 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
             _ = copies.changed() => rest = SHORTEST_REST,
             _ = progress.wait_for(|it| it.stopping == Stopping::Waiting) => {}
         }
+    }
+}
+
+async fn until_revoked(keeper: &Keeper, controller: Option<&Name>) {
+    match keeper.server.credentials().zip(controller) {
+        Some((ours, server)) => ours.revocations().until(|it| it.covers_name(server)).await,
+        None => std::future::pending().await,
     }
 }
 

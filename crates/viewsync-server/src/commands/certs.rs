@@ -1,15 +1,17 @@
 //! `viewsync certs`: everything secret that a fleet file refers to.
 
+use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
+use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use viewsync::Name;
 use viewsync::tls::{self, Authority};
+use viewsync::{Fleet, Name};
 
 use super::target::{self, FleetFile};
 use super::text::{few, say};
@@ -21,6 +23,12 @@ pub struct Args {
     /// Replace the keys and certificates of these servers, or of all if none is named
     #[arg(long, num_args = 0.., value_name = "SERVER")]
     renew: Option<Vec<Name>>,
+    /// Issue certificates to these servers too, which will join a managed fleet later
+    #[arg(long, num_args = 1.., value_delimiter = ',', requires = "hosts", conflicts_with = "renew", value_name = "SERVER")]
+    ahead: Vec<Name>,
+    /// A host that each of those will be at, with {} for its name, as in '{}.cache.example' (repeatable)
+    #[arg(long = "host", requires = "ahead", value_name = "HOST")]
+    hosts: Vec<String>,
     /// How long new certificates last
     #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u64).range(1..=3650))]
     days: u64,
@@ -34,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let validity = Duration::from_secs(args.days * 24 * 60 * 60);
     let had_authority = dir.join("ca.pem").exists();
 
-    let issued = match &args.renew {
+    let mut issued = match &args.renew {
         None => tls::issue_missing(&fleet, dir, validity)?,
         Some(named) => {
             let (servers, authority) = (target::servers(&fleet, named)?, Authority::load(dir)?);
@@ -44,6 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             servers
         }
     };
+    issued.extend(args.issue_ahead(&fleet, dir, SystemTime::now() + validity)?);
     if !had_authority {
         say(format_args!("made an authority in {}; keep ca.key off the servers", dir.display()));
     }
@@ -74,6 +83,41 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    /// Returns those that had none.
+    fn issue_ahead(
+        &self,
+        fleet: &Fleet,
+        dir: &Path,
+        expires: SystemTime,
+    ) -> anyhow::Result<Vec<Name>> {
+        let lacking = BTreeSet::from_iter(
+            self.ahead.iter().filter(|it| !dir.join(format!("{it}.pem")).exists()),
+        );
+        if lacking.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (authority, mut made) = (Authority::load(dir)?, Vec::new());
+        for server in &lacking {
+            let hosts = Vec::from_iter(self.hosts.iter().map(|it| it.replace("{}", server)));
+            let is_host = |it: &&String| {
+                it.parse::<IpAddr>().is_ok() || viewsync::host_of(&format!("{it}:1")).is_some()
+            };
+            if let Some(host) = hosts.iter().find(|it| !is_host(it)) {
+                anyhow::bail!("{host:?} is not a host's name or address: give it without a port");
+            }
+            made.push(authority.issue_for(
+                fleet.cluster(),
+                server,
+                hosts.iter().map(|it| &**it),
+                expires,
+            )?);
+        }
+        made.iter().try_for_each(|it| it.save(dir))?;
+        Ok(lacking.into_iter().cloned().collect())
+    }
 }
 
 fn write_token(path: &Path) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod order;
 mod plan;
 mod reload;
 mod remove;
+mod revoke;
 mod status;
 mod target;
 mod text;
@@ -33,6 +34,10 @@ pub enum Command {
     Check(check::Args),
     /// Make the authority, certificates and tokens that a fleet lacks
     Certs(certs::Args),
+    /// Shut out the keys of these servers for good, by a list that the authority signs
+    ///
+    /// Exits with 3 if some server was not told. It learns of the list from its peers.
+    Revoke(revoke::Args),
     /// Start groups that have never run. Once the fleet has run any, the new ones must be named
     ///
     /// Exits with 1 unless every group asked for is running afterwards.
@@ -67,6 +72,7 @@ impl Command {
             Command::Views(args) => views::run(args).await,
             Command::Check(args) => check::run(args).await,
             Command::Certs(args) => certs::run(args),
+            Command::Revoke(args) => revoke::run(args).await,
             Command::Init(args) => init::run(args).await,
             Command::Reload(args) => reload::run(args).await,
             Command::Remove(args) => remove::run(args).await,

@@ -21,7 +21,9 @@ pub fn read_copy(dir: &Path) -> io::Result<Option<LocalCopy>> {
         read => read.map_err(|it| io::Error::new(it.kind(), format!("{FILE}: {it}")))?,
     };
     match bytes.split_last_chunk().filter(|(it, sum)| crc32fast::hash(it).to_be_bytes() == **sum) {
-        Some((bytes, _)) => decode(bytes).map(Some).map_err(|it| io::Error::other(format!("{FILE}: {it}"))),
+        Some((bytes, _)) => {
+            decode(bytes).map(Some).map_err(|it| io::Error::other(format!("{FILE}: {it}")))
+        }
         None => {
             tracing::warn!(
                 "{FILE} is damaged, so this server waits for another copy of the record"

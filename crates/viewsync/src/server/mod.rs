@@ -11,6 +11,7 @@ mod orders;
 mod past_files;
 mod past_rosters;
 mod reload;
+mod revocations;
 mod roll_call;
 mod standings;
 mod start;

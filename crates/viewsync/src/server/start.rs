@@ -13,6 +13,7 @@ use super::fences::FenceFile;
 use super::first_logs::FirstLogs;
 use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
+use super::revocations::RevocationFile;
 use super::roll_call::{self, RollCall};
 use super::state_sizes::StateSizes;
 use super::{Inner, Server};
@@ -124,9 +125,13 @@ impl ServerBuilder {
             let moves = Arc::new(moves.transpose()?.unwrap_or_default());
             let fences = FenceFile::open(data_dir.as_ref(), are_rivals.clone())?;
             let past_files = PastFiles::open(data_dir.as_ref(), are_rivals)?;
-            Ok::<_, Error>((credentials, notes, moves, past_files, fences))
+            let revoked = credentials
+                .clone()
+                .map(|it| RevocationFile::open(data_dir.as_ref(), it))
+                .transpose()?;
+            Ok::<_, Error>((credentials, revoked, notes, moves, past_files, fences))
         });
-        let (credentials, notes, moves, past_files, fences) =
+        let (credentials, revoked, notes, moves, past_files, fences) =
             read.await.map_err(|_| Error::Stopped)??;
         let started_blank = notes.values().all(|it| it.legible().is_none());
 
@@ -199,6 +204,9 @@ impl ServerBuilder {
                 moves: moves.clone(),
             };
             tokio::spawn(writer.run());
+        }
+        if let Some(file) = revoked {
+            tokio::spawn(file.tend(Hold::weak(shared.clone()), name.clone()));
         }
         tokio::spawn(super::standings::answer(Hold::weak(shared.clone()), name.clone()));
         let weak = Hold::weak(shared.clone());

@@ -5,13 +5,15 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256, RevokedCertParams, SanType,
 };
 use rustls::pki_types::CertificateDer;
 use viewsync_proto::Name;
 
-use super::files::{self, AUTHORITY, TlsError};
+use super::files::{self, AUTHORITY, REVOKED, TlsError};
+use super::revocations::{Revocations, serial_of_name};
 use crate::config::{Fleet, ServerSpec};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -99,10 +101,20 @@ impl Authority {
         server: &ServerSpec,
         expires: SystemTime,
     ) -> Result<Certificate, TlsError> {
-        let hosts: BTreeSet<_> = server.hosts().chain(["localhost", "127.0.0.1", "::1"]).collect();
-        let mut params =
-            params(hosts.into_iter().map(Into::into).collect(), &server.name, expires)?;
-        let uri = files::identity_uri(cluster, &server.name);
+        self.issue_for(cluster, &server.name, server.hosts(), expires)
+    }
+
+    /// The same, for a server that no fleet lists yet, and that will be at these hosts.
+    pub fn issue_for<'a>(
+        &self,
+        cluster: &Name,
+        server: &Name,
+        hosts: impl Iterator<Item = &'a str>,
+        expires: SystemTime,
+    ) -> Result<Certificate, TlsError> {
+        let hosts: BTreeSet<_> = hosts.chain(["localhost", "127.0.0.1", "::1"]).collect();
+        let mut params = params(hosts.into_iter().map(Into::into).collect(), server, expires)?;
+        let uri = files::identity_uri(cluster, server);
         params.subject_alt_names.push(SanType::URI(uri.try_into().map_err(TlsError::not_made)?));
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -111,10 +123,49 @@ impl Authority {
         let key = generate_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(TlsError::not_made)?;
         Ok(Certificate {
-            server: server.name.clone(),
+            server: server.clone(),
             certificate_pem: certificate.pem(),
             key_pem: key.serialize_pem(),
         })
+    }
+
+    /// Adds every certificate of these servers, past or future, to the list in this directory's `ca.crl`.
+    pub fn revoke(
+        &self,
+        dir: &Path,
+        cluster: &Name,
+        servers: &[Name],
+    ) -> Result<Revocations, TlsError> {
+        let (mut serials, now) = (Revocations::load(dir, cluster)?.serials(), SystemTime::now());
+        for server in servers {
+            serials.insert(serial_of_name(cluster, server));
+            // Stock clients know a certificate only by its own number.
+            let present =
+                files::read_certificates(&files::certificate_path(dir, server)).unwrap_or_default();
+            let parsed =
+                present.first().and_then(|it| x509_parser::parse_x509_certificate(it).ok());
+            serials.extend(parsed.map(|(_, it)| it.raw_serial().to_vec()));
+        }
+        let entry = |serial: &Vec<u8>| RevokedCertParams {
+            serial_number: serial.clone().into(),
+            revocation_time: (now - BACKDATING).into(),
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = CertificateRevocationListParams {
+            this_update: (now - BACKDATING).into(),
+            next_update: (now + AUTHORITY_VALIDITY).into(),
+            crl_number: (serials.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs: serials.iter().map(entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let list = list.signed_by(&self.issuer).map_err(TlsError::not_made)?;
+        // A list that no server would take must not be written.
+        let revocations = Revocations::load(dir, cluster)?;
+        revocations.add(list.der())?;
+        files::write(&dir.join(REVOKED), &list.pem().map_err(TlsError::not_made)?, true)?;
+        Ok(revocations)
     }
 }
 

@@ -17,10 +17,12 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use viewsync_proto::Name;
 
 use super::files::{self, AUTHORITY, TlsError};
+use super::revocations::Revocations;
 use super::short_chains::ShortChains;
 use super::turns::in_turns;
 use super::validity::{end_of, wrong_dates};
@@ -34,6 +36,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 });
 
+const IS_REVOKED: &str = "its certificate has been revoked";
+
 /// A server's certificate, its key, and the authorities that it trusts. Clones share them, and
 /// all follow a [`Server::reload`](crate::Server::reload).
 #[derive(Debug, Clone)]
@@ -41,6 +45,9 @@ pub struct Credentials {
     cluster: Name,
     server: Name,
     current: Arc<RwLock<Arc<Loaded>>>,
+    revocations: Revocations,
+    /// The peers that have shaken hands, and have yet to be told of the revocations.
+    met: watch::Sender<BTreeSet<Name>>,
 }
 
 #[derive(Debug)]
@@ -58,8 +65,43 @@ impl Credentials {
     /// Reads a server's files, and checks that its peers would accept them.
     pub fn load(dir: &Path, cluster: &Name, server: &Name) -> Result<Credentials, TlsError> {
         let loaded = Loaded::read(dir, read_authorities(dir)?, cluster, server)?;
-        let current = Arc::new(RwLock::new(Arc::new(loaded)));
-        Ok(Credentials { cluster: cluster.clone(), server: server.clone(), current })
+        let revocations = Revocations::load_trusting(dir, cluster, loaded.trusted.clone())?;
+        if revocations.covers(&loaded.key.cert[0]) {
+            let path = files::certificate_path(dir, server);
+            return Err(TlsError::about(&path, "has been revoked: give this server another name"));
+        }
+        let (current, met) = (Arc::new(RwLock::new(Arc::new(loaded))), watch::Sender::default());
+        Ok(Credentials {
+            cluster: cluster.clone(),
+            server: server.clone(),
+            current,
+            revocations,
+            met,
+        })
+    }
+
+    /// The certificates that this server refuses, whatever its fleet says.
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
+    }
+
+    /// Waits for peers to shake hands while any certificate is revoked. Cancel-safe.
+    pub(crate) async fn next_met(&self) -> BTreeSet<Name> {
+        let _ = self.met.subscribe().wait_for(|it| !it.is_empty()).await;
+        self.met.send_replace(BTreeSet::new())
+    }
+
+    /// Ends once the peer's certificate has been revoked.
+    pub(crate) fn until_revoked<S>(
+        &self,
+        stream: &TlsStream<S>,
+    ) -> impl Future<Output = io::Error> + use<'_, S> {
+        let leaf = stream.get_ref().1.peer_certificates().and_then(|it| it.first().cloned());
+        async move {
+            let leaf = leaf.expect("a peer has shown a certificate");
+            self.revocations.until(|it| it.covers(&leaf)).await;
+            io::Error::other(IS_REVOKED)
+        }
     }
 
     /// For a port that serves clients or operators. It asks for no client certificate, and
@@ -113,6 +155,7 @@ impl Credentials {
     /// Uses what `new` has read, for handshakes from now on.
     pub(crate) fn replace_with(&self, new: &Credentials) {
         assert!((&self.cluster, &self.server) == (&new.cluster, &new.server));
+        self.revocations.merge(&new.revocations);
         let loaded = new.current();
         *self.current.write().unwrap_or_else(PoisonError::into_inner) = loaded;
     }
@@ -144,9 +187,21 @@ impl Credentials {
 
     fn peer_of<S>(&self, stream: &TlsStream<S>) -> io::Result<Name> {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        chain.first().and_then(|leaf| files::identity_of(leaf, &self.cluster)).ok_or_else(|| {
-            io::Error::other(format!("its certificate names no server of cluster {}", self.cluster))
-        })
+        let peer = chain
+            .first()
+            .and_then(|leaf| files::identity_of(leaf, &self.cluster))
+            .ok_or_else(|| {
+                io::Error::other(format!(
+                    "its certificate names no server of cluster {}",
+                    self.cluster
+                ))
+            })?;
+        if self.revocations.covers(&chain[0]) {
+            return Err(io::Error::other(IS_REVOKED));
+        } else if !self.revocations.is_empty() {
+            self.met.send_if_modified(|it| it.insert(peer.clone()));
+        }
+        Ok(peer)
     }
 
     fn current(&self) -> Arc<Loaded> {

@@ -11,6 +11,7 @@ use x509_parser::extensions::GeneralName;
 
 /// The authority's files are named like those of a server called this.
 pub(super) const AUTHORITY: &str = "ca";
+pub(super) const REVOKED: &str = "ca.crl";
 
 /// A certificate or key that cannot be made, read or used.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -18,6 +19,10 @@ pub(super) const AUTHORITY: &str = "ca";
 pub struct TlsError(String);
 
 impl TlsError {
+    pub(super) fn new(problem: impl Display) -> TlsError {
+        TlsError(problem.to_string())
+    }
+
     pub(super) fn about(path: &Path, problem: impl Display) -> TlsError {
         TlsError(format!("{}: {problem}", path.display()))
     }
@@ -58,24 +63,24 @@ pub(super) fn write_pair(
     certificate_pem: &str,
     key_pem: &str,
 ) -> Result<(), TlsError> {
-    let write = |path: PathBuf, text: &str, public: bool| {
-        let attempt = || -> std::io::Result<()> {
-            std::fs::create_dir_all(dir)?;
-            let mut file = tempfile::NamedTempFile::new_in(dir)?;
-            file.write_all(text.as_bytes())?;
-            #[cfg(unix)]
-            if public {
-                file.as_file()
-                    .set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
-            }
-            file.persist(&path)?;
-            Ok(())
-        };
-        attempt()
-            .map_err(|error| TlsError::about(&path, format_args!("cannot be written: {error}")))
+    write(&key_path(dir, owner), key_pem, false)?;
+    write(&certificate_path(dir, owner), certificate_pem, true)
+}
+
+pub(super) fn write(path: &Path, text: &str, public: bool) -> Result<(), TlsError> {
+    let attempt = || -> std::io::Result<()> {
+        let dir = path.parent().unwrap_or(path);
+        std::fs::create_dir_all(dir)?;
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(text.as_bytes())?;
+        #[cfg(unix)]
+        if public {
+            file.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        }
+        file.persist(path)?;
+        Ok(())
     };
-    write(key_path(dir, owner), key_pem, false)?;
-    write(certificate_path(dir, owner), certificate_pem, true)
+    attempt().map_err(|error| TlsError::about(path, format_args!("cannot be written: {error}")))
 }
 
 pub(super) fn identity_uri(cluster: &str, server: &str) -> String {

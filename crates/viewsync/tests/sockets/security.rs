@@ -266,3 +266,66 @@ async fn a_flood_does_no_harm_with_tls() {
 async fn a_flood_does_no_harm_without_tls() {
     flood_changes_no_view_and_locks_no_peer_out(Cluster::of(&ALL)).await;
 }
+
+/// A signed list of these servers, which no server's directory has.
+fn revoke(cluster: &Cluster, authority: &Authority, servers: &[&str]) -> Vec<u8> {
+    let dir = tempfile::tempdir().unwrap();
+    authority.save(dir.path()).unwrap();
+    let servers = Vec::from_iter(servers.iter().map(|it| it.parse().unwrap()));
+    let revocations = authority.revoke(dir.path(), cluster.fleet_of("a").cluster(), &servers);
+    revocations.unwrap().lists()[0].to_vec()
+}
+
+#[tokio::test]
+async fn a_server_that_missed_a_keys_revocation_shuts_it_out() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e"]).with_tls();
+    let [a, _b, _c, _d, _e] = cluster.form().await;
+    cluster.crash("b");
+    a.view_of(&["a", "c", "d", "e"]).await;
+    let list = revoke(&cluster, &Authority::load(&cluster.path("certs")).unwrap(), &["c"]);
+    assert!(cluster.server("a").credentials().unwrap().revocations().add(&list).unwrap());
+    // Its open connections are closed, at servers that only `a` has told.
+    a.view_of(&["a", "d", "e"]).await;
+
+    // Every file still lists the key, and has it on the roster.
+    let _b = cluster.start("b").await;
+    a.view_of(&["a", "b", "d", "e"]).await;
+    let is_shut_out = |cluster: &Cluster, at| {
+        let peers = cluster.server(at).status().peers;
+        cluster.server(at).credentials().unwrap().revocations().covers_name(&"c".parse().unwrap())
+            && !peers.iter().any(|it| &*it.server == "c" && it.connected)
+    };
+    eventually(|| ["a", "b", "d", "e"].into_iter().all(|it| is_shut_out(&cluster, it))).await;
+
+    // The thief may have another certificate for that name, and a reload forgets nothing.
+    cluster.reload("b").unwrap();
+    let (fleet, authority) =
+        (cluster.fleet_of("c"), Authority::load(&cluster.path("certs")).unwrap());
+    let renewed =
+        authority.issue(fleet.cluster(), fleet.server("c").unwrap(), SystemTime::now() + HOUR);
+    renewed.unwrap().save(&cluster.path("certs")).unwrap();
+    let _ = soon(claim_to_be_c(cluster.address("b"), posing_as_c(&cluster.path("certs")))).await;
+    assert!(is_shut_out(&cluster, "b"));
+}
+
+#[tokio::test]
+async fn only_a_list_that_a_trusted_authority_has_signed_revokes() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]).with_tls();
+    let _a = cluster.start("a").await;
+    let ours = Authority::load(&cluster.path("certs")).unwrap();
+    let theirs = Authority::generate(cluster.fleet_of("a").cluster()).unwrap();
+    let known = cluster.server("a").credentials().unwrap().revocations();
+    let (of_b, of_c) = (revoke(&cluster, &ours, &["b"]), revoke(&cluster, &ours, &["c"]));
+    let mut altered = of_b.clone();
+    altered[of_b.len() / 2] ^= 1;
+    for bad in [&revoke(&cluster, &theirs, &["b"])[..], &altered, &of_b[..of_b.len() - 1], b""] {
+        assert!(known.add(bad).is_err());
+    }
+    assert!(known.lists().is_empty());
+    // Two operators may each have signed a list without the other's.
+    assert_eq!([&of_b, &of_c, &of_b].map(|it| known.add(it).unwrap()), [true, true, false]);
+    assert_eq!(
+        ["a", "b", "c"].map(|it| known.covers_name(&it.parse().unwrap())),
+        [false, true, true]
+    );
+}
