@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync_proto::{Name, Time};
 
-use super::{Controller, SILENT_AFTER};
+use super::Controller;
 use crate::description::{Description, GroupEntry, Item, Key, ServerEntry};
 use crate::directory::Directory;
 use crate::edit::{Refusal, some_of};
@@ -160,8 +160,7 @@ impl Controller {
             return Err(bad_server(name, why));
         }
         let is_running = |it: &Name| self.fresh(now, it).is_some_and(|it| !it.is_stopping);
-        let is_unknown = !self.heard.contains_key(name) && now - self.began < SILENT_AFTER;
-        if is_running(name) || is_unknown {
+        if is_running(name) || self.may_yet_report(now, name) {
             return Err(Refusal::NotYet(format!("{name} may still be running: stop it first")));
         }
         if lists_it(&groups[&own]) {

@@ -155,6 +155,11 @@ impl Controller {
         servers.filter(|it| !is_heard(it) && !record.is_retired(it)).cloned().collect()
     }
 
+    /// A new controller cannot tell a dead server from one that has yet to find it.
+    fn may_yet_report(&self, now: Time, server: &Name) -> bool {
+        !self.heard.contains_key(server) && now - self.began < SILENT_AFTER
+    }
+
     fn fresh(&self, now: Time, server: &Name) -> Option<&Report> {
         self.heard.get(server).filter(|it| now - it.at < SILENT_AFTER).map(|it| &it.report)
     }

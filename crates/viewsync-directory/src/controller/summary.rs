@@ -27,7 +27,7 @@ pub struct Summary {
     /// The servers that are neither reporting nor parked.
     #[n(3)]
     pub silent: Vec<Name>,
-    /// The servers that run an earlier version, with its count.
+    /// The servers that run an earlier version, with its count. It is 0 for any that a new controller has yet to hear.
     #[n(4)]
     pub behind: BTreeMap<Name, u64>,
     /// For each server, the items that it has not put into effect, and why.
@@ -65,7 +65,10 @@ impl Controller {
         };
         for server in record.description().servers.keys().filter(|it| !record.is_parked(it)) {
             let Some(report) = self.fresh(now, server).filter(|it| !it.is_stopping) else {
-                summary.silent.push(server.clone());
+                match self.may_yet_report(now, server) {
+                    true => _ = summary.behind.insert(server.clone(), 0),
+                    false => summary.silent.push(server.clone()),
+                }
                 continue;
             };
             let followed = report.followed.filter(|it| it.generation == version.generation);

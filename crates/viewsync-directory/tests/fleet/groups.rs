@@ -358,3 +358,14 @@ fn a_newcomer_takes_a_name_that_is_free_or_parked() {
     world.retire(5).unwrap();
     assert_refused(join(&mut world, 5, "h5:1"), "has been retired");
 }
+
+#[test]
+fn a_new_controller_calls_no_server_silent_before_it_has_had_time_to_report() {
+    let mut world = World::new(7, &[0]);
+    world.crash(&[6]);
+    world.depose(0);
+    assert_eq!((world.summary().silent.len(), world.summary().behind.len()), (0, 7));
+    assert_refused(world.retire(6), "may still be running");
+    world.settle();
+    assert_eq!(world.summary().silent, [server(6)]);
+}
