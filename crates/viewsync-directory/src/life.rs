@@ -6,9 +6,6 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Identity, Name};
 
-use crate::record::Record;
-use crate::version::Version;
-
 /// What the record knows of one group, from its creation until its name is free again.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Life {
@@ -48,26 +45,5 @@ impl Life {
     /// Whether its tombstone covers files of this identity. Those with none cannot be of a group that has run.
     pub fn covers(&self, identity: Option<Identity>) -> bool {
         identity.is_none_or(|it| self.identities.contains(&it))
-    }
-}
-
-impl Record {
-    /// The groups that this process must start, or whose files it must delete, given that the controller
-    /// has called that version published (D2).
-    pub fn orders_for<'a>(
-        &'a self,
-        me: &'a Name,
-        process: u64,
-        published: Version,
-    ) -> impl Iterator<Item = (&'a Name, &'a Life)> {
-        let is_ours = published.generation == self.version().generation && self.extends(published);
-        self.lives().iter().filter(move |(_, life)| {
-            let is_mine = match &life.stage {
-                Stage::Starting(processes) => processes.get(me) == Some(&process),
-                Stage::Started => false,
-                Stage::Removed(awaited) => awaited.contains(me),
-            };
-            is_mine && is_ours && life.ordered_at <= published.count
-        })
     }
 }

@@ -112,6 +112,25 @@ impl Record {
         &self.lives
     }
 
+    /// The groups that this process must start, or whose files it must delete, given that the controller
+    /// has called that version published (D2).
+    pub fn orders_for<'a>(
+        &'a self,
+        me: &'a Name,
+        process: u64,
+        published: Version,
+    ) -> impl Iterator<Item = (&'a Name, &'a Life)> {
+        let is_ours = published.generation == self.version().generation && self.extends(published);
+        self.lives().iter().filter(move |(_, life)| {
+            let is_mine = match &life.stage {
+                Stage::Starting(processes) => processes.get(me) == Some(&process),
+                Stage::Started => false,
+                Stage::Removed(awaited) => awaited.contains(me),
+            };
+            is_mine && is_ours && life.ordered_at <= published.count
+        })
+    }
+
     /// The [mark](Life::mark) of the group of this name, unless the name is free.
     pub fn mark_of(&self, group: &Name) -> Option<u64> {
         let adopted = || self.description.groups.contains_key(group).then_some(0);

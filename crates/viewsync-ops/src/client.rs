@@ -33,7 +33,7 @@ use self::dial::Dialler;
 use self::start_vetoes::foreseen_vetoes;
 use crate::census::Census;
 use crate::error::Error;
-use crate::reload::Reloaded;
+use crate::reload::{Reloaded, Reloader};
 use crate::requests::{Founding, Inquiry, Layout, Own, Removal, Report, Sought};
 use crate::survey::Survey;
 
@@ -97,7 +97,19 @@ impl Client {
         if fits { Ok(()) } else { Err(Error::UnusableToken) }
     }
 
-    pub(crate) fn with_secrets(
+    /// For a server that calls the others, with the secrets that it has in force.
+    pub(crate) fn of_server(server: &Server, reloader: &Reloader, timeout: Duration) -> Client {
+        let revocations = server.credentials().map(|it| it.revocations().clone());
+        Client::with_secrets(
+            server.fleet(),
+            reloader.token(),
+            reloader.authority(),
+            revocations,
+            timeout,
+        )
+    }
+
+    fn with_secrets(
         fleet: Arc<Fleet>,
         token: Option<Token>,
         authority: Option<Arc<ClientConfig>>,

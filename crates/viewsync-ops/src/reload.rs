@@ -7,18 +7,17 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use viewsync::tls::Credentials;
+use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::{BUILD, Configuration, Fleet, Name, Permission, Server, ServerStatus, Token};
 
 use self::following::Following;
 use crate::application::Application;
 use crate::census::Census;
-use crate::client::Client;
 use crate::error::Error;
 use crate::files::{self, Secrets};
 use crate::record_files::fleet_of;
@@ -160,11 +159,8 @@ impl Reloader {
         readers.filter_map(|(name, _)| secrets.user_tokens().get(name).cloned()).collect()
     }
 
-    /// For calling other servers' operator ports.
-    pub(crate) fn client(&self, timeout: Duration) -> Client {
-        let authority = self.secrets.borrow().authority.clone();
-        let revocations = self.server.credentials().map(|it| it.revocations().clone());
-        Client::with_secrets(self.server.fleet(), self.token(), authority, revocations, timeout)
+    pub(crate) fn authority(&self) -> Option<Arc<ClientConfig>> {
+        self.secrets.borrow().authority.clone()
     }
 
     pub(crate) fn watch_secrets(&self) -> watch::Receiver<Secrets> {

@@ -23,6 +23,7 @@ use super::access;
 use super::callers::Caller;
 use super::glance::Glance;
 use crate::census::Census;
+use crate::client::Client;
 use crate::client::directory::REPORTS;
 use crate::managed::{Keeper, Reply};
 use crate::metrics::{self, Scrape, Waited};
@@ -150,7 +151,7 @@ impl Port {
     }
 
     async fn look(&self) -> Overview {
-        let client = self.reloader.client(SURVEY_TIMEOUT);
+        let client = Client::of_server(&self.server, &self.reloader, SURVEY_TIMEOUT);
         Overview::of(
             client.fleet(),
             &client.survey_knowing(Some((self.own(), self.report())), None).await,

@@ -45,7 +45,7 @@ async fn follow(keeper: &Keeper, record: &Arc<Record>) {
     keeper.progress.send_modify(|it| (it.followed, it.waiting) = (followed, waiting));
 }
 
-async fn keep_member(keeper: &Arc<Keeper>, record: &Record) {
+async fn keep_member(keeper: &Arc<Keeper>, record: &Arc<Record>) {
     let (server, current) = (&keeper.server, record.directory_group());
     let joined = keeper.member.borrow().as_ref().map(|it| it.name().clone());
     let known = server.notes().into_keys().chain(joined.clone());
@@ -62,10 +62,10 @@ async fn keep_member(keeper: &Arc<Keeper>, record: &Record) {
         server.join_any(&current)
     };
     let Ok((group, events)) = joining else { return };
-    let (member, keeper) = (Member::new(group), keeper.clone());
+    let (member, keeper, record) = (Member::new(group), keeper.clone(), record.clone());
     keeper.member.send_replace(Some(member.clone()));
     tokio::spawn(async move {
-        member.run(events, &keeper).await;
+        member.run(events, record, || keeper.client()).await;
         // A server that is off the roster, and whose note does not say so yet, must not spin.
         tokio::time::sleep(Duration::from_millis(100)).await;
         keeper.member.send_replace(None);

@@ -104,7 +104,7 @@ impl Keeper {
     }
 
     pub(super) fn client(&self) -> Client {
-        self.reloader.client(REQUEST_TIMEOUT)
+        Client::of_server(&self.server, &self.reloader, REQUEST_TIMEOUT)
     }
 
     /// A server on a roster is not parked, and so never waits for the directory.

@@ -9,13 +9,13 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use viewsync::directory::{
-    Answer, Controller, Directory, Offer, REPORT_EVERY, Report, Time, decode, encode,
+    Answer, Controller, Directory, Offer, REPORT_EVERY, Record, Report, Time, decode, encode,
 };
 use viewsync::{Bytes, Event, Events, Group, Name, Origin, ViewId};
 
 use self::replicated::{Message, PART_BYTES, Replicated};
 pub(crate) use self::requests::Reports;
-use super::keeper::Keeper;
+use crate::client::Client;
 use crate::client::directory::{Port, Request};
 
 pub(super) const NOT_CONTROLLER: &str = "it is not the directory's controller";
@@ -62,12 +62,12 @@ impl Member {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Ends when the group has been left.
-    pub async fn run(&self, events: Events, keeper: &Keeper) {
+    /// Ends when the group has been left. The `first` version is this server's copy, since none is later until a directory runs.
+    pub async fn run(&self, events: Events, first: Arc<Record>, client: impl Fn() -> Client) {
         tokio::select! {
             () = self.read(events) => {}
-            () = self.control(keeper) => {}
-            () = self.call_the_silent(keeper) => {}
+            () = self.control(first) => {}
+            () = self.call_the_silent(client) => {}
         }
         *self.state() = State::default();
         self.news.send_replace(());
@@ -139,7 +139,7 @@ impl Member {
         Ok(())
     }
 
-    async fn control(&self, keeper: &Keeper) {
+    async fn control(&self, first: Arc<Record>) {
         let mut published = None;
         loop {
             let _ = timeout(STEP_EVERY, self.work.notified()).await;
@@ -152,13 +152,13 @@ impl Member {
             let rest = 30 * began.elapsed();
             let editing = self.editing.lock().await;
             // Whatever fails is found again at the next step.
-            let _ = (self.send_first_version(keeper).await, self.step().await);
+            let _ = (self.send_first_version(&first).await, self.step().await);
             drop(editing);
             sleep(rest.min(STEP_EVERY)).await;
         }
     }
 
-    async fn send_first_version(&self, keeper: &Keeper) -> Result<(), String> {
+    async fn send_first_version(&self, first: &Arc<Record>) -> Result<(), String> {
         let view = match &*self.state() {
             State {
                 replicated: Replicated { directory: None, .. },
@@ -167,8 +167,7 @@ impl Member {
             } if *origin != Origin::MayHaveLost => *view,
             _ => return Ok(()),
         };
-        let record = keeper.record().filter(|it| it.directory_group() == *self.name());
-        for part in Message::first(&Directory::new(record.ok_or("it has been replaced")?)) {
+        for part in Message::first(&Directory::new(first.clone())) {
             self.broadcast(view, &part).await?;
         }
         Ok(())
@@ -189,14 +188,14 @@ impl Member {
 
     /// A server with an empty disk or an old copy does not know where to report. Nor does one that an
     /// interrupted adoption has sent to a directory which never started.
-    async fn call_the_silent(&self, keeper: &Keeper) {
+    async fn call_the_silent(&self, client: impl Fn() -> Client) {
         loop {
             sleep(REPORT_EVERY).await;
             let found = self.as_controller(|it, directory| {
                 (directory.record().clone(), it.silent(self.now(), directory))
             });
             let Ok((record, silent)) = found else { continue };
-            let (client, version) = (keeper.client(), record.version());
+            let (client, version) = (client(), record.version());
             let looks = Vec::from_iter(
                 silent.iter().filter_map(|it| Some((Port::of(&record, it)?, Request::Look(None)))),
             );
