@@ -2,15 +2,15 @@
 
 use std::io::{self, ErrorKind};
 use std::panic::Location;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
 use viewsync_store::log::{Log, Opened, Room, Upkeep, Writer};
 use viewsync_store::ring::{Ring, Rings};
-use viewsync_store::{Dir, Image, MemoryDir, RealDir};
+use viewsync_store::{Dir, File, Image, MemoryDir, RealDir};
 
 const GROUPS: [&str; 3] = ["a", "b", "c.d"];
 const SEGMENT_BYTES: u32 = 32 << 10;
@@ -542,4 +542,106 @@ fn a_mark_that_is_put_back_beside_one_that_differs_only_in_its_ring_is_noticed()
     let mut image = dir.image();
     image.extend(copy);
     assert_eq!(are_whole(on(image), &server.promised), [false; 3]);
+}
+
+fn many_records(server: &Server, count: usize) -> Vec<Bytes> {
+    let (records, end) = server.next_records(0, count);
+    server.promised[0].begun.store(end, SeqCst);
+    records
+}
+
+#[test]
+fn an_append_of_many_segments_beside_a_ring_moves_the_mark_once_and_leaves_no_doubt_if_it_is_cut() {
+    let play = |steps: u64, seed: u64| {
+        let dir = MemoryDir::default();
+        let mut server = Server::with_undrained(Arc::new(dir.clone()));
+        server.free().unwrap();
+        let records = many_records(&server, 200);
+        let Group { writer, upkeep, .. } = server.groups[0].as_mut().unwrap();
+        upkeep.make_room(Room { log_bytes: 400 << 10, ..ROOM }).unwrap();
+        let before = dir.steps();
+        dir.kill_at(steps);
+        let is_done = writer.use_ring(server.ring.as_ref(), &records).is_ok();
+        server.promised[0].confirmed.fetch_add(usize::from(is_done) * records.len(), SeqCst);
+        let taken = dir.steps() - before;
+        dir.cut_power(seed);
+        assert_eq!(are_whole(on(dir.image()), &server.promised), [true; 3], "{steps}, {seed}");
+        taken
+    };
+    let steps = play(1000, 0);
+    assert_eq!(steps, 2 * 8 + 2, "a write and a sync for each segment, and then the mark");
+    (0..steps).for_each(|step| (0..20).for_each(|seed| _ = play(step, seed)));
+}
+
+/// A disk that is so slow that a log uses most of a segment while another is filled.
+#[derive(Debug)]
+struct SlowToFill {
+    dir: MemoryDir,
+    writer: Mutex<Option<Writer>>,
+    created: Mutex<Vec<String>>,
+}
+
+impl Dir for SlowToFill {
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.created.lock().unwrap().push(name.into());
+        if let Some(writer) = self.writer.lock().unwrap().as_mut().filter(|_| name == "a.log-new") {
+            writer.sync(&[[0; SEGMENT_BYTES as usize * 3 / 4]])?;
+        }
+        self.dir.create(name)
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.dir.list()
+    }
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.dir.open(name)
+    }
+    fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.dir.edit(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.dir.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.dir.remove(name)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.dir.sync()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.dir.free_bytes()
+    }
+}
+
+#[test]
+fn segments_are_filled_side_by_side_only_for_a_log_that_would_outrun_them() {
+    let (dir, writer, created) = Default::default();
+    let dir = Arc::new(SlowToFill { dir, writer, created });
+    let log = Log::new(dir.clone(), "a");
+    let (writer, mut upkeep) = log.create(0, SEGMENT_BYTES).unwrap();
+    let mut fills_together = |segments: u64| {
+        upkeep.make_room(Room { log_bytes: segments * u64::from(SEGMENT_BYTES), ..ROOM }).unwrap();
+        dir.created.lock().unwrap().contains(&"a.log-new-2".into())
+    };
+    assert!(!fills_together(10));
+    *dir.writer.lock().unwrap() = Some(writer);
+    assert!(fills_together(20));
+    dir.writer.lock().unwrap().take();
+    assert!(dir.list().unwrap().iter().all(|it| !it.contains("log-new")));
+    assert!(matches!(log.open().unwrap(), Opened::Whole(it) if !it.1.is_outdated()));
+}
+
+#[test]
+fn a_drain_that_has_fallen_behind_takes_larger_slices() {
+    let dir = Arc::new(MemoryDir::default());
+    let rings = Rings::new(dir.clone());
+    let ring = rings.create(0, 16 << 20, 2).unwrap();
+    let (mut writer, mut upkeep) = Log::new(dir, "a").with_rings(rings).create(0, 8 << 20).unwrap();
+    upkeep.make_room(Room { log_bytes: 8 << 20, ..ROOM }).unwrap();
+    writer.use_ring(Some(&ring), &[[0]]).unwrap();
+    for _ in 0..64 {
+        assert!(writer.intake().offer(&[vec![0; 64 << 10].into()], false, Box::new(|| ())));
+        ring.begin_write().unwrap().finish(Duration::MAX).unwrap();
+    }
+    let slices = std::iter::repeat_with(|| writer.drain_slice().unwrap()).take_while(|&it| it);
+    assert_eq!(slices.count(), 6);
 }

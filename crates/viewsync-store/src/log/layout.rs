@@ -41,6 +41,11 @@ pub(super) fn segment_kind(number: u64) -> String {
     format!("log-{number}")
 }
 
+/// One of those that are being filled side by side.
+pub(super) fn new_segment_kind(index: u64) -> String {
+    if index == 0 { NEW_SEGMENT.into() } else { format!("{NEW_SEGMENT}-{index}") }
+}
+
 pub(super) fn segment_number(kind: &str) -> Option<u64> {
     kind.strip_prefix("log-")?.parse().ok().filter(|&number| segment_kind(number) == kind)
 }

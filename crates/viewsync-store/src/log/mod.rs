@@ -5,7 +5,7 @@
 //! | `GROUP.checkpoint` | a file of records, like a saved one. It says where in the log to go on |
 //! | `GROUP.checkpointing` | the room for the next checkpoint, and then its draft |
 //! | `GROUP.log-N` | a segment. All have one size, and are written over, since that halves the time of a sync |
-//! | `GROUP.log-new` | a segment that is being filled with zeros |
+//! | `GROUP.log-new…` | segments that are being filled with zeros |
 //! | `GROUP.end-…` | the end mark, which says how far the log is synced, and whether it is outdated |
 //! | `GROUP.spare-name-…` | empty. It keeps a place in the directory for the mark's next name |
 //! | `GROUP.outdated` | says that the log must count as a copy |
@@ -140,6 +140,11 @@ impl Shared {
         lock(&self.backlog).charged_bytes
     }
 
+    /// Where the log may end once all that waits has been drained.
+    fn charged_end(&self) -> u64 {
+        self.committed().0 + self.charged_bytes()
+    }
+
     fn unwritten_bytes(&self) -> u64 {
         let usable = self.segments_end.load(SeqCst).saturating_sub(writer::SPARED_BY_SENDS);
         self.layout.start_of(usable).0.saturating_sub(self.committed().0)
@@ -175,7 +180,7 @@ impl Log {
     pub fn create(&self, salt: u64, segment_bytes: u32) -> io::Result<(Writer, Upkeep)> {
         let start = Start::of_new_log(Layout::new(salt, segment_bytes));
         let mark = self.replace(|| {
-            upkeep::fill_segment(&self.0, start.layout)?;
+            upkeep::fill_segment(&self.0, NEW_SEGMENT, start.layout)?;
             self.0.dir.rename(&self.0.name(NEW_SEGMENT), &self.0.name(&layout::segment_kind(0)))?;
             start
                 .begin_checkpoint(self.0.dir.create(&self.0.name(DRAFT))?, &self.0)?
@@ -383,7 +388,8 @@ impl Log {
 
 pub(crate) fn is_ours(kind: &str) -> bool {
     holds_records(kind)
-        || [DRAFT, NEW_SEGMENT, OUTDATED, SPARE_NAME].contains(&kind)
+        || [DRAFT, OUTDATED, SPARE_NAME].contains(&kind)
+        || (0..upkeep::MOST_FILLED_AT_ONCE).any(|it| layout::new_segment_kind(it) == kind)
         || is_end_mark(kind)
 }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
 
 use super::doubt;
-use super::layout::{self, CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Start, segment_kind};
+use super::layout::{self, CHECKPOINT, DRAFT, Layout, Position, Start, segment_kind};
 use super::writer::SPARED_BY_SENDS;
 use super::{Replay, Shared};
 use crate::copies;
@@ -15,6 +16,9 @@ use crate::files::Files;
 use crate::record_file::{Draft, Records};
 
 const FREED_AT_ONCE_BYTES: u64 = 8 << 20;
+/// New segments are made so many times as fast as the log uses them, with up to so many filled side by side.
+const FILLS_AHEAD: u64 = 4;
+pub(super) const MOST_FILLED_AT_ONCE: u64 = 8;
 
 /// What a log should have taken on the disk before it needs it.
 #[derive(Debug, Clone, Copy)]
@@ -125,12 +129,11 @@ impl Upkeep {
         self.shared.has_room_for_checkpoint.store(reserved.is_ok(), SeqCst);
         reserved?;
 
-        let bytes = (self.shared.committed().0 + self.shared.charged_bytes())
-            .saturating_add(room.log_bytes);
+        let bytes = self.shared.charged_end().saturating_add(room.log_bytes);
         let wanted = bytes.div_ceil(self.shared.layout.segment_bytes) + SPARED_BY_SENDS;
         let had = self.shared.segments_end.load(SeqCst);
         let mut end = had;
-        let added = (had..wanted).try_for_each(|it| self.add_segment(it).map(|()| end += 1));
+        let added = self.add_segments(&mut end, wanted);
         if end > had {
             self.shared.or_fail(|| self.shared.files.dir.sync())?;
             self.shared.segments_end.store(end, SeqCst);
@@ -247,21 +250,57 @@ impl Upkeep {
         Ok(())
     }
 
-    fn add_segment(&mut self, number: u64) -> io::Result<()> {
-        let (spare, Shared { files, layout, .. }) = (self.take_spare(), &*self.shared);
-        // A start does not check the spares.
-        let kind = match spare {
-            Some(it) if prepare_segment(files, &it, *layout)? => it,
-            unfit => {
-                unfit.map_or(Ok(()), |it| files.dir.remove(&files.name(&it)))?;
-                fill_segment(files, *layout).map(|()| NEW_SEGMENT.into())?
+    /// Adds segments from `end`, which it moves on, up to `wanted`.
+    ///
+    /// Commits wait behind each one that is filled, so that is done one at a time. But a fill takes several requests
+    /// in series, so on a slow disk a busy log would outrun that. Then as many go together as it has lately needed.
+    fn add_segments(&mut self, end: &mut u64, wanted: u64) -> io::Result<()> {
+        let mut together = 1;
+        while *end < wanted {
+            let before = self.shared.charged_end();
+            let kinds = match self.take_fit_spare()? {
+                Some(spare) => vec![Ok(spare)],
+                None => fill_segments(&self.shared, together.min(wanted - *end)),
+            };
+            let Shared { files, layout, .. } = &*self.shared;
+            let (filled, failed): (Vec<_>, Vec<_>) = kinds.into_iter().partition(Result::is_ok);
+            for kind in filled.into_iter().chain(failed) {
+                let (old, new) = (files.name(&kind?), files.name(&segment_kind(*end)));
+                self.shared.or_fail(|| files.dir.rename(&old, &new))?;
+                self.segments.insert(*end);
+                *end += 1;
             }
-        };
-        self.shared
-            .or_fail(|| files.dir.rename(&files.name(&kind), &files.name(&segment_kind(number))))?;
-        self.segments.insert(number);
+            let used_bytes = self.shared.charged_end().saturating_sub(before);
+            together =
+                (FILLS_AHEAD * used_bytes / layout.segment_bytes).clamp(1, MOST_FILLED_AT_ONCE);
+        }
         Ok(())
     }
+
+    /// A start does not check the spares.
+    fn take_fit_spare(&mut self) -> io::Result<Option<String>> {
+        let (spare, Shared { files, layout, .. }) = (self.take_spare(), &*self.shared);
+        match spare {
+            Some(it) if !prepare_segment(files, &it, *layout)? => {
+                files.dir.remove(&files.name(&it)).map(|()| None)
+            }
+            fit => Ok(fit),
+        }
+    }
+}
+
+/// Returns their kinds. One for which there is no thread is left out.
+fn fill_segments(Shared { files, layout, .. }: &Shared, count: u64) -> Vec<io::Result<String>> {
+    let fill = |index| {
+        let kind = layout::new_segment_kind(index);
+        fill_segment(files, &kind, *layout).map(|()| kind)
+    };
+    thread::scope(|scope| {
+        let spawn = |index| thread::Builder::new().spawn_scoped(scope, move || fill(index)).ok();
+        let others = Vec::from_iter((1..count).filter_map(spawn));
+        let others = others.into_iter().map(|it| it.join().expect("a fill does not panic"));
+        [fill(0)].into_iter().chain(others).collect()
+    })
 }
 
 /// Stamps a segment that an earlier build has made. Returns whether it is fit for use.
@@ -282,8 +321,8 @@ fn free_by_steps(mut file: Box<dyn File>) -> io::Result<()> {
 }
 
 /// Zeros are written, and not just allocated, or each commit would have the file's metadata to sync too.
-pub(super) fn fill_segment(files: &Files, layout: Layout) -> io::Result<()> {
-    let name = files.name(NEW_SEGMENT);
+pub(super) fn fill_segment(files: &Files, kind: &str, layout: Layout) -> io::Result<()> {
+    let name = files.name(kind);
     let mut file = files.dir.create(&name)?;
     file.keep_in_place();
     let filled = file

@@ -131,7 +131,10 @@ impl Writer {
         for mut batch in std::mem::take(&mut self.waiting.0) {
             let at = batch.at;
             let end = self.write(&mut batch, at)?;
-            self.mark(Reach::to(end))?;
+            // Without a ring, a tear that is not just past the mark would pass for damage.
+            if self.shared.end_mark().ticket().is_none() {
+                self.mark(Reach::to(end))?;
+            }
             self.shared.committed.store(end.0, SeqCst);
         }
         let end = self.shared.committed();
@@ -234,7 +237,12 @@ impl Writer {
 
     /// Writes and syncs the first of what was taken in. Returns whether there was any.
     pub fn drain_slice(&mut self) -> io::Result<bool> {
-        self.drain(Backlog::SLICE).map(|bytes| bytes > 0)
+        self.drain_some().map(|bytes| bytes > 0)
+    }
+
+    /// Half of what waits, so that a disk which falls behind with small writes gets larger ones.
+    fn drain_some(&mut self) -> io::Result<u64> {
+        self.drain(Backlog::SLICE.max(self.shared.charged_bytes() / 2))
     }
 
     /// Returns what those records had been charged.
@@ -265,7 +273,7 @@ impl Writer {
     pub fn drain_all(&mut self) -> io::Result<()> {
         let mut left = lock(&self.shared.backlog).charged_bytes;
         while left > 0 {
-            left = left.saturating_sub(self.drain(Backlog::SLICE)?);
+            left = left.saturating_sub(self.drain_some()?);
         }
         Ok(())
     }
