@@ -269,7 +269,10 @@ impl Group {
         if logging.logged_view.is_some() && !is_recorded && is_waiting {
             logging.unsynced.push_back((log.end(), member.streams().all_held(), now));
         }
-        let synced = logging.unsynced.iter().take_while(|(at, ..)| is_whole && log.has_synced(*at));
+        // To the others that is a slow disk. A full one is its own bound, and must take what would shrink the state.
+        let is_held = log.is_overlong && !log.is_full && member.unsynced_since().is_none();
+        let counts = is_whole && !is_held;
+        let synced = logging.unsynced.iter().take_while(|(at, ..)| counts && log.has_synced(*at));
         let (count, may_vote) = (synced.count(), is_whole && log.has_synced_votes());
         if let Some((.., since)) = logging.unsynced.front().filter(|_| count > 0) {
             logging.usual_wait = usual_wait_after(logging.usual_wait, now - *since);

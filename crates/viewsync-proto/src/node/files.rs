@@ -152,6 +152,12 @@ impl Node {
         self.file(group).want_checkpoint();
     }
 
+    /// Says whether the log has reached its bound. Until it says otherwise, a member acknowledges no more chunks, so
+    /// that at most a window more can come, and a learner takes in nothing. Votes and checkpoints go on.
+    pub fn set_log_overlong(&mut self, group: &Name, is_overlong: bool) {
+        self.file(group).log.is_overlong = is_overlong;
+    }
+
     /// Says whether the log has its reserve of room. Say that it has not while there is still enough for
     /// votes and for the sends that are on their way. The member then leaves its view, or sends are refused.
     pub fn set_log_room(&mut self, group: &Name, has_room: bool) {

@@ -8,6 +8,8 @@ use crate::marks;
 
 /// One append in so many is followed by a copy of the disk, which may be restored later.
 const APPENDS_FOR_EACH_BACKUP: u64 = 30;
+/// How far a log may grow once a checkpoint is due.
+const OVERDUE_RECORDS: usize = 100;
 
 impl World {
     /// From now on, every append to a log of this server takes at least so long.
@@ -18,6 +20,11 @@ impl World {
     /// Whether the server's disk has a log of the group with a checkpoint in it.
     pub fn has_log(&self, server: usize, group: usize) -> bool {
         self.servers[server].slots[group].drive.log.has_state()
+    }
+
+    /// How many records follow the checkpoint in a server's log.
+    pub fn log_length(&self, server: usize, group: usize) -> usize {
+        self.servers[server].slots[group].drive.log.appended_records()
     }
 
     /// Whether no crash can destroy anything.
@@ -71,9 +78,20 @@ impl World {
             if is_long {
                 process.node.want_checkpoint(&name);
             }
+            self.tell_of_length(server, group);
         }
         self.touched(server);
         self.spin_log(server, group);
+    }
+
+    pub(super) fn tell_of_length(&mut self, server: usize, group: usize) {
+        let records = self.servers[server].slots[group].drive.log.appended_records();
+        let most = self.layout.records_between_checkpoints.saturating_add(OVERDUE_RECORDS);
+        let (node, name) = (&mut self.process(server).node, group_name(group));
+        node.set_log_overlong(&name, records > most);
+        if records > most {
+            node.want_checkpoint(&name);
+        }
     }
 
     pub(super) fn tell_of_room(&mut self, server: usize, group: usize) {

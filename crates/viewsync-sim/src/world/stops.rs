@@ -121,6 +121,7 @@ impl World {
         if let Some(answer) = slot.drive.step() {
             let process = self.process(server);
             process.node.handle_file(process.clock(now), &group_name(group), answer);
+            self.tell_of_length(server, group);
         }
         self.touched(server);
         self.spin_drive(server, group);

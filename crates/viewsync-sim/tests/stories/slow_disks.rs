@@ -111,6 +111,22 @@ fn disks_that_are_unequally_slow_stop_nothing() {
 }
 
 #[test]
+fn a_log_whose_checkpoint_is_withheld_stops_growing_and_the_others_go_on() {
+    let (mut stage, all @ [a, b, c], _) = after_a_sale::<3>();
+    stage.withhold_snapshots(c, 0, true);
+    stage.chatter(&[a], 3 * SECOND);
+    stage.until_view_of(&[a, b]);
+    let length = stage.log_length(c, 0);
+    stage.chatter(&[a], 10 * SECOND);
+    assert!(stage.log_length(c, 0) < length + 100, "from {length} to {}", stage.log_length(c, 0));
+    stage.send_until_stable(a);
+
+    stage.withhold_snapshots(c, 0, false);
+    stage.until_view_of(&all);
+    stage.send_until_stable(c);
+}
+
+#[test]
 fn a_group_resumes_beside_a_slow_disk() {
     for (sync, limit) in SYNCS {
         for slow in 0..3 {

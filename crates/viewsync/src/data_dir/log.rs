@@ -51,6 +51,8 @@ struct Accounting {
     mark: Option<(Option<Position>, u64)>,
     intake: Option<Intake>,
     checkpoint: Option<Checkpoint>,
+    /// The log's [bound](Sizes::most_appended_bytes), if a checkpoint has been due since the last.
+    most_appended_bytes: Option<u64>,
     /// When the last was finished, and how long the log [may grow](Sizes::long_log_percent) soon after it.
     checkpointed: Option<(Instant, u64)>,
     /// What all of the server's logs held then. They may all grow long at once.
@@ -357,14 +359,27 @@ impl GroupLog {
 
     pub fn wants_a_checkpoint(&self, snapshot_bytes: u64) -> bool {
         lock(&self.accounting).snapshot_bytes = snapshot_bytes;
-        let Accounting { sizes, checkpoint, is_tight, has_failed, .. } =
+        let Accounting { sizes, checkpoint, is_tight, has_failed, most_appended_bytes, .. } =
             &mut *lock(&self.accounting);
         sizes.peak_snapshot_bytes = sizes.peak_snapshot_bytes.max(snapshot_bytes);
         checkpoint.is_none()
             && (*has_failed
+                || most_appended_bytes.is_some()
                 || sizes.is_checkpoint_due(snapshot_bytes)
                 || sizes.has_shrunk_to(snapshot_bytes)
                 || *is_tight && sizes.has_slack())
+    }
+
+    /// Whether it has reached its bound. A checkpoint that is being written raises that, as the state may be larger
+    /// than the application has said.
+    pub fn is_overlong(&self) -> bool {
+        let Accounting { sizes, snapshot_bytes, checkpoint, most_appended_bytes, .. } =
+            &mut *lock(&self.accounting);
+        if sizes.is_checkpoint_due(*snapshot_bytes) {
+            most_appended_bytes.get_or_insert(sizes.most_appended_bytes(*snapshot_bytes));
+        }
+        let written_bytes = checkpoint.as_ref().map_or(0, |it| it.written_bytes);
+        most_appended_bytes.is_some_and(|it| sizes.appended_bytes > it + written_bytes)
     }
 
     pub fn write(
@@ -410,6 +425,7 @@ impl GroupLog {
 
     fn finish_checkpoint(&self, upkeep: &mut Upkeep) -> io::Result<()> {
         upkeep.finish_checkpoint()?;
+        lock(&self.accounting).most_appended_bytes = None;
         let Accounting { sizes, mark, checkpoint, checkpointed, is_length_outdated, .. } =
             &mut *lock(&self.accounting);
         let percent = checkpointed.map_or_else(first_long_log_percent, |_| 100);

@@ -149,6 +149,7 @@ impl Lines {
         if self.log.wants_a_checkpoint(state.snapshot_bytes(&self.group)) {
             state.node.want_checkpoint(&self.group);
         }
+        state.node.set_log_overlong(&self.group, self.log.is_overlong());
         Some(())
     }
 }

@@ -10,6 +10,9 @@ const LEAST_AHEAD_BYTES: u64 = SEGMENT_BYTES as u64 / 2;
 const MOST_AHEAD_BYTES: u64 = 16 << 20;
 /// A small state's log may be eight times its size, within these bounds, so that checkpoints cost little.
 const SMALL_LOG_BYTES: [u64; 2] = [4 << 20, 32 << 20];
+/// Once a checkpoint is due, the log may grow by this much, and by so many times the state.
+const OVERDUE_BYTES: u64 = 24 << 20;
+const OVERDUE_STATES: u64 = 4;
 /// For this long after a checkpoint, a log may grow as large as the state. Otherwise a busy group's checkpoints would
 /// write over three times as much as its sends do.
 pub(super) const CHECKPOINTS_APART: Duration = Duration::from_secs(30);
@@ -92,6 +95,12 @@ impl Sizes {
         let state_bytes = snapshot_bytes.clamp(self.checkpoint_bytes, self.logged_bytes());
         self.replay_bytes.max(self.appended_bytes) + self.appended_bytes
             >= self.most_waste_bytes(state_bytes) + 2 * (state_bytes - self.checkpoint_bytes)
+    }
+
+    /// The most that may have been appended before the checkpoint that is now due must be finished.
+    pub fn most_appended_bytes(self, snapshot_bytes: u64) -> u64 {
+        let state_bytes = snapshot_bytes.clamp(self.checkpoint_bytes, self.logged_bytes());
+        self.appended_bytes + OVERDUE_BYTES + OVERDUE_STATES * state_bytes
     }
 
     /// Whether the state has lost so much that a checkpoint is due, however short the log is.

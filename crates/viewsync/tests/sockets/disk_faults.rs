@@ -205,15 +205,22 @@ async fn a_restored_log_is_a_state_and_proves_nothing() {
 
 /// The manual's bound for a small state is 65 MiB.
 #[tokio::test]
-#[should_panic(expected = "the log has no bound")]
-// known issue: A log has no bound without a snapshot
-async fn known_issue_a_log_has_a_bound_while_its_checkpoint_is_late() {
+async fn a_log_has_a_bound_while_its_checkpoint_is_late_and_sends_go_on_after_it() {
     let (cluster, a) = running(Cluster::of(&["a"])).await;
     a.withhold_snapshots(true);
-    a.send_stable(10..310, 250_000).await;
-    let segments = paths_in(&cluster.path("a"))
-        .into_iter()
-        .filter(|it| it.to_str().unwrap().contains("/g.log-"));
-    let bytes: u64 = segments.flat_map(fs::metadata).map(|it| it.len()).sum();
-    assert!(bytes <= 65 << 20, "the log has no bound");
+    let log_bytes = || -> u64 {
+        let paths = paths_in(&cluster.path("a")).into_iter();
+        let segments = paths.filter(|it| it.to_str().unwrap().contains("/g.log-"));
+        segments.flat_map(fs::metadata).map(|it| it.len()).sum()
+    };
+    let watch = async {
+        eventually(|| log_bytes() > 24 << 20).await;
+        while cluster.server("a").status().groups[0].oldest_unstable_ms < 1000 {
+            assert!(log_bytes() <= 65 << 20, "the log has no bound");
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        assert!(log_bytes() <= 65 << 20, "the log has no bound");
+        a.withhold_snapshots(false);
+    };
+    tokio::join!(a.send_stable(10..310, 250_000), watch);
 }

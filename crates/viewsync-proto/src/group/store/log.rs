@@ -37,6 +37,8 @@ pub(crate) struct Log {
     /// When to try again, if the last append has failed.
     retry_at: Option<Time>,
     pub is_full: bool,
+    /// It has reached its bound, and waits for a checkpoint.
+    pub is_overlong: bool,
     pub wants_checkpoint: bool,
 }
 
