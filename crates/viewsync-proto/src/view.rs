@@ -178,9 +178,9 @@ impl View {
         self.configuration.durable && self.members.len() > 1 || self.awaits_second_disk()
     }
 
-    /// Whether a member may deliver a committed chunk that it has yet to sync, so that stable waits for only a
-    /// majority of the disks. In a smaller view that would gain little, and a stable send could be on only two.
-    pub(crate) fn delivers_unsynced(&self) -> bool {
+    /// Whether a member may deliver a committed chunk, and promise a ballot, before it has synced them, so that only
+    /// a majority of the disks is waited for. In a smaller view that would gain little, and a stable send could be on only two.
+    pub(crate) fn outruns_disks(&self) -> bool {
         let Configuration { durable, format, .. } = *self.configuration;
         durable && format >= Format::V8 && self.members.len() >= 5
     }

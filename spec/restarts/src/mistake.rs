@@ -92,4 +92,8 @@ pub enum Mistake {
     DeliversUncommitted,
     /// Rule 10: a chunk is freed once it is stable, although some disks lack it.
     FreesUnsynced,
+    /// Rule 11: a promise of any round goes unsynced.
+    AnyPromiseUnsynced,
+    /// Rule 11: a resumed member takes part in the first rounds.
+    ResumedVotesFirst,
 }

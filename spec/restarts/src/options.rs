@@ -47,9 +47,12 @@ pub struct Options {
     /// Any view change may turn `durable` on or off.
     #[arg(long)]
     pub switches: bool,
-    /// In a durable view of so many, a member delivers a committed send before it has synced it (rule 10).
+    /// In a durable view of so many, a member delivers a committed send, and promises, before it has synced (rules 10 and 11).
     #[arg(long, default_value_t = 5)]
     pub early_from: u32,
+    /// There, promises of so many rounds go unsynced. The code's first round has a ballot for each coordinator.
+    #[arg(long, default_value_t = 0)]
+    pub first_rounds: u8,
     /// Nothing is sent, which leaves room for more of the rest.
     #[arg(long)]
     pub no_send: bool,

@@ -64,6 +64,8 @@ pub struct Replica {
     pub in_place: bool,
     pub holding: Holding,
     pub promised: u8,
+    /// Rule 11: its disk has no promise later than its last acceptance.
+    pub has_unsynced_promise: bool,
     /// A round, and the successor that it accepted in that round.
     pub accepted: Option<(u8, ViewId)>,
     /// As a learner, it is listed in this proposal.
@@ -162,11 +164,17 @@ impl Replica {
     /// What a power cut leaves of it.
     pub fn on_disk(self) -> Replica {
         let is_synced = self.holding != Holding::Unsynced;
-        Replica { holding: if is_synced { self.holding } else { Holding::Nothing }, ..self }
+        let holding = if is_synced { self.holding } else { Holding::Nothing };
+        let promised = match self.has_unsynced_promise {
+            true => self.accepted.map_or(0, |(round, _)| round),
+            false => self.promised,
+        };
+        Replica { holding, promised, has_unsynced_promise: false, ..self }
     }
 
     /// A vote is synced with all that came before it.
     pub fn sync(&mut self) {
+        self.has_unsynced_promise = false;
         if self.holding == Holding::Unsynced {
             self.holding = Holding::Delivered;
         }

@@ -60,6 +60,7 @@ impl Hash for Replica {
             in_place,
             holding,
             promised,
+            has_unsynced_promise,
             accepted,
             ready_for,
             entered_resumed,
@@ -67,7 +68,10 @@ impl Hash for Replica {
             is_spent,
         } = *self;
         let (round, value) = accepted.unzip();
-        let flags = u8::from(in_place) | u8::from(entered_resumed) << 1 | u8::from(is_spent) << 2;
+        let flags = u8::from(in_place)
+            | u8::from(entered_resumed) << 1
+            | u8::from(is_spent) << 2
+            | u8::from(has_unsynced_promise) << 3;
         let [view, value, ready_for, confirmed] = [view, value, ready_for, confirmed].map(byte);
         let round = round.unwrap_or(0);
         hasher.write_u64(u64::from_le_bytes([

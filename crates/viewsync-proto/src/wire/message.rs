@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 
 use super::data::{Data, ShareRequest};
 use super::recovery::Recovery;
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, MAX_MEMBERS};
 use crate::format::Format;
 use crate::name::Name;
 use crate::ranks::{Rank, Ranks};
@@ -249,6 +249,12 @@ pub(crate) struct Ballot {
     pub incarnation: u64,
 }
 
+impl Ballot {
+    /// In a view that [outruns its disks](View::outruns_disks), promises up to this one are not synced. So a member
+    /// that has resumed there may have forgotten any of them, and acts as if it had made this.
+    pub const LAST_UNSYNCED: Ballot = Ballot { round: 1, coordinator: MAX_MEMBERS, incarnation: 0 };
+}
+
 #[derive(Debug, Clone, Encode, Decode)]
 #[cbor(map)]
 pub(crate) struct Promise {
@@ -278,6 +284,9 @@ pub(crate) struct Promise {
     /// The number of a view before which the author's application owes no acknowledgement. From the second format.
     #[n(9)]
     pub delivered_before: Option<u64>,
+    /// If the promise is not on disk: for each sender, the last chunk that is. From format 8.
+    #[n(10)]
+    pub synced: Option<Vec<u64>>,
 }
 
 impl Promise {
@@ -286,6 +295,7 @@ impl Promise {
         let size = view.members.len();
         self.held.len() == size
             && self.discarded.len() == size
+            && self.synced.as_ref().is_none_or(|it| it.len() == size)
             && self.desired.as_ref().is_none_or(|desired| desired.is_well_formed())
             && self.learners.iter().all(|learner| learner.position.len() == size)
             && self.accepted.as_ref().is_none_or(|(_, proposal)| proposal.follows(view))

@@ -121,3 +121,38 @@ fn a_send_that_is_stable_on_three_disks_of_five_outlives_any_of_them() {
         }
     }
 }
+
+#[test]
+fn a_flush_takes_one_sync_of_a_majority_and_keeps_a_member_whose_disk_is_stalled() {
+    let (mut stage, all @ [a, b, c, d, e]) = Stage::from(layout(5, Delivery::OnReceipt));
+    let sync = 60 * MS;
+    all.iter().for_each(|&it| stage.set_sync_time(it, sync));
+    stall(&mut stage, &[d]);
+    stage.crash(e);
+    stage.until_anyone("began a ballot");
+    let began = stage.now();
+    stage.until_anyone("decided");
+    assert!((sync..2 * sync).contains(&(stage.now() - began)), "{} µs", stage.now() - began);
+    stage.set_sync_time(d, 0);
+    stage.until(|it| it.view().members.len() < 5);
+    assert_eq!(stage.views().last(), Some(&vec![a, b, c, d]));
+}
+
+#[test]
+fn a_member_that_may_have_forgotten_a_promise_takes_no_part_in_the_first_round() {
+    let (mut stage, [a, b, c, d, e]) = Stage::from(layout(5, Delivery::OnReceipt));
+    [b, c, d].iter().for_each(|&it| stage.set_sync_time(it, 4 * SECOND));
+    let before = stage.count("gave way to a rival coordinator");
+    stage.crash(e);
+    stage.until_it(a, "proposed");
+    for server in [b, c] {
+        stage.set_sync_time(server, 0);
+        stage.restart(server, Disk::Kept);
+    }
+    stage.until_anyone("resumed its place");
+    stage.wait(300 * MS);
+    assert!(stage.count("gave way to a rival coordinator") > before);
+    stage.set_sync_time(d, 0);
+    stage.wait(4 * SECOND);
+    stage.until_view_of(&[a, b, c, d]);
+}

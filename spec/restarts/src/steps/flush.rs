@@ -61,6 +61,14 @@ impl fmt::Display for View {
 }
 
 impl View {
+    /// Rule 11: a resumed member may have forgotten any promise of the first rounds, so it acts as if it had made all.
+    fn bars(&self, options: &Options, server: ServerId, round: u8) -> bool {
+        self.outruns_disks(options)
+            && round <= options.first_rounds
+            && !self.unresumed.has(server)
+            && !options.makes(Mistake::ResumedVotesFirst)
+    }
+
     /// Rule 4: a majority that has not resumed, or else enough to meet every majority in two.
     pub fn is_quorum(&self, options: &Options, voters: Set, unresumed: Set) -> bool {
         if self.members.len() == 1 {
@@ -106,7 +114,9 @@ impl State {
             Some(used) => used.reusers.filter(|it| self.replica(it).promised < round),
             None => old.members,
         };
-        let willing = self.voters(view).filter(|it| self.replica(it).promised <= round);
+        let willing = self
+            .voters(view)
+            .filter(|it| self.replica(it).promised <= round && !old.bars(options, it, round));
         for promisers in willing.subsets().filter(|&it| !(it & coordinators).is_empty()) {
             let are_enough = old.is_quorum(options, promisers, old.unresumed)
                 || options.makes(Mistake::BarePromise) && promisers.is_majority_of(old.members);
@@ -163,6 +173,7 @@ impl State {
             && replica.in_place
             && !self.servers[server].is_asking
             && replica.promised <= ballot.round
+            && !self[ballot.view].bars(options, server, ballot.round)
             && !has_voted
             && self.can_fetch_cut(options, server, ballot.value)
     }
@@ -197,8 +208,14 @@ impl State {
                     Value::Adopted(value) => value,
                     Value::Fresh(change) => self.add_proposal(options, view, promisers, change),
                 };
+                let is_unsynced = self[view].outruns_disks(options)
+                    && (round <= options.first_rounds
+                        || options.makes(Mistake::AnyPromiseUnsynced));
                 for server in promisers.iter() {
-                    self.servers[server].replica.sync();
+                    match is_unsynced {
+                        true => self.servers[server].replica.has_unsynced_promise = true,
+                        false => self.servers[server].replica.sync(),
+                    }
                     self.servers[server].replica.promised = round;
                     self.servers[server].is_active = false;
                 }

@@ -28,6 +28,11 @@ impl Step {
 }
 
 impl View {
+    /// Whether rules 10 and 11 apply.
+    pub fn outruns_disks(&self, options: &Options) -> bool {
+        self.is_durable && self.members.len() >= options.early_from
+    }
+
     /// Whether it is more than a founder that is alone for a moment.
     pub fn is_established(&self) -> bool {
         self.members.len() > 1 || self.roster.len() == 1 || self.has_sole_survivor
@@ -79,8 +84,7 @@ impl State {
             let is_here = self.send.view == Some(id);
             let active = self.active(id);
             let may_be_early = is_here
-                && self[id].is_durable
-                && self[id].members.len() >= options.early_from
+                && self[id].outruns_disks(options)
                 && (self.is_committed() || options.makes(Mistake::DeliversUncommitted));
             let unsynced = active.filter(|it| self.replica(it).holding == Holding::Unsynced);
             unsynced.iter().for_each(|server| offer(Step::Acknowledge(server)));

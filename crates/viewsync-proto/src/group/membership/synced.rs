@@ -37,16 +37,21 @@ impl Membership {
         self.unsynced_since().is_some() || (0..self.streams.len()).any(is_ahead)
     }
 
-    /// The ballots that it has promised and accepted.
+    /// The ballots that it has promised and accepted, as far as its log needs them. An acceptance would wait behind the
+    /// sync of a needless record.
     pub fn ballots(&self) -> [Option<Ballot>; 2] {
-        [self.acceptor.promised().map(|it| it.0), self.acceptor.accepted().map(|it| it.0)]
+        let is_needed = |it: &Ballot| *it > Ballot::LAST_UNSYNCED || !self.view.outruns_disks();
+        [
+            self.acceptor.promised().map(|it| it.0).filter(is_needed),
+            self.acceptor.accepted().map(|it| it.0),
+        ]
     }
 
     /// The view is on disk, and so are the chunks up to these.
     pub fn handle_synced(&mut self, lasts: &[u64]) {
         let Some(disk) = &mut self.disk else { return };
         self.streams.mark_synced(lasts);
-        if self.view.delivers_unsynced() {
+        if self.view.outruns_disks() {
             self.streams.deliver_unsynced();
         }
         if disk.view_unsynced_since.take().is_some() && self.has_taken_view {

@@ -31,13 +31,21 @@ impl Membership {
         };
         let is_member = from < self.view.members.len();
         let answer = match vote {
+            InView::Prepare(ballot) | InView::Accept(ballot, _)
+                if is_member
+                    && self.has_resumed()
+                    && self.view.outruns_disks()
+                    && ballot <= Ballot::LAST_UNSYNCED =>
+            {
+                Some(InView::Outbid(Ballot::LAST_UNSYNCED))
+            }
             InView::Prepare(ballot) if is_member => {
                 self.coordinator.observe(cx, ballot);
                 Some(match self.acceptor.promise(cx, &self.view, ballot) {
                     Ok(()) => {
                         self.offer_own_chunks(cx, from);
                         self.desired_configs.handle_promise();
-                        InView::Promise(ballot, Box::new(self.promise(cx, donor)))
+                        InView::Promise(ballot, Box::new(self.promise(cx, donor, ballot)))
                     }
                     Err(higher) => InView::Outbid(higher),
                 })
@@ -97,7 +105,10 @@ impl Membership {
         to: Rank,
         vote: InView,
     ) -> Result<(), Malformed> {
-        let Some(disk) = &mut self.disk else { return self.say(cx, donor, to, vote) };
+        let waits = !matches!(&vote, InView::Promise(_, it) if it.synced.is_some());
+        let Some(disk) = self.disk.as_mut().filter(|_| waits) else {
+            return self.say(cx, donor, to, vote);
+        };
         // Each asker needs only the latest answer of a kind.
         disk.unsaid.retain(|(rank, it)| (*rank, discriminant(it)) != (to, discriminant(&vote)));
         disk.unsaid.push((to, vote));
@@ -126,7 +137,11 @@ impl Membership {
         offer(cx, &self.view, &self.streams, coordinator, &[want]);
     }
 
-    fn promise(&self, cx: &Context, donor: &Donor) -> Promise {
+    fn promise(&self, cx: &Context, donor: &Donor, ballot: Ballot) -> Promise {
+        let goes_unsynced = self.view.outruns_disks()
+            && ballot <= Ballot::LAST_UNSYNCED
+            && self.unsynced_since().is_none();
+        let senders = 0..self.streams.len();
         Promise {
             held: self.streams.all_held(),
             discarded: self.streams.all_discarded(),
@@ -138,6 +153,7 @@ impl Membership {
             window_bytes: donor.window_bytes(cx),
             resumed_as: self.resumed.as_ref().map(|it| it.name.clone()),
             delivered_before: self.delivered_before,
+            synced: goes_unsynced.then(|| senders.map(|it| self.streams.synced(it)).collect()),
         }
     }
 }

@@ -25,6 +25,7 @@ fn promise(held: &[u64]) -> Promise {
         leaving: false,
         has_taken_view: true,
         delivered_before: None,
+        synced: None,
         desired: None,
         window_bytes: 1 << 20,
     }

@@ -31,6 +31,13 @@ fn silent(ranks: &[Rank]) -> Verdict {
 }
 
 #[test]
+fn the_base_counts_only_what_a_restart_would_leave() {
+    let made = Promise { synced: Some(vec![2, 3, 4]), ..promise(&[5; 3]) };
+    let proposal = propose(&rig::view(3), vec![made, promise(&[3; 3])], Verdict::default());
+    assert_eq!((proposal.cut, proposal.base), (vec![5; 3], vec![2, 3, 3]));
+}
+
+#[test]
 fn the_cut_is_the_most_that_any_reporter_holds_and_the_base_the_least_that_any_kept_one_does() {
     let leaver = Promise { leaving: true, window_bytes: 1, ..promise(&[1, 1, 9]) };
     let made = vec![promise(&[5, 2, 3]), promise(&[4, 6, 2]), leaver];
