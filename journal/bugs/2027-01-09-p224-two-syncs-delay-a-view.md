@@ -1,6 +1,6 @@
 # P224: on very slow disks, a view takes over five seconds
 
-**Found by** a model tester, in the cure for [W110](2027-01-09-w110-one-write-damaged-on-two-disks.md). It is open.
+**Found by** a model tester, in the cure for [W110](2027-01-09-w110-one-write-damaged-on-two-disks.md). [The ring](../2027-01-09-one-ring-for-a-server.md) cures it in format 8, where the view takes 3.0 s.
 
 **How it shows.** With syncs of 1 s and a light load, the view after a crash came in 6.1, 7.1 and 7.1 s. The build before took 3 to 4.
 
@@ -20,4 +20,4 @@ Moving the mark while the next append is written was not built. The node would n
 
 It takes two syncs in series to tell damage from a tear. So a cure needs fewer durable steps in a flush, such as a first ballot with no promise. That changes the protocol and its models.
 
-**Test.** `tests/bugs/disks/a-view-takes-over-five-seconds-on-slow-disks`.
+**Test.** `tests/bugs/progress/a-view-takes-over-five-seconds-on-slow-disks`.
