@@ -9,44 +9,68 @@ use crate::time::Uptime;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Rarer loss hardly shows in the slowest sends, and TCP causes as much by looking for bandwidth.
 const MOST_SEGMENTS_FOR_A_LOSS: u32 = 10_000;
+/// Parity is no cure for a cut or a full queue. What is sent again for so long after one does not count.
+const OUTAGE_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Trigger {
     sample_at: Uptime,
-    /// The losses in the last sample.
-    lost: u32,
-    /// The totals when a loss was last found in two samples running.
+    outage_until: Uptime,
+    /// The totals in the last sample.
+    last: TcpCounts,
+    /// And when a loss was last found in two samples running.
     confirmed: TcpCounts,
 }
 
 impl Trigger {
     pub fn finds_loss(&mut self, now: Uptime, read: impl FnOnce() -> Option<TcpCounts>) -> bool {
-        let Some(TcpCounts { sent, lost }) = (now >= self.sample_at).then(read).flatten() else {
-            return false;
-        };
+        let Some(counts) = (now >= self.sample_at).then(read).flatten() else { return false };
         self.sample_at = now + SAMPLE_INTERVAL;
-        let both = [std::mem::replace(&mut self.lost, lost), lost];
-        let [earlier, later] = both.map(|it| it.wrapping_sub(self.confirmed.lost).cast_signed());
-        let Ok(new @ 1..) = u32::try_from(earlier.min(later)) else { return false };
-        let segments = sent.wrapping_sub(self.confirmed.sent);
-        self.confirmed = TcpCounts { sent, lost: self.confirmed.lost.wrapping_add(new) };
-        segments / new <= MOST_SEGMENTS_FOR_A_LOSS
+        let last = std::mem::replace(&mut self.last, counts);
+        let (sent, lost) = growth(last, counts);
+        // In an outage, little is sent but what was lost.
+        if lost > 0 && (lost - 1).saturating_mul(4) >= sent.saturating_sub(lost) {
+            self.outage_until = now + OUTAGE_LASTS;
+        }
+        if now < self.outage_until {
+            self.confirmed = counts;
+            return false;
+        }
+        let (sent, lost) = growth(self.confirmed, counts);
+        let lost @ 1.. = lost.min(growth(self.confirmed, last).1) else { return false };
+        self.confirmed = TcpCounts { lost: self.confirmed.lost.wrapping_add(lost), ..counts };
+        sent / lost <= MOST_SEGMENTS_FOR_A_LOSS
     }
+}
+
+/// How many more segments have been sent, and lost.
+fn growth(from: TcpCounts, to: TcpCounts) -> (u32, u32) {
+    (to.sent.wrapping_sub(from.sent), to.lost.wrapping_sub(from.lost).cast_signed().max(0) as u32)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_loss_that_is_neither_needless_nor_rare_counts() {
+    fn found<const N: usize>(totals: [(u32, u32); N]) -> [bool; N] {
         let (mut trigger, mut now) = (Trigger::default(), Uptime::default());
-        let samples =
-            [(10, 3), (20, 0), (50_000, 1), (50_010, 1), (51_000, 2), (51_010, 2), (51_020, 2)];
-        let found = samples.map(|(sent, lost)| {
-            now = now + SAMPLE_INTERVAL;
+        totals.map(|(sent, lost)| {
+            now = now + OUTAGE_LASTS * 2 / 3;
             trigger.finds_loss(now, || Some(TcpCounts { sent, lost }))
-        });
-        assert_eq!(found, [false, false, false, false, false, true, false]);
+        })
+    }
+
+    #[test]
+    fn a_loss_counts_once_unless_it_was_needless_or_is_rare() {
+        assert_eq!(found([(10, 0), (12, 1), (13, 1), (14, 1)]), [false, false, true, false]);
+        assert_eq!(found([(100, 3), (200, 0), (300, 0)]), [false; 3]);
+        let rare_and_then_not = [(50_000, 1), (50_010, 1), (51_000, 2), (51_010, 2)];
+        assert_eq!(found(rare_and_then_not), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_cut_does_not_count_and_a_later_loss_does() {
+        let cut = [(100, 1), (101, 2), (130, 20), (200, 21), (300, 21), (400, 22), (500, 22)];
+        assert_eq!(found(cut), [false, false, false, false, false, false, true]);
     }
 }
