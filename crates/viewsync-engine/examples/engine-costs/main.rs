@@ -3,9 +3,11 @@
 //! ```text
 //! engine-costs commands [SOCKET]   each kind of command, beside a scratch Redis, which it empties
 //! engine-costs stalls              the longest that one call can keep a server from other work
+//! engine-costs pieces              copying a piece, and what each further piece adds to a request
 //! ```
 
 mod commands;
+mod pieces;
 mod stalls;
 
 use std::sync::Arc;
@@ -62,6 +64,7 @@ fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("commands") => commands::measure(std::env::args().nth(2)),
         Some("stalls") => stalls::measure(),
-        _ => eprintln!("usage: engine-costs commands [SOCKET] | stalls"),
+        Some("pieces") => pieces::measure(),
+        _ => eprintln!("usage: engine-costs commands [SOCKET] | stalls | pieces"),
     }
 }
