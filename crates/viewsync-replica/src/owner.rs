@@ -31,6 +31,9 @@ const ROUND_BYTES: usize = 128 << 10;
 const MOST_ROUNDS: usize = 32;
 /// Keys that nobody reads are removed this often, so that they share rounds.
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// A batch that has only requests for a paused piece comes straight back, so it is kept this long. For longer it
+/// would hold up its router's batches for other pieces.
+const PAUSED_BATCH_WAITS: Duration = Duration::from_millis(1);
 /// A write is tried again this long after the disk had no room for one.
 const DISK_FULL_FOR: Duration = Duration::from_millis(250);
 /// No real fleet has this many in a term. To forget one would let in an attempt that its router has given up on.
@@ -101,6 +104,8 @@ pub struct Owner {
     waiting: VecDeque<Waiting>,
     /// For each session, the number and the attempt of the latest batch.
     latest: BTreeMap<u64, (u64, u32)>,
+    /// Batches that did nothing because of a paused piece, and when each joins a round.
+    paused: VecDeque<(Time, Held)>,
     open: Open,
     rounds: VecDeque<Round>,
     /// It runs nothing until it has applied all that it has sent, since the engine or the halt does not reflect that.
@@ -137,6 +142,7 @@ impl Owner {
             term,
             waiting,
             latest,
+            paused: VecDeque::new(),
             open,
             rounds,
             must_catch_up,
@@ -185,6 +191,7 @@ impl Owner {
             outputs
                 .extend(round.held.iter().map(|held| Output::Answer(held.token, answer.clone())));
         }
+        self.open.held.extend(self.paused.drain(..).map(|it| it.1));
         let unsent = std::mem::take(&mut self.open).held.into_iter().map(|held| held.token);
         let undone = unsent.chain(self.waiting.drain(..).map(|it| it.token));
         outputs.extend(undone.map(|token| Output::Answer(token, Answer::NotOwner)));
@@ -262,6 +269,9 @@ impl Owner {
                 break;
             }
         }
+        let due = self.paused.partition_point(|it| it.0 <= turn.now.steady());
+        self.open.held.extend(self.paused.drain(..due).map(|it| it.1));
+        let moves_at = self.paused.front().map_or(moves_at, |it| it.0.min(moves_at));
         again_at = again_at.min(stamp_at).min(moves_at).min(self.send(turn));
         if self.deadlines.is_postponing() && !self.is_full(turn) {
             turn.now.steady()
@@ -400,7 +410,12 @@ impl Owner {
             self.batching.note_requests(turn.now.steady() - batch.kept_back, replies.lengths.len());
             self.open.reply_bytes += replies.size();
         }
-        self.open.held.push(Held { token, session, number, outcome });
+        let is_empty = matches!(&outcome, Outcome::Replies(it) if it.count() == 0);
+        let held = Held { token, session, number, outcome };
+        match is_empty && turn.state.paused_piece.is_some() {
+            true => self.paused.push_back((turn.now.steady() + PAUSED_BATCH_WAITS, held)),
+            false => self.open.held.push(held),
+        }
     }
 
     /// Adds to the open round what any later owner needs to answer this batch again.

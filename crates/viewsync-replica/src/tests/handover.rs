@@ -98,9 +98,10 @@ fn a_pause_that_gets_no_receipt_ends_and_the_next_is_twice_as_long() {
         tell(&mut source, target.instruct(&part));
         part = next(&mut source);
         source.wait_ms(pause_ms - 1);
-        assert_eq!(source.ask(run("GET b")), "");
+        assert_eq!(source.ask(run("GET b")), "nothing", "its router would send it straight back");
+        let paused = source.tokens;
         source.wait_ms(1);
-        assert_eq!(source.ask(run("GET b")), "$1 2");
+        assert_eq!((source.ask(run("GET b")), source.answer(paused)), ("$1 2".into(), "".into()));
         source.wait_ms(3 * pause_ms);
     }
     finish(&mut source, &mut target);
