@@ -161,11 +161,11 @@ fn a_new_attempt_erases_the_last_and_no_late_part_or_other_gift_is_taken() {
     source.ask(run("SET b 2"));
     tell(&mut source, target.instruct(&first));
     let second = next(&mut source);
-    source.change_view();
-    source.run(ALL);
+    source.wait_ms(50);
     assert_eq!(source.ask(run("DEL {b}2; SET b 3")), ":1 +OK");
+    source.change_view();
     let Instruction::Open(given) = until_given(&mut source, &mut target) else { unreachable!() };
-    let others = [Progress { attempt: 1, ..given }, Progress { parts: 1, ..given }];
+    let others = [Progress { attempt: 1, ..given }, Progress { parts: 2, ..given }];
     for late in [first, second].into_iter().chain(others.map(Instruction::Open)) {
         assert_eq!(target.instruct(&late).record.under_way.unwrap().progress, given);
     }
@@ -219,10 +219,13 @@ fn nothing_goes_to_the_target_before_the_attempt_or_the_gift_is_settled() {
     let (mut source, _) = about_to_move("SET b 1");
     source.instruct(&Instruction::Keep(serial(2)));
     source.instructions.clear();
+    source.wait_ms(50);
     let again = Instruction::Send(serial(3), piece(0..4096), group());
     source.submit(&source.batch([encoded(|out| request::instruction(out, &again))]));
     source.run(&[owner]);
     assert!(source.instructions.is_empty());
+    source.run(ALL);
+    assert!(matches!(source.instructions[..], [Instruction::Part(..)]));
 }
 
 #[test]
@@ -262,6 +265,7 @@ fn a_step_in_the_targets_time_postpones_hidden_holds() {
     let (mut source, mut target) = about_to_move("SET b 1 PX 60000");
     let open = until_given(&mut source, &mut target);
     target.now.wall_us += 3_600_000_000;
+    target.ask(run("TIME"));
     target.instruct(&open);
     assert_eq!(target.ask(run("PTTL b")), ":60000");
 }
