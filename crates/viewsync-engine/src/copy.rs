@@ -9,8 +9,8 @@ use crate::format::edit::Edit;
 use crate::format::writer::Writer;
 use crate::piece::Piece;
 
-/// A part ends with the edit that takes it past this size. The other group applies one in a millisecond or two.
-const PART_BYTES: usize = 256 << 10;
+/// A part ends with the edit that takes it past this size. The other group applies one in about 2 ms.
+const PART_BYTES: usize = 64 << 10;
 
 /// It includes edits that are not settled, so it ends when any are [taken back](crate::Engine::discard).
 pub struct PieceCopy {

@@ -81,7 +81,7 @@ fn a_large_collection_is_sent_in_parts_that_repeat_a_long_key_only_once_each() {
     while !is_level(&mut source) {
         sizes.push(send_part(&mut source, &mut target));
     }
-    assert!((3..6).contains(&sizes.len()) && sizes.iter().all(|it| *it < 300 << 10), "{sizes:?}");
+    assert!((12..24).contains(&sizes.len()) && sizes.iter().all(|it| *it < 65 << 10), "{sizes:?}");
     assert!(change(&mut target, Show, &rest()));
     assert_eq!(target.say(&format!("HLEN {key}")), "50000");
 }

@@ -53,8 +53,9 @@ enum Task {
 struct Attempt {
     /// What the target has acknowledged.
     parts: u64,
-    /// Of the last part: its size, and how long it took to make.
+    /// Of the last part: its size, when it was made, and how long that took.
     part_bytes: usize,
+    made_at: Time,
     took: Duration,
     /// How much may be written to the piece, in all, before its requests wait.
     allowed_bytes: usize,
@@ -162,8 +163,9 @@ impl Sender {
         }
         tracing::info!(group = %state.group, "begins to copy a piece");
         state.engine.begin_copy(&task.piece);
-        let (parts, part_bytes, took, pause) = Default::default();
-        let attempt = Attempt { parts, part_bytes, took, allowed_bytes: SLACK_BYTES, pause };
+        let (parts, part_bytes, made_at, took, pause) = Default::default();
+        let attempt =
+            Attempt { parts, part_bytes, made_at, took, allowed_bytes: SLACK_BYTES, pause };
         self.task = Some((task, Task::Copy(attempt)));
         (self.decided, self.send_at) = (Some(state.engine.version()), Time::default());
         true
@@ -215,7 +217,9 @@ impl Sender {
             self.send_at = match attempt.pause {
                 Some(_) => now,
                 None if parts_left == Some(0) => now + REPEAT_AFTER,
-                None => now + REST * attempt.took.max(receipt.took).min(REPEAT_AFTER),
+                None => {
+                    attempt.made_at + (1 + REST) * attempt.took.max(receipt.took).min(REPEAT_AFTER)
+                }
             };
         }
         if attempt.pause.is_none() && edited_bytes > attempt.allowed_bytes && !is_nearly_level {
@@ -238,7 +242,7 @@ impl Sender {
             let began = state.host.stopwatch();
             let part = state.engine.copy().map(|it| it.next_part()).unwrap_or_default();
             attempt.took = state.host.stopwatch().saturating_sub(began);
-            attempt.part_bytes = part.len();
+            (attempt.part_bytes, attempt.made_at) = (part.len(), now);
             let progress = Progress { parts: attempt.parts, ..task.progress };
             self.unanswered = Some(Instruction::Part(progress, task.piece.clone(), part.into()));
             tracing::debug!("sends a part of a piece");

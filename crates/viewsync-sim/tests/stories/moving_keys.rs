@@ -13,7 +13,7 @@ const OPENS: &str = "opens a piece that it has been given";
 const STEP: Micros = MS;
 const GROUPS: [[usize; 3]; 2] = [[0, 1, 2], [3, 4, 5]];
 
-/// The source has just begun to copy. Its keys take two parts, and then come the buyers' edits.
+/// The source has just begun to copy. Its keys take several parts, and then come the buyers' edits.
 fn moving(answer_at: AnswerAt, durable: bool) -> Stage {
     let groups = GROUPS.map(|it| (it.into(), Delivery::OnReceipt)).into();
     let plain = Layout::plain(6, Delivery::OnReceipt);
