@@ -31,3 +31,47 @@ A first adoption needs every group to be running. Then its sites are its roster 
 | Seed 3,800: a bare majority beside an old disk may lose an edit | Right, and the model finds it too. But it excused any run that had ever had an old disk. It now excuses only one that still lacks a version, and has a vote. 12,000 seeds pass. |
 | The model's `stuck` leaves out a directory that some server has promised to forsake, since `status` reports that | Right for the model, and false in the wiring. A server that had taken the new directory's first version reported only to that one, which never started. The controller now asks the silent for their promises. `an_adoption_that_was_cut_short_is_reported_and_can_be_repeated` shows it. |
 | After deaths, healing may take a second `adopt` | Right. It is allowed only after a death and only on `Superseded`, whose message says to do just that. Every other assertion follows it unchanged. |
+
+## What the checks found
+
+- **Real caches.** `tests/bugs/managed` has 14 scripts. One showed a mistake, once: just after a power cut, `remove` said that it waited for servers that were running. A new controller had called every server silent that it had yet to hear.
+- **The scripts about gone servers.** Four that copy no file were played with `MANAGED=1`, and pass. About thirty others edit files and reload, or use the last release, and have not been ported. `a-force-names-only-sites` has the gone return during a power cut, with the directory dead.
+- **Seeds.** The crate's seeds now create, remove and retire too. 3,000 of them started 6,313 groups, and broke no rule. The group's start is one step there, and the library's part has a test of its own.
+- **Planted mistakes.** All 32 are caught, eleven of them new. The stories caught those eleven, and 100 seeds caught none, so the seeds say little about D4 to D6. They now take a group's disks just after its start.
+- **No model in the tree has D4 to D6.** They rest on the design's own model, which has neither `retire` nor the three changes above to forcing, identities and doubt.
+
+The review's faults 6, 7, 9 and 12 have scripts or tests with real processes, 8 has stories and a script, and 15 has a script. The others are of later stages.
+
+## Costs
+
+Caches on three cores of a busy machine, with data in memory. Each is the median of five commands, with the range, but `adopt` was run once.
+
+| Servers | `adopt` | `status` | `apply` | `create` | `remove` |
+| --: | --: | --: | --: | --: | --: |
+| 3 | 50 ms | 12 ms (11 to 13) | 19 (16 to 23) | 34 (33 to 42) | 28 (23 to 34) |
+| 150 | 1,240 ms | 145 (80 to 332) | 806 (567 to 842) | 620 (423 to 933) | 624 (500 to 827) |
+
+`apply` and `create` wait for every server to reload, and all 150 shared those cores. Nothing larger has been run.
+
+## What is left
+
+**Stage 3**
+
+- Placement (`replicas = N`), replacement with its brakes, `drain` and `hold`. `Controller::retire` already replaces a server on the directory's own roster, and is the pattern. Nothing else moves the directory, so it stays at the size of its adoption.
+- One line in the file and `init`, in place of `adopt`; `dev`, the guide and deploy/; and `recover`.
+- The handover of keys. A group's share is now fixed by `Life::app`, which pieces must replace. Assigning keys must wait for `may_act_on`, and report `Answer::having_obeyed`. Creation and removal need neither. `remove` must refuse a group with an open move.
+- Beside a group with no prefix, nothing can be created, and a removed group's keys get `CLUSTERDOWN` until a group with its prefix is created again.
+- While the directory is down or in doubt, `force` still asks for retired servers that an old roster names. A parked server cannot return then, and its address cannot go to another name until it is retired.
+- `apply` cannot delete a key, such as a server's `rack`.
+
+**Stage 4**
+
+- `status` still asks every server. `Summary` has what it needs to ask only those of troubled groups.
+- Every server rebuilds its whole `Fleet` for each version, and the controller does so twice more to judge an edit. Each command fetches the whole record. A cache's founder tells every server of a first start.
+- `known-rosters.json` and `known-groups.json` keep every name that a group has had.
+- `rebalance`, and the run with 6,000 servers.
+
+**Unshown**
+
+- `fleet.record` is not in the test of every disk call. It is replaced as the other small files are. It needs a sample at the release.
+- No run has had the directory and the protocol together under seeds, or a network that is cut, or a tester other than the author.

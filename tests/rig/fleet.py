@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import ssl
 import subprocess
 from collections.abc import Iterable
@@ -69,6 +70,8 @@ class Fleet(Servers):
             return all(_is_whole(statuses.get(it, {}), health) for it in self.groups)
 
         wait_for(is_done, 30, f"the groups are not whole and {health}")
+        if os.environ.get("MANAGED"):
+            need(self.tool("adopt", "--yes").code == 0, "adopt fails")
         sleep(0.5)  # Servers go on to write their notes and to compare their records, and no command shows when that is over.
         return self
 

@@ -111,7 +111,17 @@ impl Run {
                     .world
                     .command(owner, |it, now, directory| it.retire(now, directory, &server(host)));
             }
-            (60..350, _) => self.world.obey(host),
+            (60..350, _) => {
+                let before = self.world.oracle.starts.len();
+                self.world.obey(host);
+                // The worst moment for a group to lose every disk is before its start has been reported.
+                if self.world.oracle.starts.len() > before && self.rng.u8(..4) == 0 {
+                    for holder in self.world.holders(group) {
+                        self.world.hosts[holder].groups.clear();
+                        self.world.crash(&[holder]);
+                    }
+                }
+            }
             (350..500, Some(owner)) => self.world.poll(owner),
             (500.., Some(owner)) if !self.cut_off.contains(&host) => {
                 self.world.exchange(owner, host)

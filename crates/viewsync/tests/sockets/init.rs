@@ -65,3 +65,37 @@ async fn it_is_refused_for_a_group_that_has_run() {
     let error = cluster.server("a").init(GROUP, &[]).await.unwrap_err().to_string();
     assert!(error.contains("a remembers the group"), "{error}");
 }
+
+#[tokio::test]
+async fn an_ordered_start_asks_only_the_roster_and_only_the_processes_that_it_names() {
+    let mut cluster = fleet();
+    let (servers, group) = (boot(&mut cluster, ["a", "b", "c"]).await, NEW.parse().unwrap());
+    let replicas = servers.each_ref().map(|server| {
+        server.reload(server.fleet().edit().group(NEW, ["a", "b", "c"]).build().unwrap()).unwrap();
+        Replica::join(server, NEW)
+    });
+    let named = servers.iter().map(|it| (it.name().clone(), it.process().unwrap()));
+    let named = std::collections::BTreeMap::from_iter(named);
+    let mut earlier = named.clone();
+    *earlier.get_mut("c").unwrap() ^= 1;
+    for server in &servers {
+        // Until it has heard from them all, it fails for another reason.
+        let blames_c = |it: &[viewsync::Wait]| {
+            it.iter().map(|it| (&*it.server, it.why)).eq([("c", viewsync::Why::Crashed)])
+        };
+        soon(async {
+            loop {
+                match server.start_ordered(&group, 7, &earlier).await {
+                    Err(Error::NotFormed(waits)) if blames_c(&waits) => break,
+                    outcome => assert!(outcome.is_err(), "{outcome:?}"),
+                }
+            }
+        })
+        .await;
+    }
+    let start = async |server: &Server| {
+        while !matches!(server.start_ordered(&group, 7, &named).await, Ok(true)) {}
+    };
+    soon(async { tokio::join!(start(&servers[0]), start(&servers[1]), start(&servers[2])) }).await;
+    assert_eq!(replicas[0].view_of(&["a", "b", "c"]).await.origin, Origin::FirstStart);
+}
