@@ -35,9 +35,10 @@ A first adoption needs every group to be running. Then its sites are its roster 
 ## What the checks found
 
 - **Real caches.** `tests/bugs/managed` has 14 scripts. One showed a mistake, once: just after a power cut, `remove` said that it waited for servers that were running. A new controller had called every server silent that it had yet to hear.
+- **A thousand creations and removals**, under 89 kills, took 103 s. 916 started, and none had a wrong owner or left a file. The other 84 commands failed, and their groups were removed. A kill during a creation fails it by design, but the causes were not counted.
 - **The scripts about gone servers.** Four that copy no file were played with `MANAGED=1`, and pass. About thirty others edit files and reload, or use the last release, and have not been ported. `a-force-names-only-sites` has the gone return during a power cut, with the directory dead.
 - **Seeds.** The crate's seeds now create, remove and retire too. 3,000 of them started 6,313 groups, and broke no rule. The group's start is one step there, and the library's part has a test of its own.
-- **Planted mistakes.** All 32 are caught, eleven of them new. The stories caught those eleven, and 100 seeds caught none, so the seeds say little about D4 to D6. They now take a group's disks just after its start.
+- **Planted mistakes.** All 32 are caught, eleven of them new. The stories caught those eleven, and 100 seeds caught none, so the seeds say little about D4 to D6. They now take a group's disks just after its start, and seed 2 catches a start by any process.
 - **No model in the tree has D4 to D6.** They rest on the design's own model, which has neither `retire` nor the three changes above to forcing, identities and doubt.
 
 The review's faults 6, 7, 9 and 12 have scripts or tests with real processes, 8 has stories and a script, and 15 has a script. The others are of later stages.

@@ -118,7 +118,9 @@ impl Run {
                 if self.world.oracle.starts.len() > before && self.rng.u8(..4) == 0 {
                     for holder in self.world.holders(group) {
                         self.world.hosts[holder].groups.clear();
-                        self.world.crash(&[holder]);
+                        if self.world.hosts[holder].process.is_some() {
+                            self.world.start(holder);
+                        }
                     }
                 }
             }
