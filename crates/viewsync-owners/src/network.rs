@@ -36,6 +36,11 @@ pub trait Network {
         Duration::ZERO
     }
 
+    /// How long this server's wake-ups wait for a processor, on average. It is the sign to batch more.
+    fn steady_lateness(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Whether the snapshot that is arriving comes from this server's own disk, and not from a donor.
     fn is_loading(&self) -> bool {
         false

@@ -13,6 +13,11 @@ use crate::timing::{
 
 /// No timeout grows beyond what this much earns, and more would only take longer to forget.
 const MOST_LATENESS: Duration = Duration::from_millis(500);
+/// A mean up to this is no sign of load. Most of 600 servers that fill 32 cores have more.
+const FREE_WAKE_UP: Duration = Duration::from_micros(400);
+const TIMERS_AVERAGED: u32 = 32;
+/// A timer counts as no later than this beyond twice the mean, so that one stall adds little.
+const MOST_SURPRISE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Slowness {
@@ -20,6 +25,8 @@ pub(crate) struct Slowness {
     peak: (Duration, Uptime),
     /// The worst lateness of this server's timers in the last period and in this one, and when this began.
     timers: ([Duration; 2], Uptime),
+    /// How late those timers are on average.
+    mean: Duration,
     /// An earlier answer's lateness, whose it was, and when it came.
     answer: (Duration, Option<Name>, Uptime),
     /// The longest pause that a member has lately come back from, and when.
@@ -36,6 +43,12 @@ impl Slowness {
         }
     }
 
+    /// How long this server's wake-ups wait for a processor, on average. Fewer and larger batches relieve that, and do
+    /// nothing for a host that only stalls now and then.
+    pub fn steady_lateness(&self) -> Duration {
+        self.mean.saturating_sub(FREE_WAKE_UP)
+    }
+
     pub fn longest_pause(&self, now: Uptime) -> Duration {
         let (pause, at) = self.pause;
         if now - at < PAUSE_REMEMBERED_FOR { pause } else { Duration::ZERO }
@@ -47,6 +60,8 @@ impl Slowness {
         if now - *began >= TIMER_PERIOD {
             (*earlier, *began) = (std::mem::take(worst), now);
         }
+        let counted = late.min(2 * self.mean + MOST_SURPRISE).min(MOST_LATENESS);
+        self.mean = ((TIMERS_AVERAGED - 1) * self.mean + counted) / TIMERS_AVERAGED;
         *worst = late.max(*worst);
         let repeated = late.min(*earlier);
         self.raise(now, repeated);
@@ -115,6 +130,20 @@ mod tests {
             [0, 1, 3].map(|it| after_timers(&[90, 42], it * LATENESS_HALVES_IN)),
             [40, 20, 5]
         );
+    }
+
+    #[test]
+    fn lateness_is_steady_only_if_most_timers_meet_it() {
+        let steady_micros = |late: fn(u32) -> Duration| {
+            let (mut slowness, mut now) = <(Slowness, Uptime)>::default();
+            for timer in 1..=1000 {
+                now = now + MS + late(timer);
+                slowness.record_timer(now, late(timer));
+            }
+            (slowness.steady_lateness().as_micros() / 100 * 100, slowness.lateness(now).is_zero())
+        };
+        assert_eq!(steady_micros(|it| if it % 20 == 0 { 10 * MS } else { MS / 10 }), (0, false));
+        assert_eq!(steady_micros(|_| MS), (500, true));
     }
 
     /// The same after these answers: whose each is, when it comes, and how long it took.

@@ -2,7 +2,7 @@
 //!
 //! A round wakes every member, and costs about as much with one request as with hundreds. If each began as soon as it
 //! could, groups that share processors would fill them at any load, and every hop would wait its turn. So while this
-//! server runs late, rounds are fewer and larger. Requests then wait longer for their round, but less in it.
+//! server is steadily late, rounds are fewer and larger. Requests then wait longer for their round, but less in it.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use viewsync_proto::Time;
 
 /// In a view of up to this many members, several rounds may be under way. A larger one has one at a time.
 const SMALL_VIEW: usize = 5;
-const SMALL_VIEWS_ROUNDS: usize = 4;
+const SMALL_VIEWS_ROUNDS: usize = 16;
 /// In a view of at least this many, rounds are apart even on an idle machine.
 const LARGE_VIEW: usize = 10;
 const GAP_PER_MEMBER: Duration = Duration::from_micros(250);

@@ -482,7 +482,7 @@ impl Owner {
             if let Some(due_at) = self.batching.put_off(now, under_way) {
                 return due_at;
             }
-            self.batching.begin_round(now, turn.network.lateness());
+            self.batching.begin_round(now, turn.network.steady_lateness());
         }
         self.seal(turn.state, (!is_full).then_some(now));
         self.send_last(turn);

@@ -155,6 +155,12 @@ impl Channel {
         self.server.lock().map_or(Duration::ZERO, |state| state.node.lateness(self.server.now()))
     }
 
+    /// How long this server's wake-ups wait for a processor, on average. While it is not zero, fewer and larger
+    /// messages are quicker. A host that only stalls now and then has [lateness](Channel::lateness), but none of this.
+    pub fn steady_lateness(&self) -> Duration {
+        self.server.lock().map_or(Duration::ZERO, |state| state.node.steady_lateness())
+    }
+
     /// The quickest round trip on the present connection to this server, or zero if there is none.
     pub(crate) fn distance(&self, to: &Name) -> Duration {
         self.server.lock().map_or(Duration::ZERO, |state| state.node.distance(to))

@@ -59,6 +59,11 @@ impl Node {
         self.links.slowness.lateness(self.uptime(now))
     }
 
+    /// How long this server's wake-ups wait for a processor, on average. It is the sign to batch more.
+    pub fn steady_lateness(&self) -> Duration {
+        self.links.slowness.steady_lateness()
+    }
+
     /// How long a member of this group may now take to answer: its `evict_after`, or more while things are slow.
     pub fn timeout(&mut self, now: Time, group: GroupId) -> Option<Duration> {
         let (group, cx) = self.groups.get_mut(&group)?.split(now, &mut self.host, &mut self.links);

@@ -180,6 +180,10 @@ impl Network for Outlet<'_, '_> {
         self.at.node.lateness(self.at.clock)
     }
 
+    fn steady_lateness(&self) -> Duration {
+        self.at.node.steady_lateness()
+    }
+
     fn distance(&self, server: &Name) -> Duration {
         self.at.node.distance(server)
     }

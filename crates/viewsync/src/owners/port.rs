@@ -158,6 +158,10 @@ impl Network for Outlet {
         self.channel.lateness()
     }
 
+    fn steady_lateness(&self) -> Duration {
+        self.channel.steady_lateness()
+    }
+
     fn distance(&self, server: &Name) -> Duration {
         self.channel.distance(server)
     }
