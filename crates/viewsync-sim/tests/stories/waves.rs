@@ -1,7 +1,7 @@
 //! The time and the frames that waves take when nothing is wrong.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{MS, Micros, NEVER, Path, SECOND};
+use viewsync_sim::{Layout, MS, Micros, NEVER, Path, SECOND};
 
 use crate::detours::repairs;
 use crate::stage::Stage;
@@ -169,4 +169,22 @@ fn a_large_view_that_has_only_just_come_to_rest_wakes_for_any_one_sender() {
             }
         }
     }
+}
+
+#[test]
+fn a_small_durable_view_spends_waves_on_light_traffic_where_another_waits_for_company() {
+    let [prompt, thrifty] = [true, false].map(|durable| {
+        let layout = Layout { durable, ..Layout::plain(7, Delivery::OnReceipt) };
+        let (mut stage, ranks) = Stage::from::<7>(layout);
+        stage.chatter(&ranks[3..6], 200 * MS);
+        let (mut unstable, mut waits) = (Vec::new(), 0);
+        for _ in 0..200 {
+            unstable.extend(ranks[3..6].iter().map(|&sender| stage.send(sender)));
+            stage.wait(MS);
+            unstable.retain(|&message| !stage.is_stable(message));
+            waits += unstable.len() as u64 * MS;
+        }
+        waits / 600
+    });
+    assert!(prompt + MS < thrifty, "{prompt} and {thrifty}");
 }

@@ -21,9 +21,15 @@ const FULL_WAVE_BYTES_FOR_EACH_MEMBER: usize = 512;
 const ONE_WRITERS_BYTES_A_SECOND: f64 = 100e6;
 /// Waves that overlap are at least this far apart. More would cost more than they saved.
 const SHORTEST_OVERLAP: Duration = Duration::from_micros(500);
+/// Buyers wait for the sends of small durable views, which have a sync to wait for too. So under light traffic those
+/// spend more wake-ups, and have this much of a batch interval for each member.
+const PROMPT_INTERVAL_FOR_EACH_MEMBER: Duration = Duration::from_micros(250);
+/// Unless processors are short.
+const INTERVAL_PER_LATENESS: u32 = 32;
 
 pub(super) struct Batching {
     size: usize,
+    is_prompt: bool,
     /// How long a majority takes to answer a wave, smoothed.
     pub round: Duration,
     pub batch_interval: Duration,
@@ -42,6 +48,7 @@ impl Batching {
             * if size > super::DIRECT_UP_TO { 2 } else { 1 };
         Batching {
             size,
+            is_prompt: view.configuration.durable && size <= super::DIRECT_UP_TO,
             round,
             batch_interval: Duration::ZERO,
             fits_one_writer: false,
@@ -58,8 +65,21 @@ impl Batching {
         *last = self.batch_interval;
     }
 
+    /// Waves are worth sharing only if chunks come more often than this.
+    pub fn least_light_interval(&self, cx: &Context) -> Duration {
+        let prompt = PROMPT_INTERVAL_FOR_EACH_MEMBER * self.size as u32
+            + INTERVAL_PER_LATENESS * cx.steady_lateness();
+        if self.is_prompt { prompt.min(LONG_BATCH_INTERVAL) } else { LONG_BATCH_INTERVAL }
+    }
+
+    /// Whether sends go with the answers to waves that are so far apart.
+    pub fn carries_at(&self, batch_interval: Duration) -> bool {
+        let is_light = self.is_prompt && !self.is_heavy && !batch_interval.is_zero();
+        batch_interval <= LONGEST_CARRYING_INTERVAL && !is_light
+    }
+
     pub fn count_bytes(&mut self, cx: &Context, bytes: usize) {
-        let now = cx.now;
+        let (now, least) = (cx.now, self.least_light_interval(cx));
         let (counted, since) = &mut self.traffic;
         *counted = counted.saturating_add(bytes);
         if now - *since >= TRAFFIC_PERIOD && bytes > 0 {
@@ -69,8 +89,10 @@ impl Batching {
             let is_heavy = batch_interval <= LONGEST_CARRYING_INTERVAL;
             // It is a wave that finds a silent member, so an impatient group allows less.
             let allowed = LIGHT_SEND_TAKES.min(cx.evict_after() / 16);
-            let light_batch_interval =
-                allowed.saturating_sub(2 * self.round).max(LONG_BATCH_INTERVAL);
+            let light_batch_interval = match self.is_prompt {
+                true => least,
+                false => allowed.saturating_sub(2 * self.round).max(least),
+            };
             self.batch_interval = if is_heavy { batch_interval } else { light_batch_interval };
             let to_everyone = *counted as f64 * self.size as f64 / (now - *since).as_secs_f64();
             self.fits_one_writer = to_everyone <= ONE_WRITERS_BYTES_A_SECOND;

@@ -16,7 +16,7 @@ use crate::timing::{LONG_BATCH_INTERVAL, ROOT_SHUNNED_FOR};
 const UNSHARED_UP_TO: usize = 3;
 /// If so many roots have failed a sender, the fault is probably not theirs.
 pub(super) const SHARED_ROOTS: usize = 3;
-/// Each chunk of another sender counts as company for a batch interval. This many batch intervals of it make a crowd.
+/// Each chunk of another sender counts as company for a batch interval. This many long ones make a crowd.
 const CROWD: u32 = 3;
 
 pub(super) struct Carrier {
@@ -50,9 +50,9 @@ impl Carrier {
     }
 
     /// These senders have new chunks.
-    pub fn observe(&mut self, now: Time, senders: Ranks) {
+    pub fn observe(&mut self, now: Time, senders: Ranks, batch_interval: Duration) {
         let others = (senders - Ranks::only(self.me)).len() as u32;
-        let until = self.company_until.max(now) + others * LONG_BATCH_INTERVAL;
+        let until = self.company_until.max(now) + others * batch_interval;
         self.company_until = until.min(now + 4 * CROWD * LONG_BATCH_INTERVAL);
         if self.company_until > now + CROWD * LONG_BATCH_INTERVAL {
             self.crowded_until = Some(self.company_until - CROWD * LONG_BATCH_INTERVAL);
@@ -113,7 +113,7 @@ mod tests {
     #[test]
     fn busy_senders_go_on_sharing_a_root_whose_waves_are_slowed_by_load() {
         let (mut carrier, wave_at) = (Carrier::new(40, 7, 0), Time::default());
-        carrier.observe(wave_at, Ranks::all(40));
+        carrier.observe(wave_at, Ranks::all(40), LONG_BATCH_INTERVAL);
         assert!(carrier.is_crowded(wave_at, Duration::ZERO));
         let next_wave_at = wave_at + Duration::from_millis(100);
         assert!(carrier.is_crowded(next_wave_at, Duration::from_millis(50)));
@@ -123,7 +123,7 @@ mod tests {
     #[test]
     fn load_alone_makes_no_crowd() {
         let (mut carrier, now) = (Carrier::new(40, 7, 0), Time::default());
-        carrier.observe(now, Ranks::only(3));
+        carrier.observe(now, Ranks::only(3), LONG_BATCH_INTERVAL);
         assert!(!carrier.is_crowded(now, Duration::from_secs(1)));
     }
 }

@@ -273,7 +273,7 @@ impl Root {
             self.timed.is_none_or(|it| now < Time::from_micros(it) + 2 * batching.timeout(cx));
         let is_followed = (is_shared || now < self.followed_until)
             && is_heard
-            && batch_interval <= LONGEST_CARRYING_INTERVAL;
+            && batching.carries_at(batch_interval);
         let shape = match batch_interval > LONGEST_CARRYING_INTERVAL
             && batching.fits_one_writer
             && !self.routes.spans_zones()
