@@ -15,11 +15,13 @@ use crate::era::{EraAge, Operator};
 /// Requests from one router, for a group's owner.
 ///
 /// To have them happen exactly once, a router sends the same batch to whoever owns the group, until it is
-/// answered. It keeps to three rules:
+/// answered. It keeps to four rules:
 ///
 /// 1. A session has one batch under way at a time. A router may have several sessions with a group, and reuses them.
 /// 2. A batch is sent again only after [`Batch::retry_in`], and with the same runs or [none](Batch::withdraw).
 /// 3. Only the answer to the latest attempt counts.
+/// 4. A batch that [follows](Batch::follows) others is sent again only once they have ended, and with no runs. If one of
+///    them is sent again, the answer to its own first attempt does not count.
 ///
 /// A router may give up on a batch. Once a later one of its session has been answered, it can no longer happen.
 #[derive(Debug, Clone, Encode, Decode)]
@@ -42,6 +44,10 @@ pub struct Batch {
     /// At most one for each connection.
     #[n(5)]
     pub runs: Vec<Run>,
+    /// Batches that are still under way, and come before it. It is passed over unless this owner has carried out all of
+    /// each one's first attempt. Only a batch that has this list, even an empty one, may be followed. It needs format 8.
+    #[n(6)]
+    pub follows: Option<Vec<BatchId>>,
     /// Whose it is, if it is forwarded. Release 0.3.0 does not say.
     #[n(8)]
     pub process: Option<Process>,
@@ -67,6 +73,17 @@ impl Process {
     pub fn new(server: &str, seed: u64) -> Process {
         Process { server: xxh3_64(server.as_bytes()), run: xxh3_64(&seed.to_le_bytes()) as u32 }
     }
+}
+
+/// Names a [`Batch`].
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+pub struct BatchId {
+    /// Its session.
+    #[n(0)]
+    pub session: u64,
+    /// Its number there.
+    #[n(1)]
+    pub number: u64,
 }
 
 /// Where an owner leaves the replies to a batch from its own server's router, so that it need not broadcast them.
@@ -102,10 +119,21 @@ impl Batch {
             term,
             in_doubt_since,
             runs,
+            follows: None,
             process: None,
             kept_back,
             local_replies,
         }
+    }
+
+    /// What a batch that follows it calls it.
+    pub fn id(&self) -> BatchId {
+        BatchId { session: self.session, number: self.number }
+    }
+
+    /// Those that it [follows](Batch::follows).
+    pub fn earlier(&self) -> &[BatchId] {
+        self.follows.as_deref().unwrap_or_default()
     }
 
     /// Says that the latest attempt may have been carried out: it got [`Answer::InDoubt`], or no answer.

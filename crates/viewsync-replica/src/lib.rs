@@ -9,6 +9,7 @@
 //! replica.rs     the interface: handle_* and submit in, poll, poll_output out
 //! owner.rs       the owner's rounds, and expiry
 //! batching.rs    how far apart those rounds begin
+//! followed.rs    how a connection keeps its order with several batches under way
 //! execution.rs   one batch: what may be run, and the replies
 //! marks.rs       how another member learns that its state is recent enough to answer from
 //! reach.rs       whether a request's keys are this group's
@@ -26,6 +27,7 @@ mod clocks;
 mod deadlines;
 mod era;
 mod execution;
+mod followed;
 mod format;
 mod group_time;
 mod handover;
@@ -49,7 +51,7 @@ mod state;
 mod tests;
 mod touched;
 
-pub use batch::{Answer, Batch, Caller, LocalReplies, Process, Replies, Run, RunReplies};
+pub use batch::{Answer, Batch, BatchId, Caller, LocalReplies, Process, Replies, Run, RunReplies};
 pub use era::{EraAge, KnownEra, Operator, halt_number};
 pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};

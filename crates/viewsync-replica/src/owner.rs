@@ -11,10 +11,11 @@ use viewsync_engine::{Context, Host, MAX_WRITE_BYTES, Version};
 use viewsync_owners::{Apply, MAX_SPANNING_BYTES, Network, Ownership, Term};
 use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
-use crate::batch::{Answer, Batch, Outcome, Replies};
+use crate::batch::{Answer, Batch, BatchId, LocalReplies, Outcome, Process, Replies};
 use crate::batching::Batching;
 use crate::deadlines::{Deadlines, MarkTime};
 use crate::execution::{BRIEF, BRIEF_STEPS, Executed, Execution};
+use crate::followed::{Followed, Unrecorded};
 use crate::format::{self, Decision, Order, Record, Stamp};
 use crate::group_time::{GroupTime, Moment, Now};
 use crate::handover::{Leave, Sender};
@@ -65,9 +66,9 @@ struct Waiting {
 
 /// A batch that has been run.
 struct Held {
-    token: u64,
-    session: u64,
-    number: u64,
+    /// `None` if it is here only in case it is sent again before its record has been applied.
+    token: Option<u64>,
+    id: BatchId,
     outcome: Outcome,
 }
 
@@ -104,6 +105,7 @@ pub struct Owner {
     waiting: VecDeque<Waiting>,
     /// For each session, the number and the attempt of the latest batch.
     latest: BTreeMap<u64, (u64, u32)>,
+    followed: Followed,
     /// Batches that did nothing because of a paused piece, and when each joins a round.
     paused: VecDeque<(Time, Held)>,
     open: Open,
@@ -142,6 +144,7 @@ impl Owner {
             term,
             waiting,
             latest,
+            followed: Followed::default(),
             paused: VecDeque::new(),
             open,
             rounds,
@@ -182,17 +185,18 @@ impl Owner {
     /// applied like anybody else's.
     pub fn stand_down(&mut self, state: &mut State, outputs: &mut VecDeque<Output>) {
         state.engine.discard();
+        self.followed = Followed::default();
         (self.must_catch_up, self.has_settled_a_round) = (true, false);
         for round in self.rounds.drain(..) {
             let answer = match round.decision.map(|it| it.peek()) {
                 None | Some(Some(Err(Uncommitted::Refused(_)))) => Answer::NotOwner,
                 Some(_) => Answer::InDoubt,
             };
-            outputs
-                .extend(round.held.iter().map(|held| Output::Answer(held.token, answer.clone())));
+            let tokens = round.held.iter().filter_map(|held| held.token);
+            outputs.extend(tokens.map(|token| Output::Answer(token, answer.clone())));
         }
         self.open.held.extend(self.paused.drain(..).map(|it| it.1));
-        let unsent = std::mem::take(&mut self.open).held.into_iter().map(|held| held.token);
+        let unsent = std::mem::take(&mut self.open).held.into_iter().filter_map(|held| held.token);
         let undone = unsent.chain(self.waiting.drain(..).map(|it| it.token));
         outputs.extend(undone.map(|token| Output::Answer(token, Answer::NotOwner)));
         self.deadlines.take_back();
@@ -212,8 +216,8 @@ impl Owner {
                 self.batching.end_round(began, now, round.held.len() + self.open.held.len());
             }
             let era = state.era.age(now);
-            let answer = |held: Held| Output::Answer(held.token, held.outcome.into_answer(era));
-            outputs.extend(round.held.into_iter().map(answer));
+            let answer = |it: Held| Some(Output::Answer(it.token?, it.outcome.into_answer(era)));
+            outputs.extend(round.held.into_iter().filter_map(answer));
         }
         if let Some(failure) = self.rounds.iter().find_map(|round| outcome(round)?.err()) {
             if failure == Uncommitted::Refused(Refusal::DiskFull) {
@@ -381,13 +385,13 @@ impl Owner {
     }
 
     fn run(&mut self, turn: &mut Turn, context: Context, token: u64, batch: &Batch) {
-        let &Batch { session, number, .. } = batch;
         let mut answer = |token, answer| turn.outputs.push_back(Output::Answer(token, answer));
         if !self.admit(batch) {
             return answer(token, Answer::NotOwner);
         }
+        self.followed.forget(batch.session);
         if let Some(earlier) = self.earlier_attempt(batch) {
-            return answer(std::mem::replace(&mut earlier.token, token), Answer::InDoubt);
+            return earlier.token.replace(token).map_or((), |it| answer(it, Answer::InDoubt));
         }
         let outcome = match turn.state.reply_cache.fate(batch) {
             Fate::Forgotten => return answer(token, Answer::Forgotten),
@@ -397,10 +401,18 @@ impl Owner {
             }
             // Otherwise it waits for a round too, since an earlier owner's decision may not yet be at every member.
             Fate::Happened(outcome) => outcome,
+            Fate::DidNotHappen if !self.followed.has_all_before(batch) => {
+                tracing::debug!("passed over a batch, since one that it follows is not whole");
+                Outcome::Replies(Replies::default())
+            }
             Fate::DidNotHappen => {
                 let Executed { replies, lasting, order, .. } = self.execute(turn, context, batch);
+                self.followed.note(batch, &replies, lasting.as_ref().map_or(0, Replies::count));
                 if let Some(lasting) = lasting {
-                    self.record(batch, lasting, turn.state.engine.unsealed_bytes());
+                    let edit_bytes = turn.state.engine.unsealed_bytes();
+                    self.record_those_before(batch, edit_bytes);
+                    let local = batch.local_replies.as_ref().map(|it| (it, batch.attempt));
+                    self.record(batch.id(), batch.process, local, lasting, edit_bytes);
                 }
                 (self.open.order, self.must_catch_up) = (order, order.is_some());
                 Outcome::Replies(replies)
@@ -411,19 +423,33 @@ impl Owner {
             self.open.reply_bytes += replies.size();
         }
         let is_empty = matches!(&outcome, Outcome::Replies(it) if it.count() == 0);
-        let held = Held { token, session, number, outcome };
+        let held = Held { token: Some(token), id: batch.id(), outcome };
         match is_empty && turn.state.paused_piece.is_some() {
             true => self.paused.push_back((turn.now.steady() + PAUSED_BATCH_WAITS, held)),
             false => self.open.held.push(held),
         }
     }
 
+    fn record_those_before(&mut self, batch: &Batch, edit_bytes: usize) {
+        for Unrecorded { id, replies, local_replies } in self.followed.take_unrecorded(batch) {
+            let local = local_replies.as_ref().map(|it| (it, 0));
+            self.record(id, batch.process, local, replies.clone(), edit_bytes);
+            self.open.held.push(Held { token: None, id, outcome: Outcome::Replies(replies) });
+        }
+    }
+
     /// Adds to the open round what any later owner needs to answer this batch again.
-    fn record(&mut self, batch: &Batch, lasting: Replies, edit_bytes: usize) {
-        let &Batch { session, number, attempt, process, .. } = batch;
+    fn record(
+        &mut self,
+        BatchId { session, number }: BatchId,
+        process: Option<Process>,
+        local_attempt: Option<(&LocalReplies, u32)>,
+        lasting: Replies,
+        edit_bytes: usize,
+    ) {
         let mut record = Record { session, number, replies: None, local_attempt: None, process };
         let used = edit_bytes + self.open.record_bytes + 3 * OVERHEAD_BYTES;
-        if let Some(local) = &batch.local_replies {
+        if let Some((local, attempt)) = local_attempt {
             local.put(attempt, lasting);
             record.local_attempt = Some(attempt);
         } else if used + lasting.size() <= MAX_SPANNING_BYTES {
@@ -464,7 +490,7 @@ impl Owner {
     fn earlier_attempt(&mut self, batch: &Batch) -> Option<&mut Held> {
         let sealed = self.rounds.iter_mut().flat_map(|round| &mut round.held);
         let mut held = sealed.chain(&mut self.open.held).take_while(|_| batch.attempt > 0);
-        held.find(|held| (held.session, held.number) == (batch.session, batch.number))
+        held.find(|held| held.id == batch.id())
     }
 
     /// Sends the open round, if it is time. Returns when it will be, unless that depends on the rounds before it.

@@ -2,7 +2,7 @@
 //!
 //! Whatever arrives while batches are under way makes up the next. So the further behind a server is, the less each
 //! request costs it. What does not fit goes in another at once, so slow rounds do not limit a group's rate.
-//! A connection has requests in one batch at a time, which keeps their order.
+//! A connection has requests in one batch at a time, which keeps their order, unless one batch is [following] another.
 //!
 //! A batch that surely did nothing is taken apart again. One that may have happened is sent to whoever owns the
 //! group, until one of them answers.
@@ -12,13 +12,15 @@
 //!
 //! At a member other than the owner, what is likely to make no edit is first tried [locally](local).
 
+mod following;
 mod local;
 
 use std::collections::VecDeque;
 
 use viewsync_proto::Time;
-use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Replies};
+use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Replies, Run};
 
+use self::following::SMOOTH_TRIP;
 use self::local::Local;
 use crate::client::Clients;
 use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, STALE_CONFIRMATIONS, TURN_BYTES};
@@ -37,6 +39,8 @@ pub struct Lane {
     batch_bytes: usize,
     /// Since when it has wanted an answer and had none, and when it last wanted one.
     stall: Option<(Time, Time)>,
+    /// How many in a row have been answered in full and soon, at the first attempt.
+    smooth_batches: u8,
 }
 
 struct Session {
@@ -53,6 +57,7 @@ struct Trip {
     clients: Vec<ClientId>,
     /// Of their requests.
     bytes: usize,
+    /// Or a batch that follows it has. Either way, it must not be taken for undone.
     has_writes: bool,
     began: Time,
     /// For the attempt that is under way.
@@ -66,7 +71,15 @@ impl Lane {
             |_| Session { id: net.random.u64(..), number: 0, trip: None, needs_fence: false };
         let sessions = std::array::from_fn(session);
         let (local, waiting) = Default::default();
-        Lane { id, local, waiting, sessions, batch_bytes: BATCH_BYTES, stall: None }
+        Lane {
+            id,
+            local,
+            waiting,
+            sessions,
+            batch_bytes: BATCH_BYTES,
+            stall: None,
+            smooth_batches: 0,
+        }
     }
 
     pub fn enlist(&mut self, client: ClientId) {
@@ -127,15 +140,16 @@ impl Lane {
             self.give_up(net, clients);
         }
         (0..SESSIONS).for_each(|session| self.try_again(session, net));
-        while self.free_session().is_some_and(|session| self.begin(session, net, clients)) {}
+        while self.free_session(net).is_some_and(|session| self.begin(session, net, clients)) {}
         true
     }
 
     /// The one to begin next, if any may.
-    fn free_session(&self) -> Option<usize> {
+    fn free_session(&self, net: &Net) -> Option<usize> {
         let is_fenced = self.sessions.iter().any(|it| it.needs_fence);
         let small = self.trips().filter(|it| it.bytes < BATCH_BYTES / 2).count();
-        if self.waiting.is_empty() || small >= SMALL_BATCHES && !is_fenced {
+        let has_room = small < SMALL_BATCHES || is_fenced;
+        if (self.waiting.is_empty() || !has_room) && !self.is_light(net) {
             return None;
         }
         self.sessions.iter().position(|it| it.trip.is_none() && it.needs_fence == is_fenced)
@@ -145,9 +159,23 @@ impl Lane {
         self.sessions.iter().filter_map(|it| it.trip.as_ref())
     }
 
+    fn trips_mut(&mut self) -> impl Iterator<Item = &mut Trip> {
+        self.sessions.iter_mut().filter_map(|it| it.trip.as_mut())
+    }
+
+    /// Whether the session has a batch that must wait for an earlier one to end.
+    fn is_behind(&self, session: usize) -> bool {
+        self.sessions[session].trip.as_ref().is_some_and(|it| self.awaits_earlier(it))
+    }
+
     /// Fails the requests that have themselves waited as long as the group has been silent.
     fn give_up(&mut self, net: &mut Net, clients: &mut Clients) {
-        for session in &mut self.sessions {
+        self.smooth_batches = 0;
+        for at in 0..SESSIONS {
+            if self.is_behind(at) {
+                continue;
+            }
+            let session = &mut self.sessions[at];
             // One that has only just been sent may yet be turned back, and so not be in doubt. A fence has no requests.
             let is_due = |it: &&mut Trip| {
                 !it.clients.is_empty() && net.clock.running - it.began >= LAST_CHANCE
@@ -168,33 +196,47 @@ impl Lane {
     }
 
     fn try_again(&mut self, session: usize, net: &mut Net) {
+        let is_behind = self.is_behind(session);
         let Some(trip) = &mut self.sessions[session].trip else { return };
         // After a loss nobody could say what became of it, so then its old owner is heard out.
         let has_moved = net.groups[self.id].term().is_some_and(|term| {
             term != trip.batch.term
                 && (!trip.has_writes || term.view.epoch == trip.batch.term.view.epoch)
         });
-        if trip.ticket.take_if(|_| has_moved).is_some() && trip.has_writes {
-            trip.batch.doubt();
+        if has_moved {
+            trip.recall();
         }
         if trip.ticket.is_none()
+            && !is_behind
             && let Some(term) = net.open_term(self.id, false)
         {
+            if !trip.batch.earlier().is_empty() {
+                trip.batch.withdraw();
+            }
             trip.batch.retry_in(term);
+            trip.batch.follows = None;
             trip.send(self.id, net);
+            let id = trip.batch.id();
+            self.recall_followers(id);
         }
     }
 
     /// Returns whether it has sent a batch.
     fn begin(&mut self, session: usize, net: &mut Net, clients: &mut Clients) -> bool {
-        // A connection has one run under way, so an early batch would keep its later requests out of the round.
+        let is_light = self.is_light(net);
+        let followers = if is_light { self.followers(net, clients) } else { Vec::new() };
+        if followers.is_empty() && self.waiting.is_empty() {
+            return false;
+        }
+        // A connection may have only one run under way, so an early batch would keep its later requests out of the round.
         if let Some(member) = &net.groups[self.id].membership
             && net.clock.now < member.summary.next_round_at
         {
             net.clock.wake_exactly_at(member.summary.next_round_at);
             return false;
         }
-        let may_write = || self.waiting.iter().any(|client| clients.has_writes(*client));
+        let senders = self.waiting.iter().chain(followers.iter().map(|it| &it.0));
+        let may_write = || senders.clone().any(|client| clients.has_writes(*client));
         let Some(term) = net.open_term(self.id, net.groups[self.id].is_outside() && may_write())
         else {
             return false;
@@ -202,8 +244,11 @@ impl Lane {
         let clients_each = self.waiting.len().div_ceil(SESSIONS - self.trips().count());
         // Alone, a connection's pipeline is never split.
         let company = if self.may_try_locally(net) { self.connections() } else { 0 };
-        let session = &mut self.sessions[session];
+        let earlier = self.trips().map(|it| it.batch.id()).filter(|_| !followers.is_empty());
+        let follows = is_light.then(|| earlier.collect());
+        let (at, session) = (session, &mut self.sessions[session]);
         let mut batch = Batch::new(session.id, session.number + 1, term, Vec::new());
+        batch.follows = follows;
         batch.local_replies = Some(LocalReplies::default());
         let mut trip = Trip {
             batch,
@@ -214,27 +259,30 @@ impl Lane {
             ticket: None,
             stale_confirmations: 0,
         };
-        let turn = (self.batch_bytes / clients_each).max(TURN_BYTES);
+        for (client, count) in followers {
+            trip.add(client, clients.take_following_run(net, client, self.id, count));
+        }
+        let turn = (self.batch_bytes / clients_each.max(1)).max(TURN_BYTES);
         while !session.needs_fence
             && let Some(&client) = self.waiting.front()
             && trip.bytes + clients.backlog_bytes(client, self.id).min(turn) <= self.batch_bytes
         {
             self.waiting.pop_front();
             let count = clients.forwarded_run(client, self.id, company);
-            if let Some((run, has_writes)) = clients.take_run(net, client, self.id, turn, count) {
-                trip.bytes += run.requests.len();
-                trip.has_writes |= has_writes;
-                trip.batch.runs.push(run);
-                trip.clients.push(client);
-            }
+            trip.add(client, clients.take_run(net, client, self.id, turn, count));
         }
-        if session.needs_fence || !trip.clients.is_empty() {
-            let came_at = trip.clients.iter().filter_map(|it| clients.read_at(*it)).max();
-            trip.batch.kept_back = net.clock.running - came_at.unwrap_or_default();
-            session.number += 1;
-            session.trip.insert(trip).send(self.id, net);
+        if !session.needs_fence && trip.clients.is_empty() {
+            return false;
         }
-        session.trip.is_some()
+        let came_at = trip.clients.iter().filter_map(|it| clients.read_at(*it)).max();
+        trip.batch.kept_back = net.clock.running - came_at.unwrap_or_default();
+        session.number += 1;
+        if !trip.batch.earlier().is_empty() {
+            tracing::debug!("sent a batch that follows others");
+            self.trips_mut().for_each(|it| it.has_writes |= trip.has_writes);
+        }
+        self.sessions[at].trip.insert(trip).send(self.id, net);
+        true
     }
 
     pub fn handle_reply(
@@ -245,9 +293,15 @@ impl Lane {
         asked_at: Time,
         mut reply: Reply,
     ) {
-        let is_for = |trip: &mut Trip| trip.ticket == Some(ticket);
-        let found = self.sessions.iter_mut().find_map(|it| Some((it.trip.take_if(is_for)?, it)));
-        let Some((mut trip, session)) = found else { return };
+        let is_for = |it: &Session| it.trip.as_ref().is_some_and(|it| it.ticket == Some(ticket));
+        let Some(at) = self.sessions.iter().position(is_for) else { return };
+        let (is_behind, smooth_batches) =
+            (self.is_behind(at), std::mem::take(&mut self.smooth_batches));
+        let session = &mut self.sessions[at];
+        // A reply that is out of turn is as good as lost.
+        let Some(mut trip) = session.trip.take_if(|_| !is_behind) else {
+            return session.trip.iter_mut().for_each(Trip::recall);
+        };
         // The group may since have lost these writes, been resumed, and sold the same seats. So it is asked again.
         if trip.has_writes && reply.confirms() && net.clock.has_paused_since(asked_at) {
             trip.batch.doubt();
@@ -264,7 +318,11 @@ impl Lane {
                 (session.needs_fence, self.stall) = (false, None);
                 net.groups[self.id].era.hear(era, asked_at, net.clock.now);
                 net.note_served(self.id, asked_at);
-                return self.answer(net, clients, trip, &replies);
+                let is_prompt = trip.batch.attempt == 0 && net.clock.now - asked_at < SMOOTH_TRIP;
+                if self.answer(net, clients, trip, &replies) && is_prompt {
+                    self.smooth_batches = smooth_batches.saturating_add(1);
+                }
+                return;
             }
             Reply::Answer(Answer::Forgotten) => {
                 trip.clients.iter().for_each(|client| clients.abandon(net, *client, self.id));
@@ -289,8 +347,15 @@ impl Lane {
         }
     }
 
-    /// Those that were served go to the back, so one client's large replies hold up no other's.
-    fn answer(&mut self, net: &mut Net, clients: &mut Clients, trip: Trip, replies: &Replies) {
+    /// Those that were served go to the back, so one client's large replies hold up no other's. Returns whether all
+    /// was answered.
+    fn answer(
+        &mut self,
+        net: &mut Net,
+        clients: &mut Clients,
+        trip: Trip,
+        replies: &Replies,
+    ) -> bool {
         let (mut passed_over, mut answered_bytes) = (Vec::new(), 0);
         for (client, replies) in trip.clients.into_iter().zip(replies.runs()) {
             if replies.lengths.is_empty() {
@@ -305,6 +370,7 @@ impl Lane {
             if answered_bytes < trip.bytes { answered_bytes } else { self.batch_bytes };
         self.batch_bytes = (2 * has_fitted).clamp(2 * TURN_BYTES, BATCH_BYTES);
         clients.turns.note_batch_bytes(self.id, self.batch_bytes);
+        answered_bytes >= trip.bytes
     }
 
     fn take_apart(&mut self, clients: &mut Clients, unserved: Vec<ClientId>) {
@@ -315,6 +381,21 @@ impl Lane {
 }
 
 impl Trip {
+    fn add(&mut self, client: ClientId, run: Option<(Run, bool)>) {
+        let Some((run, has_writes)) = run else { return };
+        self.bytes += run.requests.len();
+        self.has_writes |= has_writes;
+        self.batch.runs.push(run);
+        self.clients.push(client);
+    }
+
+    /// No answer to the attempt that is under way will count.
+    fn recall(&mut self) {
+        if self.ticket.take().is_some() && self.has_writes {
+            self.batch.doubt();
+        }
+    }
+
     fn with_local_replies(&self, reply: Reply) -> Reply {
         let Reply::Answer(Answer::Happened(attempt, era)) = reply else { return reply };
         let replies = self.batch.local_replies.as_ref().and_then(|it| it.take(attempt));

@@ -36,6 +36,11 @@ pub(crate) const TURN_BYTES: usize = 4 << 10;
 /// The batches that one server has under way for one group, and how many of them may be less than half full.
 pub(crate) const SESSIONS: usize = 8;
 pub(crate) const SMALL_BATCHES: usize = 2;
+/// While the load is light all may be small, if together they have no more connections and bytes than this.
+pub(crate) const LIGHT_CLIENTS: usize = 64;
+pub(crate) const LIGHT_BYTES: usize = 48 << 10;
+/// The load counts as light only after so many batches in a row have been answered at once, and in full.
+pub(crate) const SMOOTH_BATCHES: u8 = 16;
 /// The work for one group that is taken in without turns, in batches: those under way, and some to follow them.
 pub(crate) const BATCHES_ADMITTED: usize = SESSIONS + SESSIONS / 2;
 /// What a connection with nothing unanswered can send without a turn, however many others there are.

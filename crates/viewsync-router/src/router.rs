@@ -90,6 +90,11 @@ impl Router {
         self.net.clock.slowness = lateness;
     }
 
+    /// How late most of this server's wake-ups are. While they are, it sends fewer and larger batches.
+    pub fn set_steady_lateness(&mut self, lateness: Duration) {
+        self.net.clock.is_short_of_cpu = !lateness.is_zero();
+    }
+
     /// What a group had agreed on, by this server's note of it.
     pub fn handle_note(&mut self, group: &Name, configuration: &Arc<Configuration>) {
         let id = self.net.groups.add(group);

@@ -73,6 +73,8 @@ pub struct Clock {
     pub woke_at: Time,
     /// The library's measure of how late other servers are.
     pub slowness: Duration,
+    /// Whether this server is steadily late, so that more batches would only make it later.
+    pub is_short_of_cpu: bool,
     pub wake_at: Option<Time>,
 }
 

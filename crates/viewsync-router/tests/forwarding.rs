@@ -596,3 +596,90 @@ fn a_group_is_not_taken_for_cut_off_while_its_last_owner_answers() {
     it.wait(2000);
     assert!(it.heard().starts_with("-CLUSTERDOWN"));
 }
+
+/// The second request's batch follows the first's.
+fn with_two_batches_of_one_connection(first: &str, second: &str) -> Outsider {
+    let mut it = Outsider::new();
+    for _ in 0..16 {
+        it.say("SET n 0\n");
+        it.serve();
+    }
+    it.heard();
+    it.say(first);
+    it.say(second);
+    assert_eq!(it.batches[1].1.earlier(), [it.batches[0].1.id()]);
+    it
+}
+
+#[test]
+fn a_reply_that_overtakes_that_of_an_earlier_batch_is_asked_for_again() {
+    let mut it = with_two_batches_of_one_connection("GET n\n", "SET n 1\n");
+    it.batches.swap(0, 1);
+    let follower = it.serve();
+    assert_eq!((it.heard().as_str(), it.batches.len()), ("", 1));
+    it.serve();
+    let again = it.serve();
+    assert_eq!((again.id(), again.runs.len()), (follower.id(), 0));
+    assert_eq!(it.heard(), "+OK\r\n+OK\r\n");
+}
+
+#[test]
+fn a_read_is_not_sent_again_after_a_later_write_that_may_have_happened() {
+    let mut it = with_two_batches_of_one_connection("GET n\n", "SET n 1\n");
+    it.end(Reply::Answer(Answer::Forgotten));
+    it.serve();
+    it.wait(200);
+    let heard = it.heard();
+    let kinds = Vec::from_iter(heard.lines().filter_map(|it| it.split(' ').next()));
+    assert_eq!((kinds, it.batches.len()), (vec!["-CLUSTERDOWN", "-INDOUBT"], 0));
+}
+
+#[test]
+fn a_read_whose_reply_is_lost_takes_the_reads_that_followed_it_along() {
+    let mut it = with_two_batches_of_one_connection("GET first\n", "GET second\n");
+    let first = it.end(Reply::Failed(AskFailure::NoReply));
+    let second = it.serve();
+    it.wait(200);
+    assert_eq!(it.heard(), "");
+    let both = [first, second].map(|it| it.runs[0].requests.clone()).concat();
+    assert_eq!(it.serve().runs[0].requests, both);
+}
+
+#[test]
+fn a_follower_that_is_given_up_on_is_in_doubt_and_is_fenced_like_any_other_write() {
+    let mut it = with_two_batches_of_one_connection("INCR n\n", "INCR n\n");
+    let ids = Vec::from_iter(it.batches.drain(..).map(|(_, batch)| batch.id()));
+    it.wait(12_000);
+    assert_eq!(it.heard().matches("-INDOUBT").count(), 2);
+    it.say("GET n\n");
+    it.wait(200);
+    let mut fenced = Vec::new();
+    while let batch = it.serve()
+        && batch.runs.is_empty()
+    {
+        fenced.push(batch.session);
+    }
+    assert!(ids.iter().all(|id| fenced.contains(&id.session)));
+}
+
+#[test]
+fn a_read_that_a_write_has_followed_is_sent_again_like_a_write() {
+    let mut it = with_two_batches_of_one_connection("GET n\n", "SET n 1\n");
+    let first = it.end(Reply::Failed(AskFailure::NoReply));
+    it.wait(200);
+    let (_, again) = it.batches.back().unwrap();
+    assert_eq!((again.id(), again.in_doubt_since), (first.id(), Some(first.term.view)));
+}
+
+#[test]
+fn a_followers_first_reply_does_not_count_once_the_batch_before_it_has_been_sent_again() {
+    let mut it = with_two_batches_of_one_connection("SET m 1\n", "GET n\n");
+    it.end(Reply::Failed(AskFailure::NoReply));
+    it.wait(200);
+    it.batches.swap(0, 1);
+    it.serve();
+    it.heard();
+    let late = it.serve();
+    let again = it.batches.front().expect("it is asked about").1.clone();
+    assert_eq!((again.id(), again.attempt, it.heard().as_str()), (late.id(), 1, ""));
+}

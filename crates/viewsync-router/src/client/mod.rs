@@ -199,6 +199,30 @@ impl Clients {
         self.connections.get(&id).and_then(|it| count(it)).unwrap_or(usize::MAX)
     }
 
+    /// How many of its requests may go to the owner behind those that are under way. Only a modest connection has any,
+    /// so none is due to be shed. If they can all be tried at this `is_member`, they wait for that.
+    pub fn following_run(&self, id: ClientId, group: GroupId, is_member: bool) -> usize {
+        let count = |it: &Connection| {
+            let is_plain = it.unanswered_bytes < MODEST_BYTES && !it.handshake.is_operator();
+            let requests = it.backlogs.get(&group).filter(|_| is_plain)?.followers();
+            let may_send = self.memory.may_send(it, requests.clone().next()?.slot);
+            let is_local = is_member && requests.clone().all(|one| it.habits.is_worth_trying(one));
+            (may_send && !is_local).then(|| requests.count())
+        };
+        self.connections.get(&id).and_then(|it| count(it)).unwrap_or(0)
+    }
+
+    /// So many as [`Clients::following_run`] has said.
+    pub fn take_following_run(
+        &mut self,
+        net: &Net,
+        id: ClientId,
+        group: GroupId,
+        count: usize,
+    ) -> Option<(Run, bool)> {
+        self.connections.get_mut(&id)?.take_run(net, group, MODEST_BYTES, count)
+    }
+
     /// With `None`, the lane hears of the connection again when it has something to send.
     pub fn take_run(
         &mut self,

@@ -253,6 +253,7 @@ impl CacheServer {
         for console in self.consoles.values_mut() {
             has_acted |= console.tend(&mut self.router, at.clock);
         }
+        self.router.set_steady_lateness(at.node.steady_lateness());
         self.router.poll(at.clock);
         while let Some(action) = self.router.poll_action() {
             has_acted = true;

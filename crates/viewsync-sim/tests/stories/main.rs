@@ -16,6 +16,7 @@ mod evidence;
 mod false_orders;
 mod fences;
 mod flush;
+mod following_batches;
 mod founders;
 mod joining;
 mod joining_under_load;

@@ -12,7 +12,7 @@ const BY_MARK: &str = "answered requests by a mark";
 const A_WHILE: Micros = 50 * MS;
 
 /// The owner comes first. Nobody is evicted for a pause.
-fn cache<const N: usize>(answer_at: AnswerAt, format: Format) -> (Stage, [usize; N]) {
+pub fn cache<const N: usize>(answer_at: AnswerAt, format: Format) -> (Stage, [usize; N]) {
     let plain = Layout::plain(N, Delivery::OnReceipt);
     cast(Layout { cache: Some(answer_at), format, timeouts: vec![60 * SECOND], ..plain })
 }

@@ -174,7 +174,7 @@ fn a_large_view_that_has_only_just_come_to_rest_wakes_for_any_one_sender() {
 #[test]
 fn a_small_durable_view_spends_waves_on_light_traffic_where_another_waits_for_company() {
     let [prompt, thrifty] = [true, false].map(|durable| {
-        let layout = Layout { durable, ..Layout::plain(7, Delivery::OnReceipt) };
+        let layout = Layout { durable, disk_delay: 1, ..Layout::plain(7, Delivery::OnReceipt) };
         let (mut stage, ranks) = Stage::from::<7>(layout);
         stage.chatter(&ranks[3..6], 200 * MS);
         let (mut unstable, mut waits) = (Vec::new(), 0);

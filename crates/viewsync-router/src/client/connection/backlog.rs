@@ -21,8 +21,17 @@ pub struct Backlog {
     /// Each as the owner takes it.
     pub encoded: BytesMut,
     pub requests: VecDeque<Request>,
-    /// While it has a run in a batch: how many of that run's requests have been given up on, and how many are left.
-    sent: Option<(usize, usize)>,
+    /// Its runs that are in batches, oldest first. They end in that order, and every call is about the first.
+    sent: VecDeque<Sent>,
+    /// A run has ended with requests unanswered. Those after it have made no edit, and their replies do not count.
+    has_gap: bool,
+}
+
+/// How many of a run's requests have been given up on, and how many are left.
+#[derive(Clone, Copy, Default)]
+struct Sent {
+    given_up: usize,
+    left: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +67,19 @@ impl Request {
 impl Backlog {
     /// Whether it has a run in a batch, none of whose requests has been given up on.
     pub fn awaits_whole_run(&self) -> bool {
-        matches!(self.sent, Some((0, _)))
+        self.sent.front().is_some_and(|it| it.given_up == 0)
+    }
+
+    fn sent_requests(&self) -> usize {
+        self.sent.iter().map(|it| it.left).sum()
+    }
+
+    /// The requests that could go in a run behind those that are under way.
+    pub fn followers(&self) -> impl Iterator<Item = &Request> + Clone {
+        let has_order = self.requests.front().is_some_and(|it| matches!(it.kind, Kind::Order));
+        let from =
+            if self.has_gap || has_order { self.requests.len() } else { self.sent_requests() };
+        self.requests.range(from..).take_while(|it| !matches!(it.kind, Kind::Order))
     }
 
     pub(super) fn pop(&mut self) -> Option<Request> {
@@ -79,15 +100,17 @@ impl Connection {
     ) -> Option<(Run, bool)> {
         let backlog = self.backlogs.get_mut(&id)?;
         let (mut count, mut bytes, mut has_writes) = (0, 0, false);
-        for request in backlog.requests.iter().take(most_requests) {
+        let sent = backlog.sent_requests();
+        for request in backlog.requests.range(sent..).take(most_requests) {
             if count > 0 && bytes + request.encoded_bytes as usize > most_bytes {
                 break;
             }
             (count, bytes) = (count + 1, bytes + request.encoded_bytes as usize);
             has_writes |= request.writes;
         }
-        backlog.sent = Some((0, count));
-        let requests = Bytes::copy_from_slice(&backlog.encoded[..bytes]);
+        backlog.sent.push_back(Sent { given_up: 0, left: count });
+        let from: usize = backlog.requests.range(..sent).map(|it| it.encoded_bytes as usize).sum();
+        let requests = Bytes::copy_from_slice(&backlog.encoded[from..][..bytes]);
         // An order is the operator's, whoever is logged in. It is always alone in its run.
         let is_order = backlog.requests.front().is_some_and(|it| matches!(it.kind, Kind::Order));
         let operator =
@@ -110,10 +133,12 @@ impl Connection {
         replies: RunReplies,
     ) -> usize {
         let Some(mut backlog) = self.backlogs.remove(&id) else { return 0 };
-        let ((given_up, left), before) = (backlog.sent.unwrap_or_default(), backlog.encoded.len());
+        let run = backlog.sent.front().filter(|_| !backlog.has_gap).copied();
+        let (Sent { given_up, left }, before) = (run.unwrap_or_default(), backlog.encoded.len());
         let mut writes = 0;
         for reply in replies.iter().skip(given_up).take(left) {
             let request = backlog.pop().expect("what was sent is still there");
+            backlog.sent[0].left -= 1;
             writes += usize::from(request.writes);
             self.finish(net, stats, id, request, reply);
         }
@@ -125,10 +150,16 @@ impl Connection {
         answered
     }
 
-    /// Its run is no longer in a batch. Returns whether it has more to send.
+    /// Its run is no longer in a batch. Returns whether it has more to send, and no other run under way.
     pub fn unsend(&mut self, id: GroupId) -> bool {
         let Some(backlog) = self.backlogs.get_mut(&id) else { return false };
-        backlog.sent = None;
+        let unanswered = backlog.sent.pop_front().unwrap_or_default().left;
+        if let Some(next) = backlog.sent.front_mut() {
+            next.left += unanswered;
+            backlog.has_gap |= unanswered > 0;
+            return false;
+        }
+        backlog.has_gap = false;
         !backlog.requests.is_empty() || self.backlogs.remove(&id).is_none()
     }
 
@@ -139,25 +170,27 @@ impl Connection {
         while self.backlogs.get(&id).and_then(|it| it.requests.front()).is_some_and(is_due) {
             self.fail_first(net, stats, id);
         }
-        match self.backlogs.get(&id).and_then(|it| it.sent) {
-            Some((_, left)) => left > 0,
+        match self.backlogs.get(&id).and_then(|it| it.sent.front()) {
+            Some(run) => run.left > 0,
             None => self.unsend(id),
         }
     }
 
-    /// Nobody will ever know what became of its run. One that only reads can be sent again.
+    /// Nobody will ever know what became of its run, and no read of that may come after a later run's write. Whatever
+    /// follows the last write can be sent again.
     pub fn abandon(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
         let Some(backlog) = self.backlogs.get(&id) else { return };
-        let (_, left) = backlog.sent.unwrap_or_default();
-        let last_write = backlog.requests.range(..left).rposition(|it| it.writes);
+        let last_write =
+            backlog.requests.range(..backlog.sent_requests()).rposition(|it| it.writes);
         (0..last_write.map_or(0, |it| it + 1)).for_each(|_| self.fail_first(net, stats, id));
     }
 
     fn fail_first(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
         let Some(backlog) = self.backlogs.get_mut(&id) else { return };
         let Some(request) = backlog.pop() else { return };
-        let run = backlog.sent.as_mut().filter(|(_, left)| *left > 0);
-        let was_sent = run.map(|run| *run = (run.0 + 1, run.1 - 1)).is_some();
+        let run = backlog.sent.iter_mut().find(|it| it.left > 0);
+        let was_sent =
+            run.map(|it| *it = Sent { given_up: it.given_up + 1, left: it.left - 1 }).is_some();
         let reply = match request.kind {
             Kind::Order if was_sent => ORDER_IN_DOUBT.into(),
             _ if was_sent && request.writes => IN_DOUBT.into(),

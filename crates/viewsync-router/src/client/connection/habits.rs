@@ -68,7 +68,7 @@ impl Habits {
         if end + LEAST_STRETCH > requests.len() { requests.len() } else { end }
     }
 
-    fn is_worth_trying(&self, request: &Request) -> bool {
+    pub fn is_worth_trying(&self, request: &Request) -> bool {
         !request.needs_owner && (!request.writes || self.idle_writes > 0)
     }
 
