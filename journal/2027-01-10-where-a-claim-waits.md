@@ -68,7 +68,8 @@ At the router, replies count only in order, a follower is asked about again with
 So a lane follows only after 16 smooth batches, for at most 64 modest connections, and not while its server is steadily late. That also ends a chain of doomed followers, which could otherwise go on for ever.
 
 There is no model of this rule. `stories/following_batches.rs` plays five faults, four of them at ten moments each, and compares every reply. It catches three planted mistakes, and the router's tests catch five more.
-The random seeds are a weak check here: of 300, only 22 recalled a follower, and one passed one over.
+Of 300 random seeds only 22 recalled a follower, **and yet the seeds found a bug that all of those had missed**, before it landed. In a minority, a round of reads is refused while the next round's decision is in doubt.
+The router took the reads apart as undone, the write survived, and its replies were dropped for the gap, so it ran twice. A batch that a write has followed is now in doubt whatever it is answered.
 
 ## Small durable groups
 

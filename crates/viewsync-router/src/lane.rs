@@ -297,6 +297,8 @@ impl Lane {
         let Some(at) = self.sessions.iter().position(is_for) else { return };
         let (is_behind, smooth_batches) =
             (self.is_behind(at), std::mem::take(&mut self.smooth_batches));
+        let is_followed =
+            self.sessions[at].trip.as_ref().is_some_and(|it| self.precedes_a_write(it));
         let session = &mut self.sessions[at];
         // A reply that is out of turn is as good as lost.
         let Some(mut trip) = session.trip.take_if(|_| !is_behind) else {
@@ -338,7 +340,8 @@ impl Lane {
         if !lacked_only_a_pass {
             net.note_turned_back(self.id);
         }
-        if may_have_happened && trip.has_writes {
+        // A round of reads can be refused although a later one stands, whose edits have recorded those reads.
+        if may_have_happened && trip.has_writes || is_followed {
             trip.batch.doubt();
         }
         match trip.batch.in_doubt_since {

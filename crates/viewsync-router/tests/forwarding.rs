@@ -664,11 +664,13 @@ fn a_follower_that_is_given_up_on_is_in_doubt_and_is_fenced_like_any_other_write
 
 #[test]
 fn a_read_that_a_write_has_followed_is_sent_again_like_a_write() {
-    let mut it = with_two_batches_of_one_connection("GET n\n", "SET n 1\n");
-    let first = it.end(Reply::Failed(AskFailure::NoReply));
-    it.wait(200);
-    let (_, again) = it.batches.back().unwrap();
-    assert_eq!((again.id(), again.in_doubt_since), (first.id(), Some(first.term.view)));
+    for reply in [Reply::Failed(AskFailure::NoReply), Reply::Answer(Answer::NotOwner)] {
+        let mut it = with_two_batches_of_one_connection("GET n\n", "SET n 1\n");
+        let first = it.end(reply);
+        it.wait(200);
+        let (_, again) = it.batches.back().unwrap();
+        assert_eq!((again.id(), again.in_doubt_since), (first.id(), Some(first.term.view)));
+    }
 }
 
 #[test]

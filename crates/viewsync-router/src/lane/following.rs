@@ -53,6 +53,10 @@ impl Lane {
         trip.batch.earlier().iter().any(|id| self.trips().any(|it| it.batch.id() == *id))
     }
 
+    pub(super) fn precedes_a_write(&self, trip: &Trip) -> bool {
+        self.trips().any(|it| it.has_writes && it.batch.earlier().contains(&trip.batch.id()))
+    }
+
     /// This batch is being sent again, and may now be carried out after the first attempts of those that follow it.
     pub(super) fn recall_followers(&mut self, id: BatchId) {
         for trip in self.trips_mut().filter(|it| it.batch.earlier().contains(&id)) {
