@@ -43,7 +43,7 @@ impl Client {
                 self.say(stage, &format!("INCR {key}"), &format!(":{}", self.count));
             }
             // It is a read that no other member answers.
-            if self.said % 5 > 0 {
+            if !self.said.is_multiple_of(5) {
                 let value = format!("${}\r\n{}", self.count.to_string().len(), self.count);
                 self.say(stage, &format!("SET {key} lost NX GET"), &value);
             }
