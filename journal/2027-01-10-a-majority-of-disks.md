@@ -49,3 +49,10 @@ Once a checkpoint is due, a log may grow by 24 MiB, four times the state, and wh
 - A bound on the whole length would stop a member at once after a `FLUSHALL`, or a start with a long log.
 
 Three of the first 2,000 seeds hung, because the simulator asked for a checkpoint only after an append. The library had a like hole, if the state grew so that a failed checkpoint was no longer due.
+
+## Seeds, and what is not shown
+
+Of 9,600 fresh durable seeds from 80,000,000, none gave a wrong answer. The last 3,600 ran on the final rules, with 5, 7 and 11 members, the cache and total order, and all passed.
+Besides the three above, 80001148 (`--members 5`) missed the five seconds: a member with round trips of 1.2 s was kept through two flushes. No disk was slow, and it is not cured.
+
+None of this was timed with 40 members. The group of five ran on three crowded cores, where p99.9 to stable beside the slow disk was 49 to 145 ms, with much of that before the disk slowed.
