@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_engine::{Pages, SweepCursor};
 use viewsync_owners::{Apply, Decision, Input, Network, Ownership, Policy, Receipt, Term, Update};
-use viewsync_proto::{Format, Name, Time, View, ViewId};
+use viewsync_proto::{Name, Time, View, ViewId};
 
 use crate::batch::{Answer, Batch, Run};
 use crate::clocks::Clocks;
@@ -308,8 +308,8 @@ impl Replica {
     /// The owner to ask, if this member may answer by marks. One that is halted may be the only one that is.
     fn giver_of_marks(&self) -> Option<&Placement> {
         let Route::Primary(placement) = &self.route else { return None };
-        let has_marks = placement.view().configuration.format >= Format::V8;
-        (has_marks && self.owner.is_none() && !self.state.is_halted).then_some(placement)
+        (placement.has_marks() && self.owner.is_none() && !self.state.is_halted)
+            .then_some(placement)
     }
 
     /// Applies all that has become settled. Returns when [`Ownership`] has more to do.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use viewsync_owners::{Assignment, Term};
-use viewsync_proto::{Name, View};
+use viewsync_proto::{Format, Name, View};
 
 /// Where a group's requests should go, as far as one of its replicas knows.
 #[derive(Debug, Clone, Default, PartialEq, Encode, Decode)]
@@ -39,7 +39,12 @@ impl Placement {
         self.0.terms().next().expect("an assignment has a partition")
     }
 
-    /// The server that carries out every request.
+    /// Whether its other members answer the requests that make no edit.
+    pub fn has_marks(&self) -> bool {
+        self.view().configuration.format >= Format::V8
+    }
+
+    /// The server that carries out every write.
     pub fn owner(&self) -> &Name {
         &self.0.owner(self.term()).server
     }

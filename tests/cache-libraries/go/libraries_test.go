@@ -101,6 +101,10 @@ func TestASentinelClientFollowsTheOwner(t *testing.T) {
 		t.Fatal("it did not connect to the owner")
 	}
 	check(client.Set(ctx, "sentinel", "ann", 0).Err())
+	replica := redis.NewFailoverClient(&redis.FailoverOptions{MasterName: "cache", SentinelAddrs: servers, ReplicaOnly: true})
+	if must(replica.Get(ctx, "sentinel").Result()) != "ann" || !strings.Contains(replica.Info(ctx).Val(), "owns=0") {
+		t.Fatal("it did not read at a replica")
+	}
 	check(syscall.Kill(first, syscall.SIGKILL))
 	until(t, func() bool { next := owner(); return next != 0 && next != first })
 	if before := must(client.GetSet(ctx, "sentinel", "bob").Result()); before != "ann" {

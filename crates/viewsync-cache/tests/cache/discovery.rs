@@ -61,3 +61,38 @@ fn an_owner_without_a_majority_closes_connections_only_if_a_sentinel_has_named_i
     });
     (0..2).for_each(|_| plain.transcript("GET h:seat => CLUSTERDOWN..."));
 }
+
+#[test]
+fn the_other_members_are_named_as_replicas_and_close_their_connections_without_a_majority() {
+    let mut fleet = Fleet::start(4, "groups.g.roster = ['s0', 's1', 's2']");
+    fleet.until(0..3, "members=3");
+    let owner = fleet.owner(0..3, "g");
+    let [kept, other] = [(owner + 1) % 3, (owner + 2) % 3];
+    for mut sentinel in [owner, 3].map(|it| fleet.client(it)) {
+        let mut list = String::new();
+        eventually("two replicas", || {
+            list = sentinel.say("SENTINEL REPLICAS g");
+            list.matches("flags,slave").count() == 2
+        });
+        let master = format!("master-host,127.0.0.1,master-port,{}", fleet.port(owner));
+        for port in [kept, other].map(|it| fleet.port(it)) {
+            let entry = format!("port,{port},flags,slave,master-link-status,ok,{master}");
+            assert!(list.contains(&entry), "{list}");
+        }
+    }
+    let mut stranded = fleet.client(kept);
+    stranded.transcript("SET seat ann => OK");
+    [owner, other].into_iter().for_each(|server| fleet.kill(server));
+    eventually("the connection to be closed", || {
+        let reply = redis::cmd("GET").arg("seat").exec(&mut stranded.0);
+        reply.is_err_and(|error| error.is_connection_dropped())
+    });
+    assert_eq!(fleet.client(kept).say("SENTINEL REPLICAS g"), "");
+}
+
+#[test]
+fn in_format_7_no_member_is_named_as_a_replica_since_it_would_only_forward() {
+    let fleet = Fleet::start(3, "format = 7\ngroups.g.roster = ['s0', 's1', 's2']");
+    fleet.until(0..3, "members=3");
+    assert_eq!(fleet.client(0).say("SENTINEL REPLICAS g"), "");
+}

@@ -3,6 +3,7 @@
 mod deadlines;
 mod formats;
 mod handover;
+mod marks;
 mod nonsense;
 mod pieces;
 mod stories;

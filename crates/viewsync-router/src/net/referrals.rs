@@ -1,7 +1,9 @@
-//! Telling an owner that Sentinel clients are sent to it. It cannot tell them from others, since they may have asked any server.
+//! Telling a member that Sentinel clients are sent to it. It cannot tell them from others, since they may have asked any server.
 
+use viewsync_proto::Name;
 use viewsync_replica::Term;
 
+use super::paths::Way;
 use super::{GroupId, Net, Purpose};
 use crate::wire::{Question, Reply};
 
@@ -12,6 +14,8 @@ pub struct Referrals {
     are_made: bool,
     /// The term whose owner has been told so.
     told: Option<Term>,
+    /// The term whose other members have been told that they are named as replicas.
+    replicas_told: Option<Term>,
     /// Clients have been sent to this server.
     pub are_received: bool,
 }
@@ -32,9 +36,23 @@ impl Net {
         }
     }
 
-    /// After a failure, the next client's question has the owner told again.
+    pub fn refer_to_replicas(&mut self, id: GroupId, replicas: &[Name]) {
+        let group = &mut self.groups[id];
+        let (term, name) = (group.term(), group.name.clone());
+        if std::mem::replace(&mut group.referrals.replicas_told, term) != term {
+            for replica in replicas {
+                let question = Question::Referred(name.clone());
+                self.ask(replica.clone(), Way::Usual, question, Purpose::Referral(id));
+            }
+        }
+    }
+
+    /// After a failure, the next client's question has them told again.
     pub(super) fn handle_referral_reply(&mut self, id: GroupId, reply: &Reply) {
-        self.groups[id].referrals.told.take_if(|_| matches!(reply, Reply::Failed(_)));
+        if let Reply::Failed(_) = reply {
+            let Referrals { told, replicas_told, .. } = &mut self.groups[id].referrals;
+            (*told, *replicas_told) = (None, None);
+        }
     }
 
     pub fn note_referral(&mut self, id: Option<GroupId>) -> Reply {

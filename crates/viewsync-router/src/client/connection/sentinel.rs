@@ -1,4 +1,5 @@
-//! Sentinel's discovery, with which stock clients find a group's owner. Every server is a sentinel for every group.
+//! Sentinel's discovery, with which stock clients find a group's owner, and its other members as replicas.
+//! Every server is a sentinel for every group.
 
 use std::time::Duration;
 
@@ -74,8 +75,12 @@ impl Connection {
                 Value::array(address.map(Value::bulk))
             }
             (b"get-master-addr-by-name", 1, None) => Value::Null,
-            // Only the owner reads, so a client that spread its reads would only add a hop to them.
-            (b"replicas" | b"slaves", 1, Some(_)) => Value::array([]),
+            (b"replicas" | b"slaves", 1, Some(id)) => {
+                self.confirm_owners(cx, &[id])?;
+                let replicas = replicas(cx.net, id);
+                cx.net.refer_to_replicas(id, &replicas);
+                Value::array(replicas.iter().filter_map(|it| replica(cx.net, id, it)))
+            }
             (b"sentinels", 1, Some(id)) => Value::array(other_sentinels(cx.net, id)),
             (b"master" | b"replicas" | b"slaves" | b"sentinels", 1, None) => {
                 return fail("ERR No such master with that name");
@@ -124,27 +129,43 @@ fn instance(
     name: &Name,
     [host, port]: [String; 2],
     flags: &str,
-    more: &[(&'static str, usize)],
+    more: impl IntoIterator<Item = (&'static str, String)>,
 ) -> Value {
     let fields =
         [("name", name.to_string()), ("ip", host), ("port", port), ("flags", flags.into())];
-    let more = more.iter().map(|(field, number)| (*field, number.to_string()));
     Value::map(fields.into_iter().chain(more).map(|(field, text)| (field, Value::bulk(text))))
 }
 
 fn master(net: &Net, id: GroupId) -> Option<Value> {
     let counts = [
-        ("num-slaves", 0),
+        ("num-slaves", replicas(net, id).len()),
         ("num-other-sentinels", other_sentinels(net, id).count()),
         ("quorum", 1),
     ];
-    Some(instance(&net.groups[id].name, owner_address(net, id)?, "master", &counts))
+    let counts = counts.map(|(field, number)| (field, number.to_string()));
+    Some(instance(&net.groups[id].name, owner_address(net, id)?, "master", counts))
+}
+
+/// The members that answer reads beside the owner, and whose address is known.
+fn replicas(net: &Net, id: GroupId) -> Vec<Name> {
+    let Some(placement) = net.groups[id].placement().filter(|it| it.has_marks()) else {
+        return Vec::new();
+    };
+    let members = placement.view().members.iter().map(|it| &it.server);
+    let others = members.filter(|it| *it != placement.owner());
+    others.filter(|it| client_address(net, it).is_some()).cloned().collect()
+}
+
+fn replica(net: &Net, id: GroupId, server: &Name) -> Option<Value> {
+    let [host, port] = owner_address(net, id)?;
+    let link = [("master-link-status", "ok".into()), ("master-host", host), ("master-port", port)];
+    Some(instance(server, client_address(net, server)?, "slave", link))
 }
 
 fn other_sentinels(net: &Net, id: GroupId) -> impl Iterator<Item = Value> {
     let others = net.groups[id].likely_members().into_iter().filter(|it| *it != net.config.server);
     others
-        .filter_map(|it| Some(instance(&it, client_address(net, &it)?, "sentinel", &[])))
+        .filter_map(|it| Some(instance(&it, client_address(net, &it)?, "sentinel", [])))
         .take(MOST_SENTINELS)
 }
 
