@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
-use viewsync_engine::{Piece, Rules, Version, takes_the_time};
+use viewsync_engine::{Command, Piece, Rules, Version, takes_the_time};
 use viewsync_proto::Epoch;
 
 use crate::format::Order;
@@ -153,6 +153,16 @@ impl<'a> Request<'a> {
             Request::Command(words) => takes_the_time(words),
             Request::Transaction { commands, .. } => commands.iter().any(|it| takes_the_time(it)),
             Request::Instruction(it) => matches!(**it, Instruction::Part(..)),
+            _ => false,
+        }
+    }
+
+    /// Whether any of its commands may change something.
+    pub fn writes(&self) -> bool {
+        let writes = |words: &Words| Command::resolve(words).is_ok_and(|it| it.writes);
+        match self {
+            Request::Command(words) => writes(words),
+            Request::Transaction { commands, .. } => commands.iter().any(writes),
             _ => false,
         }
     }

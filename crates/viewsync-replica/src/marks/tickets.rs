@@ -12,6 +12,7 @@ use crate::batch::Run;
 use crate::execution::{Executed, Execution, TRIAL, TRIAL_STEPS};
 use crate::interface::Output;
 use crate::owner::{TURN, Turn};
+use crate::request::Request;
 use crate::route::Placement;
 
 /// Runs go to the owner once their ticket is this old, because it has had no mark or this member is far behind that.
@@ -28,6 +29,8 @@ pub struct Tickets {
     issued: u64,
     /// They came after the last ticket went out, so its mark may be older than they are.
     gathering: Batches,
+    /// How many of those have come since the last poll.
+    new: usize,
     asked: Option<Issued>,
     marked: Option<Issued>,
 }
@@ -44,6 +47,7 @@ struct Issued {
 impl Tickets {
     pub fn add(&mut self, token: u64, runs: Vec<Run>) {
         self.gathering.push_back((token, runs));
+        self.new += 1;
     }
 
     pub fn hear(&mut self, ticket: Ticket, mark: Option<Mark>) {
@@ -63,13 +67,16 @@ impl Tickets {
 
     /// `giver` is the owner to ask, if this member may. Returns when it has more to do, if nothing else happens.
     pub fn poll(&mut self, turn: &mut Turn, giver: Option<&Placement>) -> Time {
-        let now = turn.now.steady();
+        let (now, new) = (turn.now.steady(), std::mem::take(&mut self.new));
         let Some(giver) = giver else {
             let issued = self.marked.take().into_iter().chain(self.asked.take());
             issued.for_each(|it| send_back(turn, it.batches));
             send_back(turn, std::mem::take(&mut self.gathering));
             return Time::NEVER;
         };
+        if new == 1 && self.gathering.back().is_some_and(|(_, runs)| is_lone_edit(turn, runs)) {
+            send_back(turn, self.gathering.split_off(self.gathering.len() - 1));
+        }
         if let Some(asked) = self.asked.take_if(|it| it.is_useless(turn, giver)) {
             send_back(turn, asked.batches);
         }
@@ -119,9 +126,7 @@ impl Issued {
         while let Some((token, runs)) = self.batches.pop_front() {
             let mut answer = LocalAnswer { position: turn.state.position(), ..Default::default() };
             if self.reply_bytes < MOST_REPLY_BYTES {
-                let execution =
-                    Execution::new(turn.state, turn.group, context, turn.long_requests, false);
-                let Executed { replies, put_off, .. } = execution.run(&runs);
+                let Executed { replies, put_off, .. } = execute(turn, context, &runs);
                 self.reply_bytes += replies.size();
                 (answer.replies, answer.for_owner) = (replies, put_off);
             }
@@ -133,25 +138,39 @@ impl Issued {
     }
 }
 
-/// `None` if keys have deadlines here, and had none at the owner. A long request is left to the owner, which has the
-/// rules for sharing a server with it.
+/// Whether these are one write, which would make an edit in the state as it is. Nothing rests on that but speed: a claim
+/// that wins is spared the wait for a mark. One that loses is run twice, which only a server that is not busy can afford.
+fn is_lone_edit(turn: &mut Turn, runs: &[Run]) -> bool {
+    let mut requests = runs.iter().flat_map(|run| Request::all(&run.requests));
+    let is_lone_write = requests.next().is_some_and(|it| it.writes()) && requests.next().is_none();
+    is_lone_write && !execute(turn, timeless(turn), runs).put_off.is_empty()
+}
+
+/// `None` if keys have deadlines here, and had none at the owner.
 fn context(turn: &Turn, mark: Mark) -> Option<Context> {
-    let timed = match mark.time {
-        Some(time) => time.context(turn.state.stamp),
-        None if turn.state.engine.next_deadline_ms().is_some() => return None,
-        None => {
-            let now_ms = turn.time.guess(turn.now).latest_ms.max(0) as u64;
-            Context { expired_before_ms: 0, ..Context::at(now_ms) }
-        }
-    };
-    Some(Context {
+    match mark.time {
+        Some(time) => Some(time.context(turn.state.stamp)),
+        None => turn.state.engine.next_deadline_ms().is_none().then(|| timeless(turn)),
+    }
+}
+
+/// No key expires in it.
+fn timeless(turn: &Turn) -> Context {
+    let now_ms = turn.time.guess(turn.now).latest_ms.max(0) as u64;
+    Context { expired_before_ms: 0, ..Context::at(now_ms) }
+}
+
+/// A long request is left to the owner, which has the rules for sharing a server with it.
+fn execute(turn: &mut Turn, time: Context, runs: &[Run]) -> Executed {
+    let context = Context {
         is_owner: false,
         seed: turn.seed,
         max_memory_bytes: turn.state.max_memory_bytes.unwrap_or_default(),
         time_limit: TRIAL,
         step_limit: TRIAL_STEPS,
-        ..timed
-    })
+        ..time
+    };
+    Execution::new(turn.state, turn.group, context, turn.long_requests, false).run(runs)
 }
 
 fn send_back(turn: &mut Turn, batches: Batches) {

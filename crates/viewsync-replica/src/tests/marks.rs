@@ -128,3 +128,14 @@ fn requests_go_to_the_owner_if_their_mark_does_not_come_and_a_late_one_serves_no
     group.run(ALL);
     assert_eq!(group.local_answer(second), "$-1");
 }
+
+#[test]
+fn a_lone_claim_that_wins_waits_for_no_mark_and_one_that_loses_does() {
+    let (mut group, member) = group();
+    group.ask(run("SET taken ann"));
+    for (claim, answer) in [("SETNX free bob", FOR_OWNER), ("SETNX taken bob", "nothing")] {
+        let token = group.try_at(member, run(claim));
+        group.poll(member);
+        assert_eq!(group.local_answer(token), answer);
+    }
+}
