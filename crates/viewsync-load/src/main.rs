@@ -51,6 +51,9 @@ struct Args {
     /// Spread the connections over all members, and not only the owner
     #[arg(long, global = true)]
     spread: bool,
+    /// With --spread: give the owner none, so that it only writes and gives marks
+    #[arg(long, global = true, requires = "spread")]
+    spare_owner: bool,
     /// The folder with viewsync and viewsync-cache [default: this program's]
     #[arg(long, global = true)]
     programs: Option<PathBuf>,
@@ -108,7 +111,10 @@ fn main() -> anyhow::Result<()> {
     let start = || Group::start(&programs, args.members.get(), &args.cores);
     let group = args.at.is_empty().then(start).transpose()?;
     let (addresses, certificates) = match &group {
-        Some(it) if args.spread => (it.addresses.clone(), Some(it.certificates())),
+        Some(it) if args.spread => {
+            let spared = usize::from(args.spare_owner && it.addresses.len() > 1);
+            (it.addresses[spared..].to_vec(), Some(it.certificates()))
+        }
         Some(it) => (vec![it.addresses[0]], Some(it.certificates())),
         None => (args.at.clone(), args.certificates.clone()),
     };
