@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use viewsync::Name;
-use viewsync_resp::{Conversation, Flow, Handshake};
+use viewsync_resp::{Conversation, Flow, Handshake, Haste};
 use viewsync_router::{ClientId, Router};
 
 use crate::clock;
@@ -19,6 +19,8 @@ pub struct Driven {
     pub router: Router,
     /// The task that polls it.
     pub poller: Waker,
+    /// For the task that runs the connections.
+    pub haste: Haste,
     connections: HashMap<ClientId, Waker>,
 }
 
@@ -29,7 +31,8 @@ pub struct Client {
 
 impl SharedRouter {
     pub fn new(router: Router) -> SharedRouter {
-        let driven = Driven { router, poller: Waker::noop().clone(), connections: HashMap::new() };
+        let (haste, connections) = Default::default();
+        let driven = Driven { router, poller: Waker::noop().clone(), haste, connections };
         SharedRouter(Arc::new(Mutex::new(driven)))
     }
 
@@ -82,7 +85,7 @@ impl Conversation for Client {
     }
 
     fn poll_flow(&mut self, cx: &mut Context<'_>, written: usize, output: &mut Bytes) -> Flow {
-        let Driven { router, poller, connections } = &mut *self.shared.lock();
+        let Driven { router, poller, connections, .. } = &mut *self.shared.lock();
         connections.entry(self.id).or_insert_with(|| cx.waker().clone());
         if written > 0 {
             router.handle_written(self.id, written);

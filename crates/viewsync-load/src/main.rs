@@ -52,7 +52,7 @@ struct Args {
     #[arg(long, global = true)]
     spread: bool,
     /// With --spread: give the owner none, so that it only writes and gives marks
-    #[arg(long, global = true, requires = "spread")]
+    #[arg(long, global = true)]
     spare_owner: bool,
     /// The folder with viewsync and viewsync-cache [default: this program's]
     #[arg(long, global = true)]

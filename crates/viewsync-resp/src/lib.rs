@@ -58,6 +58,7 @@ pub use limits::Limits;
 pub use listener::{ListenError, Listener};
 pub use request::{CUT_SHORT, Request, RequestParser, encode_command, split_command};
 pub use reserve::Reserve;
+pub use scheduler::Haste;
 pub use session::{Reply, Session};
 pub use unread::{Account, Unread};
 pub use value::{Protocol, Value};

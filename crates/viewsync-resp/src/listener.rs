@@ -23,7 +23,7 @@ use crate::conversation::Conversation;
 use crate::handshake::Handshake;
 use crate::limits::Limits;
 use crate::line::RawSocket;
-use crate::scheduler;
+use crate::scheduler::{self, Haste};
 use crate::session::Session;
 use crate::throttle::{BACKLOG, Throttle};
 
@@ -152,10 +152,11 @@ impl Listener {
     pub async fn converse<C: Conversation>(
         mut self,
         commands: &'static [CommandSpec],
+        haste: Haste,
         begin: impl Fn(Handshake) -> C + Clone + Send + 'static,
     ) {
         let (mut alone, mut throttle) = (JoinSet::new(), Throttle::new());
-        alone.spawn(scheduler::run(move |cx, may_displace| {
+        alone.spawn(scheduler::run(haste, move |cx, may_displace| {
             if let Some(backlog) = throttle.update(cx, self.admission.given_up.load(Relaxed)) {
                 self.doors.iter().for_each(|door| door.set_backlog(backlog));
             }

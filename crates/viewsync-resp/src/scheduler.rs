@@ -19,12 +19,35 @@ use tokio::task::{unconstrained, yield_now};
 
 /// With 1 ms a group's rounds were so small that clients which do not pipeline lost an eighth of their rate.
 const SLICE: Duration = Duration::from_millis(4);
+/// While [other servers wait](Haste) for this one, each of their messages waits for a slice. With 1 ms, nine servers
+/// carried a sixth less.
+const BRIEF_SLICE: Duration = Duration::from_micros(250);
+const HASTE_LASTS: Duration = Duration::from_millis(50);
 /// A connection is late if it has waited this long for others. A pause of the server counts as one slice.
 const LATE: Duration = Duration::from_millis(40);
 /// For each second that newcomers take, the others get one or, while they are late, this many.
 const OTHERS_SHARE_WHEN_LATE: u32 = 4;
 /// The oldest newcomer has a turn after so many of the newest, so that a flood locks nobody out.
 const NEWEST_PER_OLDEST: usize = 9;
+
+/// Lets a listener's connections be told to give way sooner to the runtime's other tasks. That costs them some speed.
+#[derive(Clone, Default)]
+pub struct Haste(Arc<Mutex<Option<Instant>>>);
+
+impl Haste {
+    /// It lasts only a moment, so call it for as long as many clients of other servers are waiting for this one.
+    pub fn request(&self) {
+        *self.until() = Some(Instant::now() + HASTE_LASTS);
+    }
+
+    fn slice(&self, now: Instant) -> Duration {
+        if self.until().is_some_and(|until| now < until) { BRIEF_SLICE } else { SLICE }
+    }
+
+    fn until(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.0.lock().expect("nothing panics while holding this lock")
+    }
+}
 
 /// A connection's handle on its scheduler, and its waker.
 #[derive(Default)]
@@ -54,6 +77,7 @@ struct Woken {
 }
 
 struct Scheduler<F> {
+    haste: Haste,
     queues: Arc<Mutex<Queues>>,
     /// By slot.
     connections: Vec<Option<Connection<F>>>,
@@ -107,12 +131,15 @@ impl Wake for Task {
 
 /// Never returns. `accept` gives what begins the next connection, and is told whether that may displace another.
 /// If it has none even then, it must see that the task is woken when it has.
-pub(crate) async fn run<F, B>(mut accept: impl FnMut(&mut Context<'_>, bool) -> Option<B>)
-where
+pub(crate) async fn run<F, B>(
+    haste: Haste,
+    mut accept: impl FnMut(&mut Context<'_>, bool) -> Option<B>,
+) where
     F: Future<Output = ()>,
     B: FnOnce(Arc<Task>) -> F,
 {
     let mut scheduler = Scheduler {
+        haste,
         queues: Arc::default(),
         connections: Vec::new(),
         free_slots: Vec::new(),
@@ -137,7 +164,8 @@ impl<F: Future<Output = ()>> Scheduler<F> {
         let gap = self.gave_way_at.take().map(|at| (began - at).min(SLICE));
         lock(&self.queues).clock += gap.unwrap_or_default();
         let (mut now, mut has_newcomers) = (began, true);
-        while now - began < SLICE {
+        let slice = self.haste.slice(began);
+        while now - began < slice {
             let is_newcomers_turn = has_newcomers && self.owed.is_zero();
             let regular =
                 if is_newcomers_turn { None } else { lock(&self.queues).regulars.pop_front() };
@@ -254,6 +282,15 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn haste_shortens_slices_only_for_a_while() {
+        let (haste, before) = (Haste::default(), Instant::now());
+        assert_eq!(haste.slice(before), SLICE);
+        haste.request();
+        assert_eq!(haste.slice(before), BRIEF_SLICE);
+        assert_eq!(haste.slice(Instant::now() + HASTE_LASTS), SLICE);
+    }
+
     /// Runs so many connections, which all arrive at once, until `is_done`. That is asked as often as the runtime can.
     async fn run_all<F: Future<Output = ()> + Send + 'static>(
         count: usize,
@@ -261,7 +298,7 @@ mod tests {
         mut is_done: impl FnMut() -> bool,
     ) {
         let mut arrivals = 0..count;
-        let scheduler = tokio::spawn(run(move |_, _| {
+        let scheduler = tokio::spawn(run(Haste::default(), move |_, _| {
             let (number, begin) = (arrivals.next()?, begin.clone());
             Some(move |task| begin(number, task))
         }));
