@@ -1,7 +1,7 @@
 # Testing reads at members
 
 A tester who wrote none of it read the code of marks, and tried the unchanged programs as separate processes, on four shared cores.
-Three bugs showed, and 0.3.0 has none of them. Nothing was mended. Their scripts have no `known issue` comment, so they fail `tests/bugs/run` until then.
+Three bugs showed, and 0.3.0 has none of them. All three have since been [cured](#cures).
 
 ## Finds
 
@@ -20,6 +20,17 @@ Three bugs showed, and 0.3.0 has none of them. Nothing was mended. Their scripts
    With 8 pipelines of runaways for 62 groups ([script](2027-01-10-testing-reads-at-members/runaways-in-many-groups), one run each), the slowest sale in another group took 1.15 s, and 0.24 s on 0.3.0. Nobody was evicted.
 
 A first version of script 1 stopped all three servers and started two. It could not be played, on either release, since two disks wait for the third.
+
+## Cures
+
+1. A mark's time now says how many edits the owner had made when it was taken. A member moves the time on only if it has applied more.
+   The mark's index would not do: it is taken at the end of the round, and so can cover a hold that was made after the time was.
+   Also, `SET`, `MSETEX` and `RESTORE` go to the owner if they would store a value whose deadline has passed. So a member's time never decides a claim.
+2. `EVAL` always goes to the owner, unless `SCRIPT LOAD` has stored the script. To remember which term's owner has it would miss an owner that forgets it.
+   The cost, which was not timed, is that a client which only ever sends `EVAL` gains nothing from marks. `EVALSHA` is still answered at a member.
+3. Once a request outlasts its trial at a member, that server leaves every request to the owners for 100 ms, in all its groups. They have the rules for long requests.
+   Two other ways were turned down unbuilt. The owner's count of failed trials is reset only by a long run, which a member never has. Brief tries of 0.3 ms would still need a dozen rounds of marks for 200 runaways.
+   The cost is that a steady stream of long requests at a server has it forward everything, as 0.3.0 did.
 
 ## Load under faults
 

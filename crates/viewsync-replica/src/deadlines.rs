@@ -86,12 +86,16 @@ pub struct MarkTime {
     /// What a decision's [`Stamp`] would have said then.
     #[n(2)]
     pub stamp_ms: i64,
+    /// How many edits the owner had made by then, settled or not.
+    #[n(3)]
+    pub version: u64,
 }
 
 impl MarkTime {
-    /// For a state whose last decision has this stamp. If that came after the mark, the time moves on with it. A hold
-    /// would otherwise seem to have longer left than it was given.
-    pub fn context(self, stamp: Option<Stamp>) -> Context {
+    /// If the state has later edits, the time moves on with their stamp. A hold would otherwise seem to have longer left
+    /// than it was given. The stamp alone cannot tell, since an old one is ahead too once the group's time has gone back.
+    pub fn context(self, state: &State) -> Context {
+        let stamp = state.stamp.filter(|_| state.engine.version().0 > self.version);
         let since_ms = stamp.map_or(0, |it| it.at_ms.saturating_sub(self.stamp_ms).max(0)) as u64;
         Context {
             expired_before_ms: self.expired_before_ms.saturating_add(since_ms),

@@ -41,6 +41,8 @@ pub struct Executed {
     pub took: Duration,
     /// The runs that stopped at a request which got no reply.
     pub put_off: Vec<usize>,
+    /// Whether any request outlasted a brief try or a trial.
+    pub has_timed_out: bool,
 }
 
 pub struct Execution<'a> {
@@ -55,6 +57,7 @@ pub struct Execution<'a> {
     order: Option<Order>,
     /// These do not end the batch, so that brief requests still pass.
     failed_trials: u32,
+    has_timed_out: bool,
     /// Whether the present request can do more than remove keys whose time is up.
     may_write: bool,
 }
@@ -90,6 +93,7 @@ impl<'a> Execution<'a> {
             bytes,
             order: None,
             failed_trials: 0,
+            has_timed_out: false,
             may_write: false,
         }
     }
@@ -154,7 +158,14 @@ impl<'a> Execution<'a> {
         let replies = Replies { counts, lengths, bytes, edits: Some(edits) };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
         let took = self.state.host.stopwatch().saturating_sub(began);
-        Executed { replies, lasting, order: self.order, took, put_off }
+        Executed {
+            replies,
+            lasting,
+            order: self.order,
+            took,
+            put_off,
+            has_timed_out: self.has_timed_out,
+        }
     }
 
     fn time_allowed(&self) -> Duration {
@@ -184,6 +195,7 @@ impl<'a> Execution<'a> {
             return false;
         } else if has_timed_out && self.context.time_limit <= TRIAL {
             self.bytes.truncate(start);
+            self.has_timed_out = true;
             return self.context.time_limit == BRIEF && self.answer_on_trial(caller, request);
         } else if self.context.time_limit > TRIAL && !self.state.engine.was_quick() {
             self.long_requests.lock().note_turn(|| digest(request));

@@ -6,6 +6,9 @@
 //!
 //! A request that is not brief may still be modest, so it first gets a *trial* of a few milliseconds. One that outlasts
 //! it gets no other until it has had its turn. So each rest brings one more such request at most, and has a trial to spare.
+//!
+//! A member that answers by [marks](crate::marks) gives no turns. Once a request outlasts its trial there, the server
+//! leaves all requests to their owners for a while.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,6 +23,8 @@ const MOST_IN_LINE: usize = 256;
 /// Together they take less than one long request.
 const FAILED_TRIALS_PER_REST: u8 = 9;
 const MISSED_TURN_LASTS: Duration = Duration::from_secs(2);
+/// So failed trials take under a tenth of a member's time.
+const LEFT_TO_OWNERS_FOR: Duration = Duration::from_millis(100);
 
 /// Whose turn it is to run a long request. All of a server's groups run on one thread, so they share one.
 #[derive(Clone, Default)]
@@ -43,6 +48,7 @@ pub struct LongRequests {
     /// The digests of the requests that have outlasted a trial and await their turn, and how many have in this rest.
     known_long: VecDeque<u64>,
     failed_trials: u8,
+    left_to_owners_until: Time,
 }
 
 impl LongRequests {
@@ -66,6 +72,14 @@ impl LongRequests {
         self.failed_trials += 1;
         digest.into_iter().for_each(|it| self.known_long.push_front(it));
         self.known_long.truncate(MOST_IN_LINE);
+    }
+
+    pub fn leave_to_owners(&mut self, now: Time) {
+        self.left_to_owners_until = now + LEFT_TO_OWNERS_FOR;
+    }
+
+    pub fn is_left_to_owners(&self, now: Time) -> bool {
+        now < self.left_to_owners_until
     }
 
     pub fn note_turn(&mut self, digest: impl FnOnce() -> u64) {

@@ -294,7 +294,8 @@ impl Owner {
         }
         let Context { now_ms, expired_before_ms, .. } = self.context(turn, None)?;
         let stamp_ms = turn.time.of_deadlines(Now { latest_ms: now_ms as i64, ..Now::default() });
-        Some(Some(MarkTime { now_ms, expired_before_ms, stamp_ms }))
+        let version = turn.state.engine.version().0;
+        Some(Some(MarkTime { now_ms, expired_before_ms, stamp_ms, version }))
     }
 
     /// `None` until more clocks have been heard from, and the deadlines are in line with them. `since` is when the

@@ -2,7 +2,7 @@
 
 use super::Words;
 use super::arguments::{take, take_option};
-use super::expiry::{MILLISECONDS, UNIX_MILLISECONDS, set_deadline};
+use super::expiry::{MILLISECONDS, UNIX_MILLISECONDS, set_deadline, store_expired};
 use crate::call::Call;
 use crate::data::Kind;
 use crate::error::{Result, SYNTAX, fail};
@@ -45,7 +45,7 @@ pub fn restore(call: &mut Call, words: &Words) -> Result {
     let restored = rdb::read(words[3], &mut call.budget)?;
     call.reply.ok();
     if deadline.is_some_and(|it| it.has_passed) {
-        return call.delete(key).map(drop);
+        return store_expired(call, key);
     }
     call.announce("restore");
     call.delete(key)?;

@@ -82,6 +82,12 @@ fn invalid(words: &Words) -> Error {
     format!("ERR invalid expire time in '{}' command", name(words)).into()
 }
 
+/// Stores a value whose deadline has passed. That may make no edit, but only the owner's time can say so.
+pub fn store_expired(call: &mut Call, key: &[u8]) -> Result {
+    call.require_owner()?;
+    call.delete(key).map(drop)
+}
+
 /// For a key that exists.
 pub fn set_deadline(call: &mut Call, key: &[u8], deadline: Deadline) -> Result {
     let deadline_ms = Some(deadline.unix_ms as u64);

@@ -26,6 +26,10 @@ fn keys_and_arguments<'a, 'b>(words: &'b Words<'a>) -> Result<(&'b Words<'a>, &'
 pub fn eval(call: &mut Call, words: &Words, access: Access) -> Result {
     let (keys, arguments) = keys_and_arguments(words)?;
     let digest = compile(call, words[1])?;
+    // The owner must have it too, for a later `EVALSHA`. It may be a new owner, or have forgotten it.
+    if call.keys.script(&digest).is_none() {
+        call.require_owner()?;
+    }
     script::run(call, &digest, keys, arguments, access)
 }
 
@@ -46,10 +50,6 @@ fn compile(call: &mut Call, source: &[u8]) -> Result<Digest> {
     let digest = digest(source);
     if !call.scripting.has_compiled(&call.keys, &digest) {
         script::compile(call, &digest, source)?;
-        // The owner must have it too, for a later `EVALSHA` that writes.
-        if call.keys.script(&digest).is_none() {
-            call.require_owner()?;
-        }
     }
     Ok(digest)
 }

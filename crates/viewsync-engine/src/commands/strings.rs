@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Words;
 use super::arguments::{lower, name, take, take_option};
-use super::expiry::{Deadline, Unit, clear_deadline, set_deadline};
+use super::expiry::{Deadline, Unit, clear_deadline, set_deadline, store_expired};
 use crate::call::Call;
 use crate::error::{Error, Result, SYNTAX, fail};
 use crate::format::edit::Edit;
@@ -170,7 +170,7 @@ impl<'a> Options<'a> {
 
 fn store(call: &mut Call, key: &[u8], value: &[u8], deadline: Option<Deadline>) -> Result {
     if deadline.is_some_and(|it| it.has_passed) {
-        return call.delete(key).map(drop);
+        return store_expired(call, key);
     }
     call.edit(Edit::Set { key, value, deadline_ms: deadline.map(|it| it.unix_ms as u64) })
 }

@@ -68,7 +68,7 @@ impl Tickets {
     /// `giver` is the owner to ask, if this member may. Returns when it has more to do, if nothing else happens.
     pub fn poll(&mut self, turn: &mut Turn, giver: Option<&Placement>) -> Time {
         let (now, new) = (turn.now.steady(), std::mem::take(&mut self.new));
-        let Some(giver) = giver else {
+        let Some(giver) = giver.filter(|_| !is_left_to_owner(turn)) else {
             let issued = self.marked.take().into_iter().chain(self.asked.take());
             issued.for_each(|it| send_back(turn, it.batches));
             send_back(turn, std::mem::take(&mut self.gathering));
@@ -131,8 +131,12 @@ impl Issued {
                 self.reply_bytes += replies.size();
                 (answer.replies, answer.for_owner) = (replies, put_off);
             }
+            let must_stop = is_left_to_owner(turn);
+            if must_stop {
+                answer.for_owner = (0..runs.len()).collect();
+            }
             turn.outputs.push_back(Output::Local(token, Some(answer)));
-            if turn.state.host.stopwatch() >= ends_at {
+            if must_stop || turn.state.host.stopwatch() >= ends_at {
                 break;
             }
         }
@@ -150,7 +154,7 @@ fn is_lone_edit(turn: &mut Turn, runs: &[Run]) -> bool {
 /// `None` if keys have deadlines here, and had none at the owner.
 fn context(turn: &Turn, mark: Mark) -> Option<Context> {
     match mark.time {
-        Some(time) => Some(time.context(turn.state.stamp)),
+        Some(time) => Some(time.context(turn.state)),
         None => turn.state.engine.next_deadline_ms().is_none().then(|| timeless(turn)),
     }
 }
@@ -171,7 +175,17 @@ fn execute(turn: &mut Turn, time: Context, runs: &[Run]) -> Executed {
         step_limit: TRIAL_STEPS,
         ..time
     };
-    Execution::new(turn.state, turn.group, context, turn.long_requests, false).run(runs)
+    let executed =
+        Execution::new(turn.state, turn.group, context, turn.long_requests, false).run(runs);
+    if executed.has_timed_out {
+        turn.long_requests.lock().leave_to_owners(turn.now.steady());
+    }
+    executed
+}
+
+/// Many more long requests may be waiting, and each would have its trial ahead of the short ones.
+fn is_left_to_owner(turn: &Turn) -> bool {
+    turn.long_requests.lock().is_left_to_owners(turn.now.steady())
 }
 
 fn send_back(turn: &mut Turn, batches: Batches) {

@@ -48,7 +48,9 @@ fn a_member_answers_whatever_makes_no_edit_but_only_in_format_8() {
         let (mut stage, [owner, member, _]) = cache(answer_at, format);
         let script = "EVAL \"return redis.call('SET', KEYS[1], 'eve', 'NX', 'GET')\" 1 seat";
         assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann PX 60000"), "+OK");
-        // Its first write goes to the owner, which must also have seen the script.
+        let load = "SCRIPT LOAD \"return redis.call('SET', KEYS[1], 'eve', 'NX', 'GET')\"";
+        assert!(ask(&mut stage, (owner, 0), load).starts_with("$40 "));
+        // Its first write goes to the owner.
         assert_eq!(ask(&mut stage, (member, 0), "SETNX seat bob"), ":0");
         assert_eq!(ask(&mut stage, (member, 0), script), "$3 ann");
         for (request, reply) in [
@@ -66,6 +68,22 @@ fn a_member_answers_whatever_makes_no_edit_but_only_in_format_8() {
             ask(&mut stage, (member, 0), "GET free\nSETNX free bob\nGET free"),
             "$-1 :1 $3 bob"
         );
+    }
+}
+
+#[test]
+fn a_passed_deadline_and_a_script_that_is_not_loaded_are_left_to_the_owner() {
+    let (mut stage, [owner, member, _]) = cache(AnswerAt::Stable, Format::V8);
+    assert_eq!(ask(&mut stage, (owner, 0), "SET seat ann EX 600"), "+OK");
+    for (request, reply) in [("SET free bob NX GET PXAT 1", "$-1"), ("EVAL_RO return(1) 0", ":1")] {
+        for _ in 0..3 {
+            for _ in 0..8 {
+                assert_eq!(ask(&mut stage, (member, 0), "SETNX seat bob"), ":0");
+            }
+            let before = stage.count(BY_MARK);
+            assert_eq!(ask(&mut stage, (member, 0), request), reply);
+            assert!(before > 0 && stage.count(BY_MARK) == before, "{request}");
+        }
     }
 }
 
