@@ -17,7 +17,7 @@ Three bugs showed, and 0.3.0 has none of them. All three have since been [cured]
    `TTL` differs too: 600 at members, and 4197 at the owner. Relative deadlines (`EX`) do make an edit, by the code.
 2. **`NOSCRIPT` after `EVAL`.** A member leaves a script to the owner only when it first compiles it. A later owner never gets it.
 3. **Runaways.** A member gives every request a whole trial of 8 ms, outside `LongRequests`. A failed one ends the batch, and the rest keep their order.
-   With 8 pipelines of runaways for 62 groups ([script](2027-01-10-testing-reads-at-members/runaways-in-many-groups), one run each), the slowest sale in another group took 1.15 s, and 0.24 s on 0.3.0. Nobody was evicted.
+   With 8 pipelines of runaways for 62 groups ([script](2027-01-10-testing-reads-at-members/test_runaways_in_many_groups.py), one run each), the slowest sale in another group took 1.15 s, and 0.24 s on 0.3.0. Nobody was evicted.
 
 A first version of script 1 stopped all three servers and started two. It could not be played, on either release, since two disks wait for the third.
 
@@ -34,7 +34,7 @@ A first version of script 1 stopped all three servers and started two. It could 
 
 ## Load under faults
 
-[The script](2027-01-10-testing-reads-at-members/load) has clients at every server: counters, reads, scripts, losing claims, holds of 300 ms, `WATCH`, near caches, and `READONLY` at the cluster port.
+[The script](2027-01-10-testing-reads-at-members/test_load.py) has clients at every server: counters, reads, scripts, losing claims, holds of 300 ms, `WATCH`, near caches, and `READONLY` at the cluster port.
 It draws kills, stops, crashes of all, long and short pauses, cuts, lost packets and slow syncs (half of those followed by a crash of all).
 It checks real-time order, lost and repeated writes, one winner for each seat, expiry, and near caches that stay stale for 8 s. A client that lied on purpose was caught.
 Its crashes are `SIGKILL`, so they drop no write that has reached the kernel. Clocks were right.

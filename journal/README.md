@@ -103,6 +103,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 - [Moving keys between groups: pieces, and the handover](2027-01-10-moving-keys.md)
 - [Marks: any member answers what makes no edit](2027-01-10-marks.md)
+- [Testing reads at members](2027-01-10-testing-reads-at-members.md)
 - [Turns: overload control that is on by default](2027-01-09-turns.md)
 - [The reply cache knows its epochs by descent, and not by rank](2027-01-08-an-epochs-ancestors.md)
 - [Backups of the cache](2027-01-08-backups.md)

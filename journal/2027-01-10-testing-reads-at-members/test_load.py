@@ -13,7 +13,7 @@ import signal
 import sys
 import urllib.request
 
-from rig import CASE, ROOT, Client, Err, main, need, now, sleep, spawn, until
+from rig import CASE, ROOT, Client, Err, main, need, now, sleep, spawn
 
 sys.path.insert(0, str(ROOT / "tests/cache-cluster"))
 from clustered import Clustered
@@ -40,12 +40,12 @@ def work(f, name, role, me, end, log):
 
             def note(kind, value, at=None):
                 if isinstance(value, Err):
-                    log.append(("error", value.split()[0], began, now(), None, me))
+                    log.append(("error", value.split()[0], began, now(), None, me))  # noqa: B023
                     if value.startswith("MOVED"):
                         raise ConnectionError
                     sleep(0.02)
                 else:
-                    log.append((kind, at or key, began, now(), value, me))
+                    log.append((kind, at or key, began, now(), value, me))  # noqa: B023
 
             if role == "write":
                 if rnd.random() < 0.5:
@@ -128,12 +128,12 @@ def check(log, final):
         bad += [("lost", key, best[-1])] * (final[key] < best[-1][4])
     bad += [("seat", key) for key, ops in by.items() if key.startswith("seat") and {it[4] for it in ops} != {final[key]}]
     won = sorted((it for it in by["hold"] if it[0] == "won"), key=lambda it: it[3])
-    bad += [("early", a, b) for a, b in zip(won, won[1:]) if b[3] - min(a[2], b[2]) < 0.295]
+    bad += [("early", a, b) for a, b in zip(won, won[1:], strict=False) if b[3] - min(a[2], b[2]) < 0.295]
     first, last = {}, {}
     for it in by["hold"]:
         first[it[4]], last[it[4]] = min(first.get(it[4], 1e18), it[3]), max(last.get(it[4], 0), it[2])
     order = sorted(first, key=first.get)
-    bad += [("came back", a, b) for a, b in zip(order, order[1:]) if last[a] > first[b] and last[b] > first[a]]
+    bad += [("came back", a, b) for a, b in zip(order, order[1:], strict=False) if last[a] > first[b] and last[b] > first[a]]
     bad += [("late", it, last[it] - first[it]) for it in order if last[it] - first[it] > 0.45]
     return bad
 
@@ -194,13 +194,13 @@ def test():
         elif fault == "lose":
             f.net.lose(one, 10), sleep(2), f.net.lose("", 0)
     log = []
-    for name, child in zip(NAMES, children):
+    for name, child in zip(NAMES, children, strict=False):
         os.waitpid(child, 0)
         with open(f"{name}.record", "rb") as file:
             log += pickle.load(file)
     need(f.serves("a", 30), f"no service at the end: {f.summary()} {story}")
     keys = ["n0", "n1", *{it[1] for it in log if it[0] == "seat"}]
-    final = dict(zip(keys, f.many("a", [("GET", it) for it in keys])))
+    final = dict(zip(keys, f.many("a", [("GET", it) for it in keys]), strict=False))
     final |= {it: int(final[it]) for it in keys[:2]}
     bad, local = check(log, final), 0
     for name in NAMES:
