@@ -31,6 +31,7 @@ A first version of script 1 stopped all three servers and started two. It could 
 3. Once a request outlasts its trial at a member, that server leaves every request to the owners for 100 ms, in all its groups. They have the rules for long requests.
    Two other ways were turned down unbuilt. The owner's count of failed trials is reset only by a long run, which a member never has. Brief tries of 0.3 ms would still need a dozen rounds of marks for 200 runaways.
    The cost is that a steady stream of long requests at a server has it forward everything, as 0.3.0 did.
+   The slowest `GET` now took 0.11 and 0.10 s. The case of 62 groups is not shown to be cured: on overloaded cores its slowest sale took 0.89, 0.35 and 0.95 s, and 0.44 and 0.69 s on 0.3.0.
 
 ## Load under faults
 
