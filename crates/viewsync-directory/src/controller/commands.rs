@@ -138,11 +138,15 @@ impl Controller {
     }
 
     /// The next entry towards retiring a server for good (D6). It may first have to leave the directory's own roster.
+    ///
+    /// A silent server may still run a group that has been removed, so only the operator's word that it
+    /// `is_erased` ends a tombstone's wait for it (D5).
     pub fn retire(
         &self,
         now: Time,
         directory: &Directory,
         name: &Name,
+        is_erased: bool,
     ) -> Result<Option<Entry>, Refusal> {
         let record = self.editable(now, directory)?;
         let Description { servers, groups, .. } = record.description();
@@ -162,6 +166,17 @@ impl Controller {
         let is_running = |it: &Name| self.fresh(now, it).is_some_and(|it| !it.is_stopping);
         if is_running(name) || self.may_yet_report(now, name) {
             return Err(Refusal::NotYet(format!("{name} may still be running: stop it first")));
+        }
+        let awaits_it = |it: &Stage| matches!(it, Stage::Removed(sites) if sites.contains(name));
+        let removed = record.lives().iter().filter(|(_, life)| awaits_it(&life.stage));
+        let removed = Vec::from_iter(removed.map(|(it, _)| it.clone()));
+        if !removed.is_empty() && !is_erased {
+            let why = format!(
+                "it has yet to delete its files of {}, and may be serving them out of reach: \
+                 let it return, or else switch it off, erase its data directory and add --erased",
+                some_of(&removed)
+            );
+            return Err(bad_server(name, why));
         }
         if lists_it(&groups[&own]) {
             let mut group = groups[&own].clone();

@@ -65,7 +65,9 @@ impl World {
     }
 
     pub fn retire(&mut self, host: usize) -> Result<(), Refusal> {
-        self.command(self.newest(), |it, now, directory| it.retire(now, directory, &server(host)))
+        self.command(self.newest(), |it, now, directory| {
+            it.retire(now, directory, &server(host), false)
+        })
     }
 
     fn orders(&self, host: usize) -> BTreeMap<Name, Life> {
@@ -208,7 +210,10 @@ fn a_name_is_free_once_every_site_has_deleted_its_files_or_is_retired() {
     world.settle();
     assert_refused(world.create("gala", &[0]), "its removal waits for s6");
     // A removed group reports no view, and that must not keep its dead site from retiring.
-    world.retire(6).unwrap();
+    assert_refused(world.retire(6), "add --erased");
+    let erased = world
+        .command(world.newest(), |it, now, directory| it.retire(now, directory, &server(6), true));
+    erased.unwrap();
     world.create("gala", &[0]).unwrap();
     world.settle();
     assert!(!world.record().description().servers.contains_key("s6"));

@@ -107,9 +107,9 @@ impl Run {
                 self.world.start(host);
             }
             (52..60, Some(owner)) if self.dead.contains(&host) => {
-                let _ = self
-                    .world
-                    .command(owner, |it, now, directory| it.retire(now, directory, &server(host)));
+                let _ = self.world.command(owner, |it, now, directory| {
+                    it.retire(now, directory, &server(host), true)
+                });
             }
             (60..350, _) => {
                 let before = self.world.oracle.starts.len();

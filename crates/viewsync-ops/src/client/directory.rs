@@ -85,7 +85,14 @@ pub enum Command {
     Join(#[n(0)] Name, #[n(1)] ServerEntry),
     /// Takes the next step towards retiring one.
     #[n(5)]
-    Retire(#[n(0)] Name),
+    Retire {
+        /// The server.
+        #[n(0)]
+        server: Name,
+        /// The operator's word that it is switched off, and will never start with its files.
+        #[n(1)]
+        is_erased: bool,
+    },
 }
 
 #[derive(Debug, Encode, Decode)]

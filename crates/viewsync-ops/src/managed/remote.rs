@@ -315,9 +315,10 @@ impl ManagedFleet {
     }
 
     /// Bans a stopped server's name for good. It must be on no roster but the directory's own.
-    pub async fn retire(&mut self, server: &Name) -> Result<(), Error> {
+    /// If a removal waits for it, the caller must know that it is switched off and `is_erased`.
+    pub async fn retire(&mut self, server: &Name, is_erased: bool) -> Result<(), Error> {
         loop {
-            self.change(Command::Retire(server.clone())).await?;
+            self.change(Command::Retire { server: server.clone(), is_erased }).await?;
             if self.record.is_retired(server) {
                 let is_gone = |it: &ManagedFleet, _: &Summary| {
                     !it.record.description().servers.contains_key(server) && it.is_published()

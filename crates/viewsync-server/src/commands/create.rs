@@ -38,6 +38,12 @@ pub struct RetireArgs {
     /// The servers, which must be stopped and on no group's roster
     #[arg(required = true)]
     servers: Vec<Name>,
+    // Gains: frees a removed group's name and keys without these servers. Off because one that is only out of reach
+    // goes on serving those keys. Turn it on once that is ruled out. See journal/2027-01-10-retiring-a-running-server.md.
+    /// Your word that they are switched off, not just out of reach, and will never start with their
+    /// files. Needed only if a group's removal waits for them
+    #[arg(long)]
+    erased: bool,
     // Gains: runs with no terminal. Off because the names can never be used again. Turn it on in a script that
     // means that. Nothing was measured. See journal/2027-01-10-a-managed-fleet.md.
     /// Do not ask for confirmation
@@ -81,14 +87,15 @@ impl Args {
     }
 }
 
-pub async fn retire(RetireArgs { servers, yes, target }: RetireArgs) -> anyhow::Result<ExitCode> {
+pub async fn retire(args: RetireArgs) -> anyhow::Result<ExitCode> {
+    let RetireArgs { servers, erased, yes, target } = args;
     let mut fleet = target.directory().await?;
     if !yes {
         say(format_args!("No server can ever again be called {}.", few(&servers, 8)));
         confirm_by("`retire`", "retire")?;
     }
     for server in &servers {
-        fleet.retire(server).await?;
+        fleet.retire(server, erased).await?;
         say(format_args!("retired {server}"));
     }
     Ok(ExitCode::SUCCESS)

@@ -133,7 +133,9 @@ impl Member {
             Command::Join(server, entry) => {
                 controller.join(now, directory, server, entry, |it| judge(it).map(drop))
             }
-            Command::Retire(server) => controller.retire(now, directory, server),
+            Command::Retire { server, is_erased } => {
+                controller.retire(now, directory, server, *is_erased)
+            }
         }
     }
 }
