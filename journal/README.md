@@ -39,6 +39,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [200 ms, and more where it is earned](2027-01-05-patience.md)
 - [A member that loses packets leaves once](2027-01-09-a-lossy-member.md)
 - [Waves as datagrams with parity](2027-01-10-datagrams-with-parity.md)
+- [Testing datagrams, IPv6 and names with two addresses](2027-01-10-testing-datagrams.md)
 - [TCP's options on paths that lose packets](2027-01-09-tcp-options.md)
 - [Testing the network: lossy members, zones and waves](2027-01-09-testing-the-network.md)
 - [Going around a dead path](2027-01-05-relays.md)
