@@ -65,6 +65,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Rosters and recovery
 
+- [Testing managed fleets](2027-01-10-testing-managed-fleets.md)
 - [The fleet directory: its record, its copies and adoption](2027-01-09-the-fleet-directory.md)
 - [Four known issues that are assumptions](2027-01-08-assumptions-not-cures.md)
 - [Refusing what cannot be known to be safe](2027-01-08-refusing-what-cannot-be-known.md)
