@@ -11,8 +11,9 @@ use viewsync_resp::{Gate, Operator, Security, User};
 pub fn security(server: &Server, secrets: &Secrets) -> anyhow::Result<Security> {
     let fleet = server.fleet();
     let all_of = |token: &Token| Vec::from_iter(token.secrets().map(String::from));
+    let clients = fleet.users().iter().filter(|(_, spec)| spec.is_client());
     // A user's token is missing only between a reload's two steps, and the second brings another call.
-    let users = fleet.users().iter().map(|(name, spec)| {
+    let users = clients.map(|(name, spec)| {
         let tokens = secrets.user_tokens().get(name).map(all_of).unwrap_or_default();
         let categories = spec.allow.iter().copied().filter_map(category);
         let rules = Rules::encode(name, categories, &spec.keys, &spec.channels);

@@ -87,6 +87,8 @@ pub struct Gate {
 struct Policy {
     security: Security,
     exposed: Option<SocketAddr>,
+    /// The generation that added each user, unless it has been there from the start.
+    added: BTreeMap<String, u64>,
 }
 
 impl Security {
@@ -104,7 +106,8 @@ impl Security {
 
 impl Gate {
     pub(crate) fn new(security: Security) -> Gate {
-        let policy = Arc::new(Mutex::new(Policy { security, exposed: None }));
+        let policy =
+            Arc::new(Mutex::new(Policy { security, exposed: None, added: BTreeMap::new() }));
         Gate { policy, generation: Arc::default() }
     }
 
@@ -117,8 +120,12 @@ impl Gate {
     pub fn replace(&self, security: Security) -> Result<(), Unprotected> {
         let mut policy = lock(&self.policy);
         security.covers(policy.exposed)?;
-        policy.security = security;
-        self.generation.fetch_add(1, Relaxed);
+        let generation = self.generation.fetch_add(1, Relaxed) + 1;
+        let Policy { security: old, added, .. } = &mut *policy;
+        added.retain(|name, _| security.users.contains_key(name));
+        let new_names = security.users.keys().filter(|name| !old.users.contains_key(*name));
+        added.extend(new_names.map(|name| (name.clone(), generation)));
+        *old = security;
         Ok(())
     }
 
@@ -150,8 +157,11 @@ impl Gate {
         self.generation.load(Relaxed)
     }
 
-    pub(crate) fn user(&self, name: &str) -> Option<Arc<User>> {
-        lock(&self.policy).security.users.get(name).cloned()
+    /// The user that had this name in that generation. One that was removed and added again is another.
+    pub(crate) fn user(&self, name: &str, generation: u64) -> Option<Arc<User>> {
+        let policy = lock(&self.policy);
+        let is_same = policy.added.get(name).is_none_or(|added| *added <= generation);
+        policy.security.users.get(name).filter(|_| is_same).cloned()
     }
 
     pub(crate) fn has_operator_token(&self) -> bool {

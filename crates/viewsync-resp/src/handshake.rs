@@ -167,11 +167,12 @@ impl Handshake {
     pub fn refresh_user(&mut self) -> bool {
         let Some((user, seen)) = &mut self.user else { return false };
         let (gate, generation) = (&self.admission.gate, self.admission.gate.generation());
-        if std::mem::replace(seen, generation) == generation {
+        let last_seen = std::mem::replace(seen, generation);
+        if last_seen == generation {
             return false;
         }
         let gone = || User { name: user.name.clone(), tokens: Vec::new(), rules: Vec::new() };
-        let new = gate.user(&user.name).unwrap_or_else(|| Arc::new(gone()));
+        let new = gate.user(&user.name, last_seen).unwrap_or_else(|| Arc::new(gone()));
         std::mem::replace(user, new).rules != user.rules
     }
 
