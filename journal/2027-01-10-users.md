@@ -27,12 +27,14 @@ A reload changes the rules of open connections. Closing them all was simpler, bu
 A list of files was the newcomer's wish. Lines need no new key, work for the clients' and the operator's tokens too, and are what the newcomer tried first.
 The danger is a line that was never meant as a token: a comment, or the few characters at the end of wrapped Base64. So two lines must each have 16 characters and no space, and three are refused. The two together still work, as in 0.3.0.
 
-## Two mistakes that a tester found
+## Three mistakes that a tester found
 
 **A user for metrics locked out every client** of a cache that needs no token. The fleet file counted only users with rights at the client port, but the port was given all users, and any user closes it to strangers. Now it is given only those that count.
 
 **A removed user's idle connection got its rights back** when the name was added again with a new token. A connection looks at its user only at a command or a push, and compared just the rules then and now. Now the gate notes the reload that added each user, and a connection that last looked before that belongs to a user that is gone.
 Visiting every connection after a reload would also close idle sockets, but could miss the first of two quick reloads. Comparing tokens would end connections at each rotation. Neither was built.
+
+**A reload left a redirected near cache stale.** The next invalidation ended the connection that read, but not the subscriber that its client watches. Now a redirected invalidation makes its hearer look at its user, as any push does. A reader that ends for its user always sends one, for every key, since narrower rules may hide the invalidation that ended it.
 
 ## Cost
 

@@ -395,7 +395,7 @@ impl Clients {
         }
         for (to, keys) in std::mem::take(&mut connection.outbox.redirects) {
             match self.connections.get_mut(&to) {
-                Some(target) => target.invalidate(&keys),
+                Some(target) => target.receive_redirected(&keys),
                 None => self.sink()(id, Push::RedirectBroken(to)),
             }
             self.touched.push(to);

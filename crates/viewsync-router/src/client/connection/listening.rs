@@ -544,7 +544,19 @@ impl Connection {
         }
     }
 
-    pub fn invalidate(&mut self, keys: &[Bytes]) {
+    /// Another connection's invalidation.
+    pub fn receive_redirected(&mut self, keys: &[Bytes]) {
+        if self.follow_user() { self.invalidate(keys) } else { self.deliver(Push::Close) }
+    }
+
+    /// Empties the near cache of whoever hears this connection's invalidations in its place.
+    pub(super) fn flush_redirected(&mut self) {
+        if let Some(to) = self.listening.tracking.as_ref().and_then(|it| it.redirect) {
+            self.outbox.push_redirect(to, [].into());
+        }
+    }
+
+    fn invalidate(&mut self, keys: &[Bytes]) {
         let keys = if keys.is_empty() {
             Value::Null
         } else {

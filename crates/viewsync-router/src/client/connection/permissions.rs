@@ -28,10 +28,14 @@ impl Connection {
     /// Takes up what a reload has done to its user. Returns whether the connection can go on: it cannot if the
     /// user is gone, or if it has subscriptions, a near cache or a transaction that the old rules allowed.
     pub(super) fn follow_user(&mut self) -> bool {
-        !self.handshake.refresh_user()
+        let goes_on = !self.handshake.refresh_user()
             || self.rules().is_some_and(|it| !it.0.is_empty())
                 && !self.listening.is_active()
-                && !self.transaction.is_open()
+                && !self.transaction.is_open();
+        if !goes_on {
+            self.flush_redirected();
+        }
+        goes_on
     }
 
     /// The same, before a command, which gets an error if not.
