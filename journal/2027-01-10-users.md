@@ -29,7 +29,7 @@ The danger is a line that was never meant as a token: a comment, or the few char
 
 ## Three mistakes that a tester found
 
-**A user for metrics locked out every client** of a cache that needs no token. The fleet file counted only users with rights at the client port, but the port was given all users, and any user closes it to strangers. Now it is given only those that count.
+**A user for metrics locked out every client** of a cache that needs no token. The fleet file counted only users with rights at the client port, but the port was given all users, and any user closes it to strangers. Now it is given users only if the fleet authenticates clients. Leaving out every metrics user was tried first, and failed `a-second-token-locks-everyone-out`, in which one logs in and gets `NOPERM`.
 
 **A removed user's idle connection got its rights back** when the name was added again with a new token. A connection looks at its user only at a command or a push, and compared just the rules then and now. Now the gate notes the reload that added each user, and a connection that last looked before that belongs to a user that is gone.
 Visiting every connection after a reload would also close idle sockets, but could miss the first of two quick reloads. Comparing tokens would end connections at each rotation. Neither was built.

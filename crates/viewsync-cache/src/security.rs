@@ -11,9 +11,10 @@ use viewsync_resp::{Gate, Operator, Security, User};
 pub fn security(server: &Server, secrets: &Secrets) -> anyhow::Result<Security> {
     let fleet = server.fleet();
     let all_of = |token: &Token| Vec::from_iter(token.secrets().map(String::from));
-    let clients = fleet.users().iter().filter(|(_, spec)| spec.is_client());
+    // Any user closes the port to strangers, which those for metrics alone must not do.
+    let users = fleet.users().iter().filter(|_| fleet.authenticates_clients());
     // A user's token is missing only between a reload's two steps, and the second brings another call.
-    let users = clients.map(|(name, spec)| {
+    let users = users.map(|(name, spec)| {
         let tokens = secrets.user_tokens().get(name).map(all_of).unwrap_or_default();
         let categories = spec.allow.iter().copied().filter_map(category);
         let rules = Rules::encode(name, categories, &spec.keys, &spec.channels);
