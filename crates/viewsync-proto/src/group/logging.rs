@@ -248,9 +248,22 @@ impl Group {
         }
     }
 
+    /// Nobody counts a chunk before a wave has carried it. So one that waits for a wave shares that wave's sync.
+    /// Returns whether all that is unsent waits so.
+    fn put_off_posts(&self, cx: &mut Context) -> bool {
+        let (log, syncing) = (&mut cx.file().log, self.logging.unsynced.back());
+        let held = syncing.map(|(_, held, _)| &held[..]);
+        log.put_off(
+            syncing.is_none_or(|(at, ..)| log.has_sent(*at))
+                && self.departure.asked_at().is_none()
+                && self.membership().is_some_and(|it| it.has_only_posts_beyond(held)),
+        )
+    }
+
     /// Tells the member how much is on disk. Returns whether that lets it do anything.
     fn release_synced(&mut self, cx: &mut Context) -> bool {
         let has_no_state_yet = self.checkpoint_view().is_none();
+        let is_put_off = self.put_off_posts(cx);
         let Group { role: Role::Member(member), logging, app, donor, .. } = self else {
             let is_learning = matches!(self.role, Role::Learner(..)) && cx.is_log_whole();
             self.app.inbox.disk_busy_since =
@@ -266,7 +279,7 @@ impl Group {
         let (now, log) = (cx.now, &cx.file().log);
         let is_recorded = logging.unsynced.back().is_some_and(|(at, ..)| *at == log.end());
         let is_waiting = member.has_unsynced() || !log.has_synced_votes();
-        if logging.logged_view.is_some() && !is_recorded && is_waiting {
+        if logging.logged_view.is_some() && !is_recorded && is_waiting && !is_put_off {
             logging.unsynced.push_back((log.end(), member.streams().all_held(), now));
         }
         // To the others that is a slow disk. A full one is its own bound, and must take what would shrink the state.

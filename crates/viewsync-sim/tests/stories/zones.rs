@@ -90,6 +90,17 @@ fn senders_stay_with_their_root_while_every_disk_stalls() {
     assert_eq!(repairs(&stage), before);
 }
 
+/// While anyone may be learning, members look at their logs twice in each poll.
+#[test]
+fn no_wave_waits_to_be_synced_while_a_member_rejoins() {
+    let (mut stage, all) = busy_and_durable::<14>();
+    let (stayers, usual) = (&all[..13], load_in_turn(&mut stage, &all, 16_000, 100 * MS));
+    stage.restart(all[13], Disk::Empty);
+    let slowest = load_in_turn(&mut stage, stayers, 16_000, SECOND);
+    assert_eq!(stage.view().members.len(), all.len());
+    assert!(slowest <= usual + 40 * MS, "{slowest} µs, and usually {usual}");
+}
+
 #[test]
 fn a_send_does_not_wait_for_the_round_of_the_one_before() {
     let (mut stage, [sender, ..]) = in_zones::<3>(Layout::plain(3, Delivery::OnReceipt));

@@ -176,6 +176,9 @@ impl Dir for HeldDir {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let renamed = self.call(|_| self.real.rename(from, to));
         self.names.add(to);
+        if renamed.is_ok() {
+            _ = self.names.forget(from);
+        }
         renamed
     }
 

@@ -24,7 +24,7 @@ impl Names {
         Names { dir, known: Mutex::default(), has_had_listing: false.into() }
     }
 
-    /// They are in order. A mark gets a new name at each commit, and this is where the old ones are forgotten.
+    /// They are in order.
     pub fn add_listing(&self, names: &[String]) {
         names.iter().for_each(|it| self.add(it));
         let mut listed = names.iter().peekable();
@@ -48,9 +48,11 @@ impl Names {
 
     /// Forgets the name, unless a file has it. The disk is not asked under the lock, since it may hang.
     pub fn check(&self, name: &str) -> io::Result<bool> {
-        if self.exists(name)? {
-            return Ok(true);
-        }
+        Ok(self.exists(name)? || self.forget(name)?)
+    }
+
+    /// Call it when the name has just been found free. Returns whether a file has it again.
+    pub fn forget(&self, name: &str) -> io::Result<bool> {
         lock(&self.known).remove(name);
         // Another thread may have made the file, and found its name still here.
         let exists = self.exists(name);

@@ -25,8 +25,6 @@ pub(crate) struct App {
     /// Whether the application can rejoin from its own state, with no `Reset`.
     pub allows_quick_return: bool,
     has_opened_gate: bool,
-    /// A member counts itself in a gate's barrier, so that waits until its view is on disk.
-    pub holds_gate: bool,
     pub is_disk_full: bool,
     /// The batch interval that the traffic last called for.
     pub batch_interval: std::time::Duration,
@@ -37,7 +35,6 @@ impl App {
     pub fn new(settings: &Settings) -> App {
         let (inbox, barriers, allows_quick_return, has_opened_gate) = Default::default();
         App {
-            holds_gate: false,
             is_disk_full: false,
             batch_interval: Default::default(),
             uses_reserve: false,
@@ -95,9 +92,10 @@ impl App {
         Ok(self.barriers.begin_for_application())
     }
 
-    pub fn work_gate(&mut self) {
-        self.has_opened_gate |=
-            !self.holds_gate && self.inbox.work_gate(&mut self.barriers).is_some();
+    /// A large view's barrier must be begun in time for the first wave, so that does not wait for the disk.
+    pub fn work_gate(&mut self, is_large: bool) {
+        self.has_opened_gate |= (is_large || !self.barriers.is_held)
+            && self.inbox.work_gate(&mut self.barriers).is_some();
     }
 
     /// Whether a view has become ready for the application since the last call.

@@ -37,6 +37,16 @@ impl Membership {
         self.unsynced_since().is_some() || (0..self.streams.len()).any(is_ahead)
     }
 
+    /// Whether all that is neither synced nor `syncing` waits for a wave that has been promised.
+    pub fn has_only_posts_beyond(&self, syncing: Option<&[u64]>) -> bool {
+        let is_post = |sender| {
+            let asked = syncing.and_then(|it| it.get(sender).copied());
+            let asked = asked.unwrap_or_else(|| self.streams.synced(sender));
+            asked >= self.streams.held(sender) || self.spread.awaits_wave(sender, asked + 1)
+        };
+        self.is_steady() && (0..self.streams.len()).all(is_post)
+    }
+
     /// The ballots that it has promised and accepted, as far as its log needs them. An acceptance would wait behind the
     /// sync of a needless record.
     pub fn ballots(&self) -> [Option<Ballot>; 2] {

@@ -128,7 +128,7 @@ pub(super) fn overlap_after(cx: &Context, batch_interval: Duration, round: Durat
     let (span, least) = (round * 6 / 5, batch_interval.max(SHORTEST_OVERLAP));
     let shortest = [span / 3, span / 2].into_iter().find(|&it| it >= least);
     let pace = shortest.unwrap_or(span.max(least * 3 / 2)).min(LONG_BATCH_INTERVAL);
-    batch_interval.max(pace) + cx.lateness().min(2 * LONG_BATCH_INTERVAL)
+    batch_interval.max(pace) + cx.steady_lateness().min(2 * LONG_BATCH_INTERVAL)
 }
 
 /// How long a member may take to answer a wave, if a majority takes a `round`. Lateness outlasts its cause, so it

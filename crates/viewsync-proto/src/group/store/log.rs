@@ -34,6 +34,8 @@ pub(crate) struct Log {
     unshared: Position,
     /// The end and the cost of each append that is with the disk.
     appending: VecDeque<(Position, usize)>,
+    /// The end of the records that are worth no sync of their own, if those are all that is unsent.
+    put_off: Option<Position>,
     /// When to try again, if the last append has failed.
     retry_at: Option<Time>,
     pub is_full: bool,
@@ -72,6 +74,10 @@ impl Log {
         self.synced >= position
     }
 
+    pub fn has_sent(&self, position: Position) -> bool {
+        self.sent() >= position
+    }
+
     pub fn has_synced_votes(&self) -> bool {
         self.has_synced(self.binding)
     }
@@ -100,8 +106,17 @@ impl Log {
         self.queued - self.unsent.len() as u64
     }
 
+    /// Has the unsent records wait for a later one if they `can_wait`, and nothing rests on them. Returns whether they do.
+    pub fn put_off(&mut self, can_wait: bool) -> bool {
+        let is_chunk_or_mark = |it: &Entry| matches!(it, Entry::Record(it) if !it.is_binding());
+        self.put_off =
+            (can_wait && self.unsent.iter().all(is_chunk_or_mark)).then_some(self.queued);
+        self.put_off.is_some()
+    }
+
     pub fn take_batch(&mut self, now: Time, limit_bytes: usize) -> Option<Append> {
-        if self.unsent.is_empty() || Some(now) < self.retry_at {
+        if self.unsent.is_empty() || self.put_off == Some(self.queued) || Some(now) < self.retry_at
+        {
             return None;
         }
         let (is_shared, overlaps) = (self.unshared <= self.sent(), self.is_appending());
