@@ -5,6 +5,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Broadcast and its speed
 
+- [Where the slowest sends go, as deployed](2027-01-10-the-slowest-sends-as-deployed.md)
 - [Waves that any member may begin](2027-01-08-any-member-as-root.md)
 - [Cheaper waves: where the cycles go, and what was won back](2027-01-08-cheaper-waves.md)
 - [The release's speed: a silent root, waves that overlap, and every final run](2027-01-08-the-releases-speed.md)
@@ -39,6 +40,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [200 ms, and more where it is earned](2027-01-05-patience.md)
 - [A member that loses packets leaves once](2027-01-09-a-lossy-member.md)
 - [Waves as datagrams with parity](2027-01-10-datagrams-with-parity.md)
+- [IPv6, slow name servers and network shares](2027-01-10-names-and-shares.md)
 - [Testing datagrams, IPv6 and names with two addresses](2027-01-10-testing-datagrams.md)
 - [TCP's options on paths that lose packets](2027-01-09-tcp-options.md)
 - [Testing the network: lossy members, zones and waves](2027-01-09-testing-the-network.md)
@@ -65,6 +67,9 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Rosters and recovery
 
+- [A managed fleet: creating, removing, joining and retiring](2027-01-10-a-managed-fleet.md)
+- [Retiring a server that still runs](2027-01-10-retiring-a-running-server.md)
+- [Revoking a key by a list that the authority signs (S302)](2027-01-10-revoking-a-key.md)
 - [Testing managed fleets](2027-01-10-testing-managed-fleets.md)
 - [The fleet directory: its record, its copies and adoption](2027-01-09-the-fleet-directory.md)
 - [Four known issues that are assumptions](2027-01-08-assumptions-not-cures.md)
@@ -85,6 +90,9 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 ## Stops, disks and formats
 
 - [The end of mixed fleets with 0.2.0](2027-01-09-the-end-of-mixed-fleets.md)
+- [A copy of one second, several logs on one disk, and a start in many groups](2027-01-10-a-copy-of-one-second.md)
+- [Stable waits for a majority of disks](2027-01-10-a-majority-of-disks.md)
+- [Where a claim waits](2027-01-10-where-a-claim-waits.md)
 - [One ring for a server, and one sync for a commit](2027-01-09-one-ring-for-a-server.md)
 - [Testing the ring](2027-01-09-testing-the-ring.md)
 - [A faster durable group of three](2027-01-08-a-faster-group.md)
@@ -104,6 +112,9 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 ## The cache
 
 - [Moving keys between groups: pieces, and the handover](2027-01-10-moving-keys.md)
+- [The cache moves what is left in sparse pages](2027-01-10-memory-is-what-it-says.md)
+- [The wholly absent fleet is a known issue again](2027-01-10-the-wholly-absent-fleet.md)
+- [Named users](2027-01-10-users.md)
 - [Marks: any member answers what makes no edit](2027-01-10-marks.md)
 - [Testing reads at members](2027-01-10-testing-reads-at-members.md)
 - [Turns: overload control that is on by default](2027-01-09-turns.md)
@@ -234,6 +245,8 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 ## The repository
 
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
+- [Tests on a busy machine](2027-01-10-tests-on-a-busy-machine.md)
+- [What is built of 0.4.0, and what is next](2027-01-10-what-is-next.md)
 - [One rig for the bugs' scripts, and playing them side by side](2027-01-09-one-rig.md)
 - [Zones, lost packets and cloud disks on one machine](2027-01-09-conditions-in-the-lab.md)
 - [One harness, imports that run one way, and the field's words](2027-01-08-structure.md)
