@@ -212,6 +212,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Independent checks and reviews
 
+- [Testing a majority of disks, and batches that follow others](2027-01-10-testing-disks-and-batches.md)
 - [The release, tried as a new user would](2027-01-08-a-newcomer.md)
 - [An independent test of durable groups, the new cache and the waves](2027-01-08-independent-test-2.md)
 - [An independent test of the cache's request path, total order, upgrades and dry runs](2027-01-08-independent-test-3.md)
