@@ -55,6 +55,11 @@ The last two are within the noise, and were not taken. The beat now adds the *me
 - **A fresh virtual machine's first run is worthless.** Forty disks in memory touch pages that the host has yet to back, which took six cores and gave sends of 2.5 s. Fill and free `/dev/shm` first.
 - **Two benchmarks were lost to a starved host.** In one, senders became their own roots, at 4,400 waves a second, and the group collapsed. That was with no allowance for lateness, and had no control.
 
+## In turn with the release
+
+[The manual](../docs/performance.md#as-deployed) has three full runs of each, with link-time optimisation. The p99.9s of 34, 39 and 102 came with 6, 36 and 48 s of waiting for the host.
+The set that those replace, from before this entry, datagrams and the majority of disks, had 1,638, 279 and 85 on a starved host, and then 92, 291 and 150.
+
 ## What is left
 
 - **The root's thread is 94% busy**, and relays are at 45. It reads about 55 answers for each wave. Gathering them at relays cuts that to 9, and costs 3.5 ms. The median cannot fall much until the root does less.
