@@ -60,6 +60,17 @@ The last two are within the noise, and were not taken. The beat now adds the *me
 [The manual](../docs/performance.md#as-deployed) has three full runs of each, with link-time optimisation. The p99.9s of 34, 39 and 102 came with 6, 36 and 48 s of waiting for the host.
 The set that those replace, from before this entry, datagrams and the majority of disks, had 1,638, 279 and 85 on a starved host, and then 92, 291 and 150.
 
+The other deployed scenarios, judged once each on a calm host, with their limits in brackets:
+
+| Scenario | Holds | Misses |
+| --- | --- | --- |
+| `deployed-loss` | p99.9 15.4 (25), and no view change | |
+| `deployed-slow-disk` | p99.9 28.2 (40), and no view change | |
+| `deployed-lossy-member` | stall 408 (750), p99 172 (600), two views | |
+| `deployed-memory` | stall 39 (40), 6.9 copies (7) | p99.9 18.2 (15), 8.7 cores (8) |
+| `deployed-small-groups` | median 4.2 (5), p99.9 12.5 (15) | 12.2 cores (8) |
+| `deployed-power` | rejoin 1,009 (2,000) | stall 353 (150), p99.9 299 (130) |
+
 ## What is left
 
 - **The root's thread is 94% busy**, and relays are at 45. It reads about 55 answers for each wave. Gathering them at relays cuts that to 9, and costs 3.5 ms. The median cannot fall much until the root does less.

@@ -5,7 +5,7 @@ This replaces [the earlier list](2027-01-09-what-is-next.md). Each part has its 
 | Part | Built | Missing or unshown |
 | --- | --- | --- |
 | The main job | [Posts share a sync, and a steadier beat](2027-01-10-the-slowest-sends-as-deployed.md) | It misses its limits on latency and CPU. The root's thread is the bottleneck. The bare program and JGroups have not been run beside it, nor `judge harder`, nor any cluster |
-| Disks | [A majority of disks, and a bound on a log](2027-01-10-a-majority-of-disks.md). [Several batches for a connection](2027-01-10-where-a-claim-waits.md) | A few slow disks still hold up a view of ten or more. The bound can keep a server out of a group that stops being durable. A claim's median is about 3 ms, against 1.6 and 2.5. Small groups take 14 cores, against 8. The rule for batches has no model. About 10,000 fresh seeds of 200,000. Not compared with Redis |
+| Disks | [A majority of disks, and a bound on a log](2027-01-10-a-majority-of-disks.md). [Several batches for a connection](2027-01-10-where-a-claim-waits.md) | A few slow disks still hold up a view of ten or more. The bound can keep a server out of a group that stops being durable. A claim's median is about 3 ms, against 1.6 and 2.5. Small groups take 12 cores, against 8. The rule for batches has no model. About 10,000 fresh seeds of 200,000. Not compared with Redis |
 | Networks | [Datagrams with parity](2027-01-10-datagrams-with-parity.md) | Parity overfills a thin link. The kernel's word on dead machines, starved members and `slow-links`. The parser has not met libFuzzer. NAT is untried |
 | One hot event | [Marks](2027-01-10-marks.md), and Sentinel's replicas | Fronts. No target for speed is shown, and writers may lose up to 6%. Not compared with Valkey |
 | The directory | [Stages 1 and 2](2027-01-10-a-managed-fleet.md), and [revocation](2027-01-10-revoking-a-key.md) | Stages 3 and 4. No model covers D4 to D6. A retired server that hears of it does not stop. `fleet.record` has no stored sample |
