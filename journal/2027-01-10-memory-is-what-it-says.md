@@ -41,3 +41,8 @@ Each member kept all replies of the last ten seconds, and up to 8 MiB of older o
 
 - **A bound of 1 MiB on the older ones** was tried first, since it needs no new field. It left 5,376 KiB, because forty restarts fit in ten seconds. It stays, for peers that never return. The cost: a router that wakes after over ten seconds, and has to ask again, is more likely to answer `INDOUBT`.
 - **A forwarded batch now names its process**, in about 16 bytes that older builds skip. A record of a server's next process drops the replies to its last. The records stay, so a mistake here could cost an `INDOUBT`, and never a second execution.
+
+## The script measured the history too
+
+On a quick machine `dead-peers-replies-are-kept` ended within 2 s of `init`, and found 2,445 KiB where a slower build had 491. The difference is the 2 MiB of recent messages that a member keeps while joiners may come, which a stop saves.
+The script now lets that lapse first, and has the same limit. It finds 491 KiB on both builds, and still 7,327 on 0.3.0.
