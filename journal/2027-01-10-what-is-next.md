@@ -35,3 +35,5 @@ None showed a wrong answer. A seed moves with any change of traffic, so one that
   The tests that the cures for marks and `retire` changed have had no second reader.
 - The planted mistakes have not been replayed as a whole since the ring was built.
 - Four lanes of `tests/bugs` failed once on a fresh machine. [The likely causes](2027-01-10-tests-on-a-busy-machine.md) are cured, but which scripts failed is not known.
+- **`buyers-who-hang-up-and-dial-again-get-no-answers` is a known issue again, so it guards nothing for now.** On the same programs it had 9,626 answers a second in one run, and none in the next. It had also failed once on shared cores.
+  Its load and limit are unchanged. Nobody has traced the collapse, or tried it without marks.
