@@ -9,8 +9,8 @@ The check is in the controller, and not in the command, because a removal can ar
 
 **Other options.**
 
-- A retired server stops when it hears of it. That is no cure alone: while the cut lasts, it hears nothing and sells. It would limit the harm of a false `--erased`, and is not built: today the server only logs a warning.
+- A retired server stops when it hears of it. That is no cure alone: while the cut lasts, it hears nothing and sells. It limits the harm of a false `--erased`, and was built afterwards. A server that no controller will hear asks its peers for a newer copy, syncs that, and exits if it is retired there. A flag in the controller's refusal would have been shorter, but a supervisor would restart the server, which would sell until it heard again. Nor would it hear at all once the directory had moved. `a-retired-server-goes-on-selling` plays it.
 - Keep the tombstone until the server itself answers. Then a dead server holds a name and its keys for good.
 - A sharper prompt. Scripts pass `--yes`, and would never see it.
 
-**What remains.** A false `--erased` still sells seats twice, unreported. docs/promises.md lists it among the assumptions.
+**What remains.** A false `--erased` still sells seats twice, unreported, while the cut lasts. docs/promises.md lists it among the assumptions.

@@ -234,6 +234,12 @@ impl Operations {
         self.port.keeper.wait_until_parked().await;
     }
 
+    /// Returns once this server has heard that it was [retired](crate::managed::ManagedFleet::retire). It then shuts down by
+    /// itself, and the program must stop serving at once, since other servers may have its keys. Cancel-safe.
+    pub async fn retired(&self) {
+        let _ = self.port.keeper.is_retired.subscribe().wait_for(|it| *it).await;
+    }
+
     /// Makes `/readyz` fail from now on. Call it before [`Server::shutdown`].
     pub fn begin_leaving(&self) {
         self.port.begin_leaving();

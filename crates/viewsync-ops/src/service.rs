@@ -186,35 +186,47 @@ impl Service {
         self.shutdown().await
     }
 
-    /// Waits for SIGTERM or SIGINT, after which `/readyz` fails. For a program that has clients to
+    /// Waits for SIGTERM, SIGINT or [retirement](Operations::retired), after which `/readyz` fails. For a program that has clients to
     /// see off before it shuts down. Cancel-safe.
     pub async fn terminated(&mut self) {
-        self.termination.requested().await;
+        tokio::select! {
+            () = self.termination.requested() => {}
+            () = self.operations.retired() => {}
+        }
         self.operations.begin_leaving();
     }
 
     /// Leaves every group and saves its state, unless a further SIGINT says not to wait. The application
     /// must go on taking its events meanwhile. Returns the status for the process to exit with, which is
-    /// 3 if a state was not saved.
+    /// 3 if a state was not saved. A retired server waits for nothing, and gets 1.
     pub async fn shutdown(mut self) -> ExitCode {
         self.operations.begin_leaving();
-        self.operations.park().await;
-        let status = self.leave().await;
+        let Service { server, operations, termination } = &mut self;
+        let status = tokio::select! {
+            biased;
+            () = operations.retired() => ExitCode::FAILURE,
+            status = Service::leave(server, operations, termination) => status,
+        };
         let _ = tokio::task::spawn_blocking(flush_output).await;
         status
     }
 
-    async fn leave(&mut self) -> ExitCode {
-        let server = self.server.name();
+    async fn leave(
+        leaving: &Server,
+        operations: &Operations,
+        termination: &mut Termination,
+    ) -> ExitCode {
+        let server = leaving.name();
+        operations.park().await;
         tokio::select! {
-            () = self.server.shutdown() => {}
+            () = leaving.shutdown() => {}
             // Not SIGTERM, which some supervisors send twice.
-            () = self.termination.interrupted() => {
+            () = termination.interrupted() => {
                 tracing::warn!(%server, "stopped without waiting to leave or save, which counts as a crash");
                 return NOT_SAVED.into();
             }
         }
-        let unsaved = self.server.unsaved();
+        let unsaved = leaving.unsaved();
         if unsaved.is_empty() {
             tracing::info!(%server, "stopped");
             return ExitCode::SUCCESS;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use viewsync::directory::{
     Answer, Description, Generation, Key, Life, LocalCopy, Offer, Record, Rejection, Unsynced,
     Version, decode, encode,
@@ -70,6 +70,9 @@ pub(crate) struct Keeper {
     pub(super) published: watch::Sender<Option<Version>>,
     pub(super) progress: watch::Sender<Progress>,
     pub(super) member: watch::Sender<Option<Arc<Member>>>,
+    /// No controller has taken this server's reports.
+    pub(super) unheard: Notify,
+    pub is_retired: watch::Sender<bool>,
 }
 
 impl Keeper {
@@ -79,7 +82,7 @@ impl Keeper {
         reloader: Arc<Reloader>,
         copy: Option<LocalCopy>,
     ) -> Arc<Keeper> {
-        let (syncing, published, progress, member) = Default::default();
+        let (syncing, published, progress, member, unheard, is_retired) = Default::default();
         // A server that has stopped reports nothing.
         let (process, copy) = (server.process().unwrap_or_default(), watch::Sender::new(copy));
         Arc::new(Keeper {
@@ -92,6 +95,8 @@ impl Keeper {
             published,
             progress,
             member,
+            unheard,
+            is_retired,
         })
     }
 

@@ -12,6 +12,7 @@ mod member;
 mod orders;
 mod remote;
 mod reporter;
+mod stray;
 
 use std::sync::Arc;
 
@@ -29,5 +30,6 @@ pub(crate) async fn run(keeper: Arc<Keeper>) {
     let _ = copies.wait_for(|it| it.as_ref().is_some_and(|it| it.record().is_some())).await;
     tokio::spawn(follower::run(keeper.clone()));
     tokio::spawn(reporter::run(keeper.clone()));
+    tokio::spawn(stray::run(keeper.clone()));
     tokio::spawn(orders::run(keeper));
 }

@@ -98,6 +98,15 @@ impl ManagedFleet {
         ManagedFleet { client, sources: Vec::new(), record, controller: None }
     }
 
+    /// The newest copy at this one's directory and at a few other servers, since the directory may have moved.
+    pub(super) async fn newest_copy(client: Client, record: Arc<Record>) -> Arc<Record> {
+        let others = fastrand::choose_multiple(record.description().servers.keys(), MOST_TRIED);
+        let sources = others.into_iter().filter_map(|it| Port::of(&record, it)).collect();
+        let mut fleet = ManagedFleet { sources, ..ManagedFleet::at(client, record) };
+        fleet.find_newer_copy().await;
+        fleet.record
+    }
+
     /// The controller's record at the latest look or, if it did not answer, the newest copy that was found.
     pub fn record(&self) -> &Arc<Record> {
         &self.record

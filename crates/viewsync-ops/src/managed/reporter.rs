@@ -46,6 +46,7 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
                 Err(_) => {}
             }
         }
+        keeper.unheard.notify_one();
         // With no controller, there is nothing for a stop to wait for.
         allow_stop(keeper);
         rest = if began.elapsed() > 5 * REPORT_EVERY {
