@@ -21,7 +21,7 @@ None showed a wrong answer. A seed moves with any change of traffic, so one that
 
 | Where | Seed | What |
 | --- | --- | --- |
-| addb325b | `--moves --durable --from 91` | A learner that is ready is never admitted, in a group that has stopped being durable. It is the known issue of a long log: a learner at the log's bound takes in nothing, and checkpoints only in a durable view. [A cure](patches/a-long-log-keeps-a-server-out.patch) passes its story and this seed, and awaits the whole tests. **This is one of the tests' own seeds, and passes now only because it has moved** |
+| addb325b | `--moves --durable --from 91` | A learner that is ready is never admitted, in a group that has stopped being durable. It is the known issue of a long log: a learner at the log's bound takes in nothing, and checkpoints only in a durable view. **Cured since:** the bound holds a learner back only in a durable view |
 | [a patch](2027-01-10-the-slowest-sends-as-deployed.md#what-failed) | `--durable --from 563` | A roster of one is called a second primary, and is not primary again |
 | the first commits of marks | `--cache --from 852` | After a false `force`, the group waits for a choice |
 | the first commits of datagrams | `--lossy --from 81000034` | A lone founder that stops gracefully needs `force` for ever |

@@ -153,7 +153,8 @@ impl Node {
     }
 
     /// Says whether the log has reached its bound. Until it says otherwise, a member acknowledges no more chunks, so
-    /// that at most a window more can come, and a learner takes in nothing. Votes and checkpoints go on.
+    /// that at most a window more can come, and a learner takes in nothing of a durable view. Votes and
+    /// checkpoints go on.
     pub fn set_log_overlong(&mut self, group: &Name, is_overlong: bool) {
         self.file(group).log.is_overlong = is_overlong;
     }

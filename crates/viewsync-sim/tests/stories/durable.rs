@@ -322,6 +322,30 @@ fn a_group_that_stops_being_durable_says_nothing_until_its_logs_have_gone() {
     assert!(!stage.has_log(b, 0));
 }
 
+/// No checkpoint will shorten that log, and it goes only once the server has been admitted.
+#[test]
+fn a_server_whose_log_is_at_its_bound_returns_to_a_group_that_is_no_longer_durable() {
+    for restarts in [false, true] {
+        let (mut stage, everyone @ [a, b, c], sale) = after_a_sale::<3>();
+        stage.withhold_snapshots(c, 0, true);
+        stage.chatter(&[a], 3 * SECOND);
+        stage.until_view_of(&[a, b]);
+        if restarts {
+            stage.crash(c);
+        }
+        set_durable(&mut stage, false);
+        stage.until(|stage| !stage.has_log(a, 0) && !stage.has_log(b, 0));
+        assert!(stage.has_log(c, 0));
+        if restarts {
+            stage.start_all(&[c]);
+        }
+        stage.withhold_snapshots(c, 0, false);
+        stage.chatter(&[a], 3 * SECOND);
+        assert_returns_whole(&mut stage, &everyone, sale);
+        assert!(!stage.has_log(c, 0));
+    }
+}
+
 /// Its log goes as it installs that view, before it has been cleared to vote.
 #[test]
 fn a_member_of_two_resumes_into_a_view_that_is_no_longer_durable() {
