@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Stock locks, sessions, rate limiters and near caches work on the cache, and Sentinel and cluster clients follow its owners.
+# Stock locks, sessions, rate limiters, job queues and near caches work on the cache, and Sentinel and cluster clients follow its owners.
 # Each part is one language. Node 20 or later must be on the PATH, since Debian's is older.
 # needs: default-jdk-headless iproute2 maven python3 python3-venv redis-tools util-linux
 # parts: 4
@@ -17,6 +17,7 @@ install_python() {
 test_python() {
   run "$deps/venv/bin/python" -B -m unittest discover -v -s "$here"
   run "$deps/venv/bin/python" -B "$here/sentinel.py"
+  run "$deps/venv/bin/python" -B "$here/jobs.py"
   for kind in command transaction; do run_once "$deps/venv/bin/python" -B "$here/once.py" $kind; done
 }
 cluster_python() {
@@ -30,6 +31,7 @@ install_node() {
 test_node() {
   run node --test --test-reporter spec "$deps/libraries.test.mjs"
   for client in ioredis node-redis; do run node "$deps/sentinel.mjs" $client; done
+  for mode in member sentinel; do run node "$deps/jobs.mjs" $mode; done
   for client in ioredis ioredis-5 node-redis; do run_once node "$deps/once.mjs" $client; done
 }
 cluster_node() {

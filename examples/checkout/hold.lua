@@ -1,7 +1,8 @@
 -- Holds every seat for a basket, or none. KEYS: the seats. ARGV: the basket, milliseconds, and optionally an attempt.
 -- Each attempt runs once, so a late copy of this request changes nothing. The first is 0. If the one given has been
 -- used, the answer is the number of the next, which only a caller that is still waiting can learn.
-local mine, order = 'held:' .. ARGV[1], (KEYS[1]:match('^.-}') or KEYS[1]) .. ':order:' .. ARGV[1]
+local event = KEYS[1]:match('^.-}') or KEYS[1]
+local mine, order, sales = 'held:' .. ARGV[1], event .. ':order:' .. ARGV[1], event .. ':sales'
 local own, free = 0, 0
 for _, seat in ipairs(KEYS) do
   local holder = redis.call('GET', seat)
@@ -16,8 +17,10 @@ redis.call('HSET', order, 'attempts', attempt + 1)
 redis.call('EXPIRE', order, 24 * 60 * 60)
 if own + free < #KEYS then return 'taken' end
 
--- Room for what `buy` will write, so that it works in a full cache.
-redis.call('HSET', order, 'spare', 'bought', 'wants', cjson.encode(KEYS))
+-- Room for what `buy` will write to the order and to the stream of sales, so that it works in a full cache.
+local wants = cjson.encode(KEYS)
+redis.call('HSET', order, 'spare', string.rep(' ', 150 + #ARGV[1] + #wants), 'wants', wants)
+if redis.call('EXISTS', sales) == 0 then redis.call('XGROUP', 'CREATE', sales, 'ledger', 0, 'MKSTREAM') end
 
 -- With one deadline, the seats lapse together.
 local now = redis.call('TIME')

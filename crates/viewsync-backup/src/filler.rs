@@ -83,6 +83,7 @@ impl Filler {
                 self.add_to(key, b"ZADD", &[format!("{score:e}").as_bytes(), member])
             }
             Edit::Insert { key, element, .. } => self.add_to(key, b"RPUSH", &[element]),
+            Edit::PutRecord { key, name, value } => self.add_to(key, b"XLOAD", &[name, value]),
             Edit::Deadline { deadline_ms, .. } => {
                 self.collection.iter_mut().for_each(|it| it.deadline_ms = deadline_ms)
             }

@@ -22,6 +22,11 @@ pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
 const MEMBERS_PER_SLICE: usize = 1000;
 /// No client is given this.
 const NEEDS_OWNER: Error = Error::new("ERR only the owner can run this request");
+const NO_STREAMS: Error = Error::new(
+    "ERR this group is in format 7, which has no streams: once every server runs 0.4.0, set format = 8 in the fleet file",
+);
+/// Pending entries may pass the limit on memory by one part in so many. A full group could not otherwise be drained.
+const DELIVERY_RESERVE: usize = 16;
 
 pub struct Call {
     /// With every edit applied, whether or not it is settled.
@@ -47,6 +52,10 @@ pub struct Call {
     pub reply: Reply,
     pub budget: Budget,
     pub random: fastrand::Rng,
+    /// The request is one command, and that one [can wait](crate::Wait).
+    pub may_wait: bool,
+    /// How much it has added to the data by delivering entries of streams.
+    pub delivery_bytes: usize,
     unsealed_before: usize,
     /// That of the edits which are being made.
     cause: Cause<'static>,
@@ -69,6 +78,8 @@ impl Call {
             reply: Reply::default(),
             budget: Budget::new(host),
             random: fastrand::Rng::with_seed(0),
+            may_wait: false,
+            delivery_bytes: 0,
             unsealed_before: 0,
             cause: Cause::default(),
         }
@@ -86,6 +97,7 @@ impl Call {
         self.reply.protocol = context.protocol;
         self.budget.begin(context);
         self.random = fastrand::Rng::with_seed(context.seed ^ self.random.u64(..));
+        (self.may_wait, self.delivery_bytes) = (false, 0);
         self.unsealed_before = self.unsealed_bytes();
         let (edits, causes) = (self.edits.len(), self.causes.len());
         let (undo, version, bytes) = (self.undo.len(), self.keys.version(), self.keys.bytes());
@@ -96,7 +108,7 @@ impl Call {
         self.cause = Cause { edits: next..next, event: "", author: context.author };
 
         let mut outcome = work(self);
-        if self.keys.bytes() > bytes.max(context.max_memory_bytes) {
+        if self.keys.bytes() > self.allowed_bytes(bytes) {
             outcome = outcome.and(Err(OUT_OF_MEMORY));
         }
         if let (Ok(()), Some(copy)) = (&outcome, &mut self.copy) {
@@ -109,6 +121,13 @@ impl Call {
             self.reply.bytes.clear();
             self.reply.error(error);
         })
+    }
+
+    /// How large this request may leave the data, which was so large before.
+    fn allowed_bytes(&self, before: usize) -> usize {
+        let limit = self.context.max_memory_bytes;
+        let reserve_end = limit.saturating_add(limit / DELIVERY_RESERVE);
+        before.max(before.max(limit).saturating_add(self.delivery_bytes).min(reserve_end))
     }
 
     /// Runs a command and writes its reply, which may be an error. It fails only if the request is refused.
@@ -176,6 +195,9 @@ impl Call {
 
     fn record(&mut self, edit: Edit) -> Result {
         self.require_owner()?;
+        if matches!(edit, Edit::PutRecord { .. }) && !self.context.allows_streams {
+            return Err(self.budget.refuse(NO_STREAMS));
+        }
         self.budget.spend(STEPS_PER_EDIT)?;
         format::append(edit, &mut self.edits);
         if self.written_bytes() > MAX_WRITE_BYTES {
@@ -212,7 +234,7 @@ impl Call {
         Ok(exists)
     }
 
-    /// Takes these ranks from a list or a sorted set.
+    /// Takes these ranks from a list, a sorted set or a stream.
     pub fn remove_range(&mut self, key: &[u8], kind: Kind, ranks: Range<usize>) -> Result {
         let held = self.keys.collection(key, kind)?;
         match ranks.len() {

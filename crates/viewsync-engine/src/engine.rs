@@ -60,9 +60,10 @@ impl Engine {
     }
 
     /// Runs a command, given as its name and then its arguments, on top of all that has been run before.
-    /// Gives the reply as it goes on the wire. Any edits join the next decision.
+    /// Gives the reply as it goes on the wire, unless the command [has to wait](crate::Wait). Any edits join the next decision.
     pub fn execute(&mut self, context: &Context, words: &[impl AsRef<[u8]>]) -> &[u8] {
-        self.answer(context, |call| run(call, words))
+        let words = SmallVec::<[&[u8]; 16]>::from_iter(words.iter().map(AsRef::as_ref));
+        self.answer(context, |call| run_alone(call, Command::resolve(&words)?, &words))
     }
 
     /// Likewise, for a caller that has [resolved](Command::resolve) these words already.
@@ -72,7 +73,7 @@ impl Engine {
         command: &Command,
         words: &[&[u8]],
     ) -> &[u8] {
-        self.answer(context, |call| call.run(command, words))
+        self.answer(context, |call| run_alone(call, command, words))
     }
 
     /// Until the next call, scripts can do only what these rules allow, and listings leave out other keys. What a
@@ -369,6 +370,11 @@ impl Engine {
     pub fn snapshot_bytes(&self) -> usize {
         self.call.keys.stored_bytes()
     }
+}
+
+fn run_alone(call: &mut Call, command: &Command, words: &[&[u8]]) -> Result<(), Error> {
+    call.may_wait = command.blocking.is_some();
+    call.run(command, words)
 }
 
 fn run(call: &mut Call, words: &[impl AsRef<[u8]>]) -> Result<(), Error> {

@@ -31,6 +31,8 @@ pub struct Context {
     pub author: Option<u64>,
     /// Any other member changes nothing. A request that would [is left](crate::Engine::take_need_of_owner) to the owner.
     pub is_owner: bool,
+    /// Whether every member can read a stream. If not, a request that would make one is refused.
+    pub allows_streams: bool,
 }
 
 impl Context {
@@ -44,6 +46,7 @@ impl Context {
             max_memory_bytes: 1 << 30,
             author: None,
             is_owner: true,
+            allows_streams: true,
             time_limit: Duration::from_millis(80),
             step_limit: MAX_STEPS,
         }

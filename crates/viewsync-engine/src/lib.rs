@@ -17,14 +17,14 @@ mod script;
 mod slot;
 mod text;
 
-pub use commands::{COMMANDS, Command, Route, takes_the_time};
+pub use commands::{COMMANDS, Command, Route, Wait, takes_the_time};
 pub use copy::PieceCopy;
 pub use data::{Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor};
 pub use engine::{Engine, HeldPiece, Version};
 pub use error::{CROSS_SLOT, Error};
 pub use format::FormatError;
 pub use format::edit::{Edit, PieceChange};
-pub use format::effects::{Effect, effects, event_class};
+pub use format::effects::{Effect, NO_EVENT, effects, event_class};
 pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
 pub use host::{Context, Host};
 pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};

@@ -11,6 +11,8 @@ use crate::host::{Context, Host, MAX_STEPS};
 pub const MAX_KEY_BYTES: usize = 8 << 10;
 /// The longest string, field, member, element or message.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The largest entry of a stream, with its ID and a few bytes for each field and value.
+pub const MAX_ENTRY_BYTES: usize = 2 << 20;
 /// The most that one request adds to a decision. That is room for 8 MiB of values, with their keys.
 pub const MAX_WRITE_BYTES: usize = 12 << 20;
 /// The longest reply.
@@ -33,6 +35,9 @@ pub const BYTES_PER_STEP: usize = 32;
 
 pub const KEY_TOO_LARGE: Error = Error::new("ERR key is larger than 8 KiB");
 pub const VALUE_TOO_LARGE: Error = Error::new("ERR value is larger than 1 MiB");
+pub const ENTRY_TOO_LARGE: Error = Error::new("ERR stream entry is larger than 2 MiB");
+pub const NAME_TOO_LARGE: Error =
+    Error::new("ERR name of a consumer group or consumer is larger than 8 KiB");
 pub const WRITE_TOO_LARGE: Error =
     Error::new("ERR request writes more than 12 MiB, counting keys, and had no effect");
 pub const REPLY_TOO_LARGE: Error =

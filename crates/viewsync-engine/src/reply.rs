@@ -106,6 +106,13 @@ impl Reply {
         self.head(b'*', len);
     }
 
+    /// Puts a head before what has been written from `at` on, once its count is known.
+    pub fn insert(&mut self, at: usize, write: impl FnOnce(&mut Reply)) {
+        let end = self.bytes.len();
+        write(self);
+        self.bytes[at..].rotate_left(end - at);
+    }
+
     pub fn bulks<'a>(&mut self, items: impl ExactSizeIterator<Item = &'a [u8]>) {
         self.array(items.len());
         items.for_each(|item| self.bulk(item));

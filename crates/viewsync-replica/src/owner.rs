@@ -568,6 +568,7 @@ impl Turn<'_> {
         Context {
             expired_before_ms: time.earliest_ms.max(0) as u64,
             seed: self.seed,
+            allows_streams: self.state.allows_streams,
             max_memory_bytes: self.state.max_memory_bytes.unwrap_or_default(),
             ..Context::at(time.latest_ms.max(0) as u64)
         }

@@ -25,6 +25,8 @@ pub struct State {
     pub group: Name,
     /// Whether the present view lets it take part in moves.
     pub is_managed: bool,
+    /// Whether every member of the present view can read them.
+    pub allows_streams: bool,
     /// The latest epoch in which, being managed, it began or may have lost data.
     unsure_since: Option<Epoch>,
     /// The engine's note, and what that says.
@@ -65,6 +67,7 @@ impl State {
             host,
             group,
             is_managed: false,
+            allows_streams: false,
             unsure_since: None,
             move_record: Default::default(),
             paused_piece: None,
@@ -138,6 +141,7 @@ impl State {
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);
+        self.allows_streams = view.configuration.format >= Format::V8;
         self.is_managed =
             settings.is_some_and(|it| it.is_managed) && view.configuration.format >= Format::V8;
         if recovered && view.origin != Origin::NothingLost && self.is_managed {

@@ -72,6 +72,8 @@ pub(crate) const TOPIC_BYTES: usize = 1 << 10;
 pub(crate) const ALL_TOPICS_BYTES: usize = 8 << 20;
 /// The copies of those that every group is sent. With 150 groups, that is a pattern of 40 bytes for every client.
 pub(crate) const COPIED_TOPICS_BYTES: usize = 32 << 20;
+/// The blocked commands at one server, and the keys that they wait for, counted likewise.
+pub(crate) const WAITING_BYTES: usize = 16 << 20;
 /// The keys that one server tracks, counted likewise. Beyond it some are invalidated early.
 pub(crate) const TRACKED_BYTES: usize = 64 << 20;
 /// The same for the keys that `BCAST` clients have read.

@@ -150,6 +150,9 @@ pub struct Interest {
     /// Every change to a key with one of these.
     #[cbor(n(5), with = "byte_strings")]
     pub prefixes: Vec<Bytes>,
+    /// The keys that blocked commands wait for, in order. It is left out if there are none.
+    #[cbor(n(8), default, skip_if = "Vec::is_empty", with = "byte_strings")]
+    pub awaited: Vec<Bytes>,
 }
 
 #[derive(Encode, Decode)]

@@ -1,8 +1,11 @@
 """The example checkout, as its README runs it."""
 
+import contextlib
 import itertools
+import sqlite3
 import subprocess
 import sys
+import tempfile
 import unittest
 from unittest.mock import patch
 
@@ -64,3 +67,36 @@ class Checkout(unittest.TestCase):
             self.assertEqual(look(), before, call)
         self.assertEqual(cache.ttl("{opera}:order:bought"), -1)
         self.assertEqual([shop.hold(baskets[name]) for name in ("released", "refused")], ["taken", "held"])
+
+    def test_a_ledger_that_is_killed_misses_no_sale(self):
+        cache = redis.Redis(port=PORTS[0], decode_responses=True)
+        shop, file = example.Checkout(cache), self.enterContext(tempfile.TemporaryDirectory()) + "/sales.db"
+
+        def sell(names):
+            for basket in (example.Basket("gala", str(name), (f"A{name}",)) for name in names):
+                self.assertEqual([shop.hold(basket), shop.buy(basket), shop.buy(basket)], ["held", "bought", "bought"])
+
+        @contextlib.contextmanager
+        def ledger():
+            command = ["examples/checkout/ledger.py", "--url", f"redis://127.0.0.1:{next(ports)}", "gala", file]
+            with subprocess.Popen([sys.executable, *command], stdout=subprocess.DEVNULL) as process:
+                try:
+                    yield
+                finally:
+                    process.kill()
+
+        with contextlib.closing(sqlite3.connect(file, isolation_level=None)) as db:
+            with ledger():
+                sell(range(50))
+                until(lambda: cache.xlen("{gala}:sales") == 0)
+                # It is killed with sales that it has been given, and cannot store.
+                db.execute("BEGIN EXCLUSIVE")
+                sell(range(50, 100))
+                until(lambda: cache.xpending("{gala}:sales", "ledger")["pending"] > 0)
+            db.execute("ROLLBACK")
+            with ledger():
+                sell(range(100, 150))
+                until(lambda: cache.xlen("{gala}:sales") == 0)
+            sales = db.execute("SELECT basket, seats FROM sales").fetchall()
+        self.assertCountEqual(sales, [(str(name), f'["{{gala}}:seat:A{name}"]') for name in range(150)])
+        self.assertEqual(cache.xinfo_stream("{gala}:sales")["entries-added"], 150)

@@ -92,6 +92,26 @@ fn a_backup_under_load_is_of_one_moment_and_fills_a_fleet_that_has_never_run() {
 }
 
 #[test]
+fn a_large_stream_is_restored_with_its_groups_and_pending_entries() {
+    let (old, new) = (running(""), running(""));
+    let (mut client, value) = (old.client(0), "v".repeat(1 << 20));
+    client.pipeline((1..3000).map(|it| format!("XADD sales {it} seat {it}")));
+    client.transcript(&format!(
+        "XADD sales 5000 note {value} => 5000-0
+        XGROUP CREATE sales ledger 0 => OK
+        XREADGROUP GROUP ledger ann COUNT 1500 STREAMS sales > => sales,1-0,seat,1,2-0...
+        XDEL sales 7 => :1
+        XGROUP CREATE empty ledger $ MKSTREAM => OK"
+    ));
+    run(&old, "backup copy", true, "g: 2 keys");
+    hand_over(&old, &new);
+    run(&new, "restore copy --resume", true, "g: restored 2 keys");
+    for line in ["XINFO STREAM sales FULL COUNT 0", "XINFO STREAM empty FULL"] {
+        assert!(new.client(1).say(line) == client.say(line), "{line}");
+    }
+}
+
+#[test]
 fn the_sample_of_format_1_fills_an_empty_group_which_stays_halted_until_it_is_resumed() {
     let fleet = running("");
     std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();

@@ -30,5 +30,6 @@ mod resending;
 mod several_groups;
 mod stalls;
 mod stops;
+mod streams;
 mod turning_tls_on;
 mod two_primaries;

@@ -16,11 +16,15 @@ const BASKET: &str = "if redis.call('exists', unpack(KEYS)) > 0 then return redi
 /// Commands in each decision.
 const BATCH: usize = 50;
 
-struct Redis(BufReader<UnixStream>);
+pub struct Redis(BufReader<UnixStream>);
 
 impl Redis {
+    pub fn at(socket: String) -> Redis {
+        Redis(BufReader::new(UnixStream::connect(socket).unwrap()))
+    }
+
     /// Gives the lines of the replies.
-    fn send(&mut self, commands: &[Vec<String>]) -> Vec<String> {
+    pub fn send(&mut self, commands: &[Vec<String>]) -> Vec<String> {
         let mut request = String::new();
         for words in commands {
             request += &format!("*{}\r\n", words.len());
@@ -30,20 +34,19 @@ impl Redis {
         (&mut self.0).lines().map(Result::unwrap).take_while(|line| line != "+PONG").collect()
     }
 
-    fn time_in(&mut self, command: &str) -> Duration {
+    /// With all its subcommands.
+    pub fn time_in(&mut self, command: &str) -> Duration {
         let lines = self.send(&[words("INFO|commandstats", 0)]);
-        let line = lines
-            .iter()
-            .find(|it| it.starts_with(&format!("cmdstat_{}:", command.to_lowercase())))
-            .unwrap();
-        Duration::from_micros(
-            line.split(',').find_map(|it| it.strip_prefix("usec=")).unwrap().parse().unwrap(),
-        )
+        let name = format!("cmdstat_{}", command.to_lowercase());
+        let own = lines.iter().filter(|it| it.split([':', '|']).next() == Some(&name));
+        let micros =
+            own.map(|line| line.split(',').find_map(|it| it.strip_prefix("usec=")).unwrap());
+        micros.map(|it| Duration::from_micros(it.parse().unwrap())).sum()
     }
 }
 
 pub fn measure(socket: Option<String>) {
-    let mut redis = socket.map(|path| Redis(BufReader::new(UnixStream::connect(path).unwrap())));
+    let mut redis = socket.map(Redis::at);
     println!("| ns for | among | owner | replica | Redis |\n| --- | --- | --- | --- | --- |");
     let evalsha =
         |script, rest| format!("EVALSHA|{}|{rest}", sha1_smol::Sha1::from(script).digest());

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! engine-costs commands [SOCKET]   each kind of command, beside a scratch Redis, which it empties
+//! engine-costs streams [SOCKET]    likewise for streams, and for the pops that wait
 //! engine-costs stalls              the longest that one call can keep a server from other work
 //! engine-costs pieces              copying a piece, and what each further piece adds to a request
 //! ```
@@ -9,6 +10,7 @@
 mod commands;
 mod pieces;
 mod stalls;
+mod streams;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -63,8 +65,11 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
 fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("commands") => commands::measure(std::env::args().nth(2)),
+        Some("streams") => streams::measure(std::env::args().nth(2)),
         Some("stalls") => stalls::measure(),
         Some("pieces") => pieces::measure(),
-        _ => eprintln!("usage: engine-costs commands [SOCKET] | stalls | pieces"),
+        _ => {
+            eprintln!("usage: engine-costs commands [SOCKET] | streams [SOCKET] | stalls | pieces")
+        }
     }
 }

@@ -4,7 +4,6 @@ use super::Words;
 use super::arguments::{take, take_option};
 use super::expiry::{MILLISECONDS, UNIX_MILLISECONDS, set_deadline, store_expired};
 use crate::call::Call;
-use crate::data::Kind;
 use crate::error::{Result, SYNTAX, fail};
 use crate::format::edit::Edit;
 use crate::rdb::{self, Restored};
@@ -55,12 +54,7 @@ pub fn restore(call: &mut Call, words: &Words) -> Result {
         }
         Restored::Collection(kind, members) => {
             for (rank, it) in members.iter().enumerate() {
-                call.edit(match kind {
-                    Kind::Hash => Edit::PutField { key, field: it.name(), value: it.value() },
-                    Kind::Set => Edit::PutMember { key, member: it.name() },
-                    Kind::Sorted => Edit::PutScore { key, member: it.name(), score: it.score() },
-                    Kind::List => Edit::Insert { key, rank, element: it.name() },
-                })?;
+                call.edit(it.adding(key, kind, rank))?;
             }
         }
     }

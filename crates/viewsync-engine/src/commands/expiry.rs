@@ -73,6 +73,7 @@ pub fn takes_the_time(words: &[&[u8]]) -> bool {
             is_any(name, &["setex", "psetex", "msetex", "getex", "restore", "time"])
                 || is_any(name, &["expire", "pexpire", "expireat", "pexpireat"])
                 || is_any(name, &["eval", "evalsha", "eval_ro", "evalsha_ro"])
+                || is_any(name, &["xadd", "xreadgroup", "xclaim", "xautoclaim"])
         }
         [] => false,
     }

@@ -157,8 +157,11 @@ pub fn ltrim(call: &mut Call, words: &Words) -> Result {
 }
 
 pub fn lmove(call: &mut Call, words: &Words) -> Result {
-    let end = |word| End::named(word, b"left", b"right");
-    shift(call, words, end(words[3])?, end(words[4])?)
+    shift(call, words, side(words[3])?, side(words[4])?)
+}
+
+pub fn side(word: &[u8]) -> Result<End> {
+    End::named(word, b"left", b"right")
 }
 
 pub fn shift(call: &mut Call, words: &Words, from: End, to: End) -> Result {

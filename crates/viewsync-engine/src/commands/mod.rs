@@ -3,6 +3,7 @@
 mod algebra;
 mod arguments;
 mod bits;
+mod blocking;
 mod counters;
 mod dump;
 mod expiry;
@@ -17,11 +18,13 @@ mod scripts;
 mod server;
 mod sets;
 mod sorted;
+mod streams;
 mod strings;
 mod table;
 
 use std::sync::LazyLock;
 
+pub use self::blocking::Wait;
 pub use self::expiry::takes_the_time;
 pub use self::scan::prefix_of_keys;
 use hashbrown::HashMap;
@@ -56,13 +59,22 @@ pub struct Command {
     pub fixed_keys: [i64; 3],
     /// Where a router must send it.
     pub route: Route,
-    /// The word that says how many keys follow it, and the step from each to the next.
-    key_count_at: Option<(usize, usize)>,
+    movable_keys: Option<MovableKeys>,
+    pub(crate) blocking: Option<blocking::Blocking>,
     /// A script cannot call it, and its arguments may be larger than a value.
     pub(crate) is_scripting: bool,
     /// Its keyspace event, unless its handler [announces](Call::announce) that, or each edit has its own.
     pub(crate) event: &'static str,
     pub(crate) handler: Handler,
+}
+
+/// Where the keys are that have no fixed place.
+#[derive(Debug, Clone, Copy)]
+enum MovableKeys {
+    /// After the word that counts them, and so many words apart.
+    Counted { at: usize, step: usize },
+    /// After `STREAMS`.
+    OfStreams,
 }
 
 /// Which groups a command concerns.
@@ -85,6 +97,10 @@ pub enum Route {
 fn packed(name: &[u8]) -> u128 {
     let bytes = name.iter().take(size_of::<u128>());
     bytes.fold(0, |all, byte| all << 8 | u128::from(byte.to_ascii_lowercase()))
+}
+
+fn has_arity(words: usize, arity: i64) -> bool {
+    words as i64 == arity || (arity < 0 && words as i64 >= -arity)
 }
 
 impl Command {
@@ -113,7 +129,7 @@ impl Command {
     }
 
     pub(crate) fn takes(&self, words: usize) -> bool {
-        words as i64 == self.arity || (self.arity < 0 && words as i64 >= -self.arity)
+        has_arity(words, self.arity)
     }
 
     pub(crate) fn check_sizes(&self, words: &[impl AsRef<[u8]>]) -> Result {
@@ -121,7 +137,7 @@ impl Command {
             ..=MAX_KEY_BYTES => Ok(()),
             _ if self.keys(words).any(|key| key.len() > MAX_KEY_BYTES) => Err(KEY_TOO_LARGE),
             // A payload holds a whole collection, whose members are measured as it is read.
-            _ if self.is_scripting || self.name == "restore" => Ok(()),
+            _ if self.is_scripting || matches!(self.name, "restore" | "xload") => Ok(()),
             longest if longest > MAX_VALUE_BYTES => Err(VALUE_TOO_LARGE),
             _ => Ok(()),
         }
@@ -136,7 +152,10 @@ impl Command {
         let [first, last, step] = self.fixed_keys;
         let last = if last < 0 { words.len() as i64 + last } else { last };
         let fixed = words.get(first as usize..(last + 1) as usize).filter(|_| first > 0);
-        let counted = self.key_count_at.and_then(|(at, step)| {
+        let counted = self.movable_keys.and_then(|keys| {
+            let MovableKeys::Counted { at, step } = keys else {
+                return Some(streams::reading::keys(words)?.iter().step_by(1));
+            };
             let count = integer(words.get(at)?.as_ref()).ok()?;
             let len = usize::try_from(count).ok()?.checked_mul(step)?;
             Some(words[at + 1..].get(..len)?.iter().step_by(step))
@@ -152,14 +171,15 @@ impl Command {
             "set" => !words[3..].iter().any(|it| strings::is_condition(it)),
             "setex" | "psetex" | "mset" | "getset" | "append" | "setrange" | "incr" | "decr"
             | "incrby" | "decrby" | "incrbyfloat" | "hset" | "hmset" | "hincrby" | "zincrby"
-            | "lpush" | "rpush" | "publish" | "spublish" | "script" | "time" => true,
+            | "lpush" | "rpush" | "publish" | "spublish" | "script" | "time" | "xadd"
+            | "xreadgroup" | "xclaim" | "xautoclaim" => true,
             _ => false,
         }
     }
 
     /// Redis's flags, for `COMMAND INFO`.
     pub const fn flags(&self) -> &'static [&'static str] {
-        match (self.writes, self.key_count_at.is_some()) {
+        match (self.writes, self.movable_keys.is_some()) {
             (true, false) => &["write"],
             (true, true) => &["write", "movablekeys"],
             (false, false) => &["readonly"],

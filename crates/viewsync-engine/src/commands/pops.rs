@@ -67,29 +67,71 @@ pub fn zpop(call: &mut Call, words: &Words, end: End) -> Result {
     })
 }
 
-pub fn mpop(call: &mut Call, words: &Words, kind: Kind) -> Result {
-    let (keys, mut rest) = words[2..].split_at_checked(key_count(words[1])?).ok_or(SYNTAX)?;
-    let end = match kind {
-        Kind::List => End::named(take(&mut rest)?, b"left", b"right")?,
-        _ => End::named(take(&mut rest)?, b"min", b"max")?,
-    };
-    let mut count = None;
-    while let Some(option) = take_option(&mut rest) {
-        if &option[..] != b"count" || count.is_some() {
-            return Err(SYNTAX);
-        }
-        count = Some(at_least(1, take(&mut rest)?, "ERR count should be greater than 0")?);
-    }
-    let Some(key) = keys.iter().find(|key| call.keys.get(key).is_some()) else {
-        call.reply.null_array();
-        return Ok(());
-    };
-    pop_with(call, key, kind, end, count.unwrap_or(1), |reply, popped| {
-        reply.array(2);
+/// From the first of these keys that exists, as `BLPOP` and `BZPOPMIN` do. Says whether one did.
+pub fn pop_first(call: &mut Call, keys: &Words, kind: Kind, end: End) -> Result<bool> {
+    let Some(key) = first_existing(call, keys) else { return Ok(false) };
+    pop_with(call, key, kind, end, 1, |reply, popped| {
+        reply.array(if kind == Kind::List { 2 } else { 3 });
         reply.bulk(key);
-        reply.array(popped.len());
-        popped.for_each(|it| {
-            if kind == Kind::List { reply.bulk(it.name()) } else { write_scored(reply, it) }
-        });
-    })
+        for member in popped {
+            reply.bulk(member.name());
+            if kind == Kind::Sorted {
+                reply.double(member.score());
+            }
+        }
+    })?;
+    Ok(true)
+}
+
+fn first_existing<'a>(call: &Call, keys: &Words<'a>) -> Option<&'a [u8]> {
+    keys.iter().copied().find(|key| call.keys.get(key).is_some())
+}
+
+/// The arguments of `LMPOP` and its like.
+pub struct MultiPop<'a> {
+    keys: &'a Words<'a>,
+    kind: Kind,
+    end: End,
+    count: usize,
+}
+
+impl<'a> MultiPop<'a> {
+    /// From the number of keys on.
+    pub fn parse(words: &'a Words, kind: Kind) -> Result<MultiPop<'a>> {
+        let (keys, mut rest) = words[1..].split_at_checked(key_count(words[0])?).ok_or(SYNTAX)?;
+        let end = match kind {
+            Kind::List => End::named(take(&mut rest)?, b"left", b"right")?,
+            _ => End::named(take(&mut rest)?, b"min", b"max")?,
+        };
+        let mut count = None;
+        while let Some(option) = take_option(&mut rest) {
+            if &option[..] != b"count" || count.is_some() {
+                return Err(SYNTAX);
+            }
+            count = Some(at_least(1, take(&mut rest)?, "ERR count should be greater than 0")?);
+        }
+        Ok(MultiPop { keys, kind, end, count: count.unwrap_or(1) })
+    }
+
+    /// Says whether any of the keys existed.
+    pub fn run(self, call: &mut Call) -> Result<bool> {
+        let MultiPop { keys, kind, end, count } = self;
+        let Some(key) = first_existing(call, keys) else { return Ok(false) };
+        pop_with(call, key, kind, end, count, |reply, popped| {
+            reply.array(2);
+            reply.bulk(key);
+            reply.array(popped.len());
+            popped.for_each(|it| {
+                if kind == Kind::List { reply.bulk(it.name()) } else { write_scored(reply, it) }
+            });
+        })?;
+        Ok(true)
+    }
+}
+
+pub fn mpop(call: &mut Call, words: &Words, kind: Kind) -> Result {
+    if !MultiPop::parse(&words[1..], kind)?.run(call)? {
+        call.reply.null_array();
+    }
+    Ok(())
 }

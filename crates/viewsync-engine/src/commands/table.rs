@@ -3,14 +3,17 @@
 use super::Route::{self, Channel, Connection, EachKey, EveryGroup, OneGroup};
 use super::algebra::Operation::{Difference, Intersection, Union};
 use super::arguments::End::{Back, Front};
+use super::blocking::Blocking::{self, CountedPop, Move, Pop, Read};
 use super::expiry::{MILLISECONDS, SECONDS, UNIX_MILLISECONDS, UNIX_SECONDS};
 use super::ranges::By::{Name, Rank, Score};
+use super::streams::{claims, entries, groups, info, reading};
 use super::{
-    Command, Handler, algebra, bits, counters, dump, expiry, hashes, keys, lists, pops, ranges,
-    sampling, scan, scripts, server, sets, sorted, strings,
+    Command, Handler, MovableKeys, algebra, bits, blocking, counters, dump, expiry, hashes, keys,
+    lists, pops, ranges, sampling, scan, scripts, server, sets, sorted, strings,
 };
 use crate::data::Kind::{Hash, List, Set, Sorted};
 use crate::data::Member;
+use crate::format::effects::NO_EVENT;
 use crate::script::Access::{OnlyReads, Writes};
 
 /// Every command that the engine knows.
@@ -300,6 +303,58 @@ pub static COMMANDS: &[Command] = &[
     writes("rpoplpush", 3, |call, words| lists::shift(call, words, Back, Front)).keys_at(1, 2, 1)
         .help("source destination", "Moves the last element to the front of another list"),
 
+    // Pops that wait
+    writes("blpop", -3, |call, words| blocking::pop(call, words, List, Front)).keys_at(1, -2, 1).blocks(Pop)
+        .help("key [key ...] timeout", "Waits for a list's first element, and removes it"),
+    writes("brpop", -3, |call, words| blocking::pop(call, words, List, Back)).keys_at(1, -2, 1).blocks(Pop)
+        .help("key [key ...] timeout", "Waits for a list's last element, and removes it"),
+    writes("blmpop", -5, |call, words| blocking::mpop(call, words, List)).counted_keys(2).blocks(CountedPop)
+        .help("timeout numkeys key [key ...] LEFT|RIGHT [COUNT count]", "Waits for a list, and pops from it"),
+    writes("blmove", 6, blocking::lmove).keys_at(1, 2, 1).blocks(Move)
+        .help("source destination LEFT|RIGHT LEFT|RIGHT timeout", "Waits for an element, and moves it to another list"),
+    writes("brpoplpush", 4, |call, words| blocking::shift(call, words, Back, Front)).keys_at(1, 2, 1).blocks(Move)
+        .help("source destination timeout", "Waits for a last element, and moves it to the front of another list"),
+    writes("bzpopmin", -3, |call, words| blocking::pop(call, words, Sorted, Front)).keys_at(1, -2, 1).blocks(Pop)
+        .help("key [key ...] timeout", "Waits for a sorted set's lowest member, and removes it"),
+    writes("bzpopmax", -3, |call, words| blocking::pop(call, words, Sorted, Back)).keys_at(1, -2, 1).blocks(Pop)
+        .help("key [key ...] timeout", "Waits for a sorted set's highest member, and removes it"),
+    writes("bzmpop", -5, |call, words| blocking::mpop(call, words, Sorted)).counted_keys(2).blocks(CountedPop)
+        .help("timeout numkeys key [key ...] MIN|MAX [COUNT count]", "Waits for a sorted set, and pops from it"),
+
+    // Streams
+    reads("xlen", 2, entries::xlen)
+        .help("key", "Counts the entries"),
+    reads("xrange", -4, |call, words| entries::xrange(call, words, Front))
+        .help("key start end [COUNT count]", "Lists the entries between two IDs"),
+    reads("xrevrange", -4, |call, words| entries::xrange(call, words, Back))
+        .help("key end start [COUNT count]", "Lists the entries between two IDs, last first"),
+    reads("xread", -4, reading::xread).keys_of_streams().blocks(Read)
+        .help("[COUNT count] [BLOCK ms] STREAMS key [key ...] id [id ...]", "Lists the entries after an ID, or waits for one"),
+    reads("xpending", -3, claims::xpending)
+        .help("key group [[IDLE ms] start end count [consumer]]", "Lists the entries that are delivered and not acknowledged"),
+    reads("xinfo", -2, info::xinfo).keys_at(2, 2, 1)
+        .help("STREAM key [FULL [COUNT count]]|GROUPS key|CONSUMERS key group", "Describes a stream, its groups or their consumers"),
+    writes("xadd", -5, entries::xadd).event("xadd")
+        .help("key [NOMKSTREAM] [MAXLEN|MINID [=|~] threshold [LIMIT count]] *|id field value [field value ...]", "Adds an entry"),
+    writes("xdel", -3, entries::xdel).event("xdel")
+        .help("key id [id ...]", "Deletes entries"),
+    writes("xtrim", -4, entries::xtrim)
+        .help("key MAXLEN|MINID [=|~] threshold [LIMIT count]", "Removes the oldest entries"),
+    writes("xsetid", -3, entries::xsetid).event("xsetid")
+        .help("key id [ENTRIESADDED count] [MAXDELETEDID id]", "Sets a stream's last ID"),
+    writes("xgroup", -2, groups::xgroup).keys_at(2, 2, 1)
+        .help("CREATE|SETID|DESTROY|CREATECONSUMER|DELCONSUMER key group [arg ...]", "Changes consumer groups and their consumers"),
+    writes("xreadgroup", -7, reading::xread).keys_of_streams().blocks(Read)
+        .help("GROUP group consumer [COUNT count] [BLOCK ms] [NOACK] STREAMS key [key ...] id [id ...]", "Delivers entries to a consumer, or waits for one"),
+    writes("xack", -4, groups::xack).event(NO_EVENT)
+        .help("key group id [id ...]", "Acknowledges pending entries"),
+    writes("xclaim", -6, claims::xclaim)
+        .help("key group consumer min-idle-ms id [id ...] [IDLE ms] [TIME ms] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]", "Takes over pending entries"),
+    writes("xautoclaim", -6, claims::xautoclaim)
+        .help("key group consumer min-idle-ms start [COUNT count] [JUSTID]", "Finds idle pending entries, and takes them over"),
+    writes("xload", -4, entries::xload).event("restore")
+        .help("key name value [name value ...]", "Adds the records of a backup to a stream, for viewsync-cache restore"),
+
     // Scripts
     writes("eval", -3, |call, words| scripts::eval(call, words, Writes)).counted_keys(2).scripting()
         .help("script numkeys [key ...] [arg ...]", "Runs a Lua script"),
@@ -347,7 +402,8 @@ const fn reads(name: &'static str, arity: i64, handler: Handler) -> Command {
         writes: false,
         fixed_keys: [1, 1, 1],
         route: OneGroup,
-        key_count_at: None,
+        movable_keys: None,
+        blocking: None,
         is_scripting: false,
         event: "",
         handler,
@@ -380,7 +436,18 @@ impl Command {
     }
 
     const fn counted_keys_every(self, count_at: usize, step: usize) -> Command {
-        Command { key_count_at: Some((count_at, step)), ..self.keys_at(0, 0, 0) }
+        Command {
+            movable_keys: Some(MovableKeys::Counted { at: count_at, step }),
+            ..self.keys_at(0, 0, 0)
+        }
+    }
+
+    const fn keys_of_streams(self) -> Command {
+        Command { movable_keys: Some(MovableKeys::OfStreams), ..self.keys_at(0, 0, 0) }
+    }
+
+    const fn blocks(self, blocking: Blocking) -> Command {
+        Command { blocking: Some(blocking), ..self }
     }
 
     const fn no_keys(self, route: Route) -> Command {

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::entry::Change;
 use super::holdings::{Holdings, Spot};
 use super::keyspace::{Scripts, as_collection};
+use super::stream::is_record;
 use super::{Collection, Entry, Keyspace, Kind, Member, Value, digest};
 use crate::format::FormatError;
 use crate::format::edit::{Edit, PieceChange};
@@ -102,6 +103,9 @@ impl Keyspace {
             Edit::Insert { key, rank, element } => self.add(key, Kind::List, log, |list| {
                 (rank <= list.len()).then(|| Change::InsertAt(rank, Member::new(element, b"", 0.0)))
             })?,
+            Edit::PutRecord { key, name, value } => self.add(key, Kind::Stream, log, |_| {
+                is_record(name, value).then(|| Change::Put(Member::new(name, value, 0.0)))
+            })?,
             Edit::Remove { key, member } => {
                 let (spot, entry) = self.holdings.find(key)?;
                 let old = entry?.collection().filter(|it| it.len() > 1)?.get(member)?;
@@ -113,7 +117,9 @@ impl Keyspace {
                     .collection()
                     .filter(|it| count < it.len() && rank <= it.len() - count)?;
                 let changes: SmallVec<[Change; 1]> = match held.kind() {
-                    Kind::List => (0..count).map(|_| Change::RemoveAt(rank)).collect(),
+                    Kind::List | Kind::Stream => {
+                        (0..count).map(|_| Change::RemoveAt(rank)).collect()
+                    }
                     Kind::Sorted => {
                         held.range(rank..rank + count).cloned().map(Change::Remove).collect()
                     }

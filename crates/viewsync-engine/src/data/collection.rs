@@ -1,10 +1,12 @@
-//! Hashes, sets, sorted sets and lists. They differ only in which of two indexes they keep.
+//! Hashes, sets, sorted sets, lists and [streams](super::stream). They differ only in which of two indexes they keep.
 
 use smallvec::SmallVec;
 use triomphe::ThinArc;
 
+use super::stream::order_of_record;
 use super::sweep::{Block, Sweep};
 use super::{Tree, joined, order_of_name};
+use crate::format::edit::Edit;
 
 /// What a member counts against the memory limit beyond its bytes: its header, its slots in half-empty
 /// nodes, and the allocator's rounding.
@@ -19,6 +21,7 @@ pub enum Kind {
     Set,
     Sorted,
     List,
+    Stream,
 }
 
 /// A field with its value, a member with its score, or an element of a list, in one allocation.
@@ -47,6 +50,18 @@ impl Member {
 
     pub fn score(&self) -> f64 {
         self.0.header.header.score
+    }
+
+    /// The edit that adds it to a collection which is being built, and has so many members already.
+    pub fn adding<'a>(&'a self, key: &'a [u8], kind: Kind, rank: usize) -> Edit<'a> {
+        let (name, value) = (self.name(), self.value());
+        match kind {
+            Kind::Hash => Edit::PutField { key, field: name, value },
+            Kind::Set => Edit::PutMember { key, member: name },
+            Kind::Sorted => Edit::PutScore { key, member: name, score: self.score() },
+            Kind::List => Edit::Insert { key, rank, element: name },
+            Kind::Stream => Edit::PutRecord { key, name, value },
+        }
     }
 
     fn cost(&self) -> usize {
@@ -111,13 +126,17 @@ impl Collection {
 
     fn ranked(&self) -> &Tree<Member> {
         match self.kind {
-            Kind::Hash | Kind::Set => &self.by_name,
+            Kind::Hash | Kind::Set | Kind::Stream => &self.by_name,
             Kind::Sorted | Kind::List => &self.in_order,
         }
     }
 
+    fn order_of(&self, name: &[u8]) -> u64 {
+        if self.kind == Kind::Stream { order_of_record(name) } else { order_of_name(name) }
+    }
+
     pub fn get(&self, name: &[u8]) -> Option<&Member> {
-        find(&self.by_name, order_of_name(name), name).ok().map(|(_, member)| member)
+        find(&self.by_name, self.order_of(name), name).ok().map(|(_, member)| member)
     }
 
     pub fn at(&self, rank: usize) -> &Member {
@@ -182,7 +201,7 @@ impl Collection {
     pub fn put(&mut self, member: Member) -> Option<Member> {
         self.cost += member.cost();
         let sorted = (self.kind == Kind::Sorted).then(|| member.clone());
-        let order = order_of_name(member.name());
+        let order = self.order_of(member.name());
         let old = match find(&self.by_name, order, member.name()) {
             Ok((rank, _)) => Some(std::mem::replace(self.by_name.get_mut(rank), member)),
             Err(rank) => {
@@ -199,7 +218,7 @@ impl Collection {
     }
 
     pub fn remove(&mut self, name: &[u8]) -> Option<Member> {
-        let (rank, _) = find(&self.by_name, order_of_name(name), name).ok()?;
+        let (rank, _) = find(&self.by_name, self.order_of(name), name).ok()?;
         let old = self.by_name.remove(rank);
         self.forget(&old);
         Some(old)
@@ -212,15 +231,19 @@ impl Collection {
         }
     }
 
-    /// Only for a list.
+    /// Only for a list, or to put a stream's record back.
     pub fn insert_at(&mut self, rank: usize, element: Member) {
         self.cost += element.cost();
-        self.in_order.insert(rank, 0, element);
+        match self.kind {
+            Kind::Stream => self.by_name.insert(rank, self.order_of(element.name()), element),
+            _ => self.in_order.insert(rank, 0, element),
+        }
     }
 
-    /// Only for a list.
+    /// Only for a list or a stream.
     pub fn remove_at(&mut self, rank: usize) -> Member {
-        let old = self.in_order.remove(rank);
+        let tree = if self.kind == Kind::Stream { &mut self.by_name } else { &mut self.in_order };
+        let old = tree.remove(rank);
         self.cost -= old.cost();
         old
     }

@@ -181,6 +181,7 @@ impl Entry {
             Some(Kind::Set) => "set",
             Some(Kind::Sorted) => "zset",
             Some(Kind::List) => "list",
+            Some(Kind::Stream) => "stream",
         }
     }
 

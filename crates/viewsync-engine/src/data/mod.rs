@@ -6,6 +6,7 @@ mod contents;
 mod entry;
 mod holdings;
 mod keyspace;
+pub mod stream;
 mod sweep;
 mod tree;
 

@@ -66,12 +66,12 @@ pub enum Edit<'a> {
         #[n(1)] rank: usize,
         #[cbor(b(2), with = "minicbor::bytes")] element: &'a [u8],
     },
-    /// Takes from a hash, a set or a sorted set, and leaves something there.
+    /// Takes from any collection but a list, and leaves something there.
     #[n(11)] Remove {
         #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
         #[cbor(b(1), with = "minicbor::bytes")] member: &'a [u8],
     },
-    /// Takes from a list or a sorted set, and leaves something there.
+    /// Takes from a list, a sorted set or a stream, and leaves something there.
     #[n(12)] RemoveRange {
         #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
         #[n(1)] rank: usize,
@@ -103,6 +103,12 @@ pub enum Edit<'a> {
     /// Replaces the [caller's own record](crate::Engine::note). From then on the group holds only named pieces.
     #[n(19)] Note {
         #[cbor(b(0), with = "minicbor::bytes")] note: &'a [u8],
+    },
+    /// Sets one of the records that make up a stream, and creates the key if need be. It is only for groups in format 8.
+    #[n(23)] PutRecord {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] name: &'a [u8],
+        #[cbor(b(2), with = "minicbor::bytes")] value: &'a [u8],
     },
 }
 
@@ -138,6 +144,7 @@ impl<'a> Edit<'a> {
             | Edit::PutMember { key, .. }
             | Edit::PutScore { key, .. }
             | Edit::Insert { key, .. }
+            | Edit::PutRecord { key, .. }
             | Edit::Remove { key, .. }
             | Edit::RemoveRange { key, .. } => Some(key),
             Edit::Flush

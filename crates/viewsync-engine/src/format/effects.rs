@@ -27,7 +27,7 @@ pub enum Effect<'a> {
     Changed {
         /// Which one.
         key: &'a [u8],
-        /// Redis's name for the keyspace event.
+        /// Redis's name for the keyspace event, or [`NO_EVENT`].
         event: &'a str,
         /// The request's [`Context::author`](crate::Context::author). An expiry has none.
         author: Option<u64>,
@@ -45,12 +45,16 @@ pub enum Effect<'a> {
     },
 }
 
+/// The event of a change for which Redis has none, such as the delivery of a stream's entry.
+pub const NO_EVENT: &str = "-";
+
 /// The letter that stands for a keyspace event in `notify-keyspace-events`.
 pub fn event_class(event: &[u8]) -> u8 {
     match event {
         b"expired" => b'x',
         b"set" | b"setrange" | b"setbit" | b"append" | b"incrby" | b"incrbyfloat" => b'$',
         b"rpush" | b"rpop" => b'l',
+        [b'x', ..] => b't',
         [kind @ (b'l' | b's' | b'h' | b'z'), ..] => *kind,
         _ => b'g',
     }
@@ -115,6 +119,7 @@ fn own_effects<'a>(edit: &Edit<'a>, author: Option<u64>, tell: &mut impl FnMut(E
         Edit::PutMember { key, .. } => changed(key, "sadd"),
         Edit::PutScore { key, .. } => changed(key, "zadd"),
         Edit::Insert { key, .. } => changed(key, "linsert"),
+        Edit::PutRecord { key, .. } => changed(key, "xadd"),
         Edit::Remove { key, .. } => changed(key, "srem"),
         Edit::RemoveRange { key, .. } => changed(key, "lrem"),
         Edit::Flush => tell(Effect::Flushed),

@@ -41,6 +41,7 @@ fn key_of_member<'a, 'b>(edit: &'b mut Edit<'a>) -> Option<&'b mut &'a [u8]> {
         Edit::PutField { key, .. }
         | Edit::PutMember { key, .. }
         | Edit::PutScore { key, .. }
+        | Edit::PutRecord { key, .. }
         | Edit::Insert { key, .. } => Some(key),
         _ => None,
     }

@@ -42,13 +42,7 @@ impl Writer {
                 let is_omitted = rank > 0 && !stream.is_empty() && entry.has_long_key();
                 stream.extend(is_omitted.then_some(SAME_KEY));
                 let key = if is_omitted { b"" } else { key };
-                let edit = match kind {
-                    Kind::Hash => Edit::PutField { key, field: it.name(), value: it.value() },
-                    Kind::Set => Edit::PutMember { key, member: it.name() },
-                    Kind::Sorted => Edit::PutScore { key, member: it.name(), score: it.score() },
-                    Kind::List => Edit::Insert { key, rank, element: it.name() },
-                };
-                append(edit, stream);
+                append(it.adding(key, *kind, rank), stream);
             } else {
                 if deadline_ms.is_some() {
                     append(Edit::Deadline { key, deadline_ms }, stream);

@@ -1,18 +1,22 @@
 //! The payloads of `DUMP` and `RESTORE`: one value in Redis's RDB format, a version and a checksum.
 //!
-//! Only the plain encodings are written, which every Redis since 5.0 reads. The compact ones are read too.
+//! Only the plain encodings are written, which every Redis since 5.0 reads, or since 7.0 for a stream. The compact ones are read too.
 
 mod packed;
 mod read;
+mod stream;
 
 use crc::{CRC_64_REDIS, Crc, Table};
-pub use read::{Restored, read};
+use hashbrown::HashSet;
+use read::Reader;
 
-use crate::data::{Kind, Value};
-use crate::error::{Error, Result};
+use crate::data::stream::Stream;
+use crate::data::{Collection, Kind, Member, Value};
+use crate::error::{Error, Result, fail};
 use crate::limits::{Budget, MAX_REPLY_BYTES, REPLY_TOO_LARGE};
 
 const VERSION: u16 = 9;
+const VERSION_OF_STREAMS: u16 = 10;
 static CHECKSUM: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS);
 const BAD_DATA: Error = Error::new("ERR Bad data format");
 
@@ -21,6 +25,42 @@ const LIST: u8 = 1;
 const SET: u8 = 2;
 const HASH: u8 = 4;
 const SORTED: u8 = 5;
+
+pub enum Restored {
+    String(Vec<u8>),
+    /// It is not empty, and only a list repeats a name.
+    Collection(Kind, Vec<Member>),
+}
+
+/// It is read whole, so that one which is bad changes nothing. Any version will do, since a type's number never changes its meaning.
+pub fn read(payload: &[u8], budget: &mut Budget) -> Result<Restored> {
+    budget.spend_on_bytes(payload.len())?;
+    let checked = payload.split_last_chunk().and_then(|(checked, sum)| {
+        let (value, _version) = checked.split_last_chunk::<2>()?;
+        (CHECKSUM.checksum(checked) == u64::from_le_bytes(*sum)).then_some(value)
+    });
+    let Some(mut input) = checked.map(Input) else {
+        return fail("ERR DUMP payload version or checksum are wrong");
+    };
+    let mut reader = Reader { budget, words: Vec::new(), bytes: 0 };
+    let (kind, members) = match input.byte()? {
+        encoding @ (stream::FIRST
+        | stream::WITH_COUNTS
+        | stream::WITH_ACTIVE_TIMES
+        | stream::WITH_PRODUCERS
+        | stream::WITH_RELEASED) => {
+            (Kind::Stream, stream::read(&mut reader, &mut input, encoding)?)
+        }
+        encoding => match reader.value(&mut input, encoding)? {
+            Some(kind) => (kind, reader.members(kind)?),
+            None => return input.end().map(|()| Restored::String(reader.words.remove(0))),
+        },
+    };
+    input.end()?;
+    let names = || HashSet::<_>::from_iter(members.iter().map(Member::name));
+    require(!members.is_empty() && (kind == Kind::List || names().len() == members.len()))?;
+    Ok(Restored::Collection(kind, members))
+}
 
 pub fn write(value: Value, budget: &mut Budget) -> Result<Vec<u8>> {
     let mut out = Vec::new();
@@ -39,29 +79,45 @@ pub fn write(value: Value, budget: &mut Budget) -> Result<Vec<u8>> {
                 Kind::Set => SET,
                 Kind::Hash => HASH,
                 Kind::Sorted => SORTED,
+                Kind::Stream => stream::WITH_COUNTS,
             });
-            put_length(&mut out, all.len());
-            for member in budget.timed(all.listed().into_iter()) {
-                put_string(&mut out, member.name());
-                match all.kind() {
-                    Kind::Hash => put_string(&mut out, member.value()),
-                    Kind::Sorted => out.extend(member.score().to_le_bytes()),
-                    Kind::List | Kind::Set => {}
-                }
+            match all.kind() {
+                Kind::Stream => stream::write(&mut out, Stream(all), budget)?,
+                _ => put_members(&mut out, all, budget),
             }
         }
     }
     budget.spend_on_bytes(out.len())?;
-    out.extend(VERSION.to_le_bytes());
+    let version = if out[0] == stream::WITH_COUNTS { VERSION_OF_STREAMS } else { VERSION };
+    out.extend(version.to_le_bytes());
     out.extend(CHECKSUM.checksum(&out).to_le_bytes());
     Ok(out)
 }
 
+fn put_members(out: &mut Vec<u8>, all: &Collection, budget: &mut Budget) {
+    put_length(out, all.len());
+    for member in budget.timed(all.listed().into_iter()) {
+        put_string(out, member.name());
+        match all.kind() {
+            Kind::Hash => put_string(out, member.value()),
+            Kind::Sorted => out.extend(member.score().to_le_bytes()),
+            _ => {}
+        }
+    }
+}
+
 fn put_length(out: &mut Vec<u8>, length: usize) {
-    match length {
-        ..0x40 => out.push(length as u8),
-        0x40..0x4000 => out.extend((0x4000 | length as u16).to_be_bytes()),
-        _ => out.extend([0x80].into_iter().chain((length as u32).to_be_bytes())),
+    put_number(out, length as u64);
+}
+
+fn put_number(out: &mut Vec<u8>, number: u64) {
+    match number {
+        ..0x40 => out.push(number as u8),
+        0x40..0x4000 => out.extend((0x4000 | number as u16).to_be_bytes()),
+        0x4000..0x1_0000_0000 => {
+            out.extend([0x80].into_iter().chain((number as u32).to_be_bytes()))
+        }
+        _ => out.extend([0x81].into_iter().chain(number.to_be_bytes())),
     }
 }
 

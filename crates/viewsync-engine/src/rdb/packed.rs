@@ -55,9 +55,59 @@ pub fn listpack(packed: &[u8], sink: Sink) -> Result {
         };
         // Its own length follows, for reading backwards.
         let length = before - input.0.len();
-        input.take(1 + [128, 16_383, 2_097_151].iter().filter(|it| length >= **it).count())?;
+        // Redis 8.8 to 8.10 use one byte fewer for this length alone.
+        let is_short = length == 16_383 && input.0.first() == Some(&0x7f);
+        input.take(back_length_bytes(length) - usize::from(is_short))?;
         Ok(element)
     })
+}
+
+fn back_length_bytes(length: usize) -> usize {
+    1 + [128, 16_383, 2_097_151].iter().filter(|it| length >= **it).count()
+}
+
+/// Writes one.
+#[derive(Default)]
+pub struct Listpack {
+    elements: Vec<u8>,
+    count: usize,
+}
+
+impl Listpack {
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn integer(&mut self, number: i64) {
+        match number {
+            0..0x80 => self.add(&[number as u8], b""),
+            _ => self.add(&[0xf4], &number.to_le_bytes()),
+        }
+    }
+
+    pub fn string(&mut self, bytes: &[u8]) {
+        match (bytes.len() as u32).to_le_bytes() {
+            [len @ ..0x40, 0, 0, 0] => self.add(&[0x80 | len], bytes),
+            [a, b, c, d] => self.add(&[0xf0, a, b, c, d], bytes),
+        }
+    }
+
+    fn add(&mut self, head: &[u8], bytes: &[u8]) {
+        let length = head.len() + bytes.len();
+        let places = back_length_bytes(length);
+        let digit =
+            |place: usize| (length >> (7 * place)) as u8 & 0x7f | u8::from(place + 1 < places) << 7;
+        self.elements.extend_from_slice(head);
+        self.elements.extend_from_slice(bytes);
+        self.elements.extend((0..places).rev().map(digit));
+        self.count += 1;
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        let (size, count) =
+            (self.elements.len() as u32 + 7, self.count.try_into().unwrap_or(u16::MAX));
+        [&size.to_le_bytes()[..], &count.to_le_bytes(), &self.elements, &[END]].concat()
+    }
 }
 
 /// Until Redis 6.

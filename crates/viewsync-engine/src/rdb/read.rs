@@ -1,9 +1,7 @@
-//! Reads a payload whole, so that one which is bad changes nothing.
-
-use hashbrown::HashSet;
+//! Reads the strings and the members of a payload.
 
 use super::packed::{self, Sink};
-use super::{BAD_DATA, CHECKSUM, HASH, Input, LIST, SET, SORTED, STRING, require};
+use super::{BAD_DATA, HASH, Input, LIST, SET, SORTED, STRING};
 use crate::data::{Kind, Member};
 use crate::error::{Result, fail};
 use crate::limits::{
@@ -23,43 +21,16 @@ const SET_LISTPACK: u8 = 20;
 /// Decompression writes so much in one step of the budget.
 const LZF_BYTES_PER_STEP: usize = 8;
 
-pub enum Restored {
-    String(Vec<u8>),
-    /// It is not empty, and only a list repeats a name.
-    Collection(Kind, Vec<Member>),
-}
-
-/// Any version will do, since a type's number never changes its meaning.
-pub fn read(payload: &[u8], budget: &mut Budget) -> Result<Restored> {
-    budget.spend_on_bytes(payload.len())?;
-    let checked = payload.split_last_chunk().and_then(|(checked, sum)| {
-        let (value, _version) = checked.split_last_chunk::<2>()?;
-        (CHECKSUM.checksum(checked) == u64::from_le_bytes(*sum)).then_some(value)
-    });
-    let Some(mut input) = checked.map(Input) else {
-        return fail("ERR DUMP payload version or checksum are wrong");
-    };
-    let mut reader = Reader { budget, words: Vec::new(), bytes: 0 };
-    let kind = reader.value(&mut input)?;
-    input.end()?;
-    let Some(kind) = kind else { return Ok(Restored::String(reader.words.remove(0))) };
-    let members = reader.members(kind)?;
-    let names = || HashSet::<_>::from_iter(members.iter().map(Member::name));
-    require(!members.is_empty() && (kind == Kind::List || names().len() == members.len()))?;
-    Ok(Restored::Collection(kind, members))
-}
-
-struct Reader<'a> {
-    budget: &'a mut Budget,
+pub struct Reader<'a> {
+    pub budget: &'a mut Budget,
     /// Each name, followed by its value or the text of its score.
-    words: Vec<Vec<u8>>,
-    bytes: usize,
+    pub words: Vec<Vec<u8>>,
+    pub bytes: usize,
 }
 
 impl Reader<'_> {
     /// Reads the words, and says what they make: `None` is a string.
-    fn value(&mut self, input: &mut Input) -> Result<Option<Kind>> {
-        let encoding = input.byte()?;
+    pub(super) fn value(&mut self, input: &mut Input, encoding: u8) -> Result<Option<Kind>> {
         match encoding {
             STRING => self.plain(input)?,
             LIST | SET => (0..length(input)?).try_for_each(|_| self.plain(input))?,
@@ -84,7 +55,7 @@ impl Reader<'_> {
             })?,
             _ => {
                 return fail(
-                    "ERR Bad data format: only strings, lists, sets, sorted sets and hashes whose fields do not expire can be restored",
+                    "ERR Bad data format: only strings, lists, sets, sorted sets, streams and hashes whose fields do not expire can be restored",
                 );
             }
         }
@@ -97,7 +68,7 @@ impl Reader<'_> {
         })
     }
 
-    fn members(self, kind: Kind) -> Result<Vec<Member>> {
+    pub fn members(self, kind: Kind) -> Result<Vec<Member>> {
         let width = if matches!(kind, Kind::List | Kind::Set) { 1 } else { 2 };
         let members =
             self.budget.timed(self.words.chunks(width)).map(|words| match (kind, words) {
@@ -116,7 +87,11 @@ impl Reader<'_> {
         self.string(input).and_then(|word| self.add(word))
     }
 
-    fn packed(&mut self, input: &mut Input, unpack: fn(&[u8], Sink) -> Result) -> Result {
+    pub(super) fn packed(
+        &mut self,
+        input: &mut Input,
+        unpack: fn(&[u8], Sink) -> Result,
+    ) -> Result {
         unpack(&self.string(input)?, &mut |word| self.add(word))
     }
 
@@ -131,7 +106,7 @@ impl Reader<'_> {
         self.budget.spend(STEPS_PER_SEARCH)
     }
 
-    fn string(&mut self, input: &mut Input) -> Result<Vec<u8>> {
+    pub(super) fn string(&mut self, input: &mut Input) -> Result<Vec<u8>> {
         let Some(&tag @ 0xc0..) = input.0.first() else {
             return length(input).and_then(|it| input.take(it)).map(Vec::from);
         };
@@ -152,12 +127,16 @@ impl Reader<'_> {
     }
 }
 
-fn length(input: &mut Input) -> Result<usize> {
+pub(super) fn length(input: &mut Input) -> Result<usize> {
+    usize::try_from(number(input)?).or(Err(BAD_DATA))
+}
+
+pub(super) fn number(input: &mut Input) -> Result<u64> {
     match input.byte()? {
         short @ ..0x40 => Ok(short.into()),
         high @ 0x40..0x80 => Ok(u16::from_be_bytes([high & 0x3f, input.byte()?]).into()),
-        0x80 => Ok(u32::from_be_bytes(input.array()?) as usize),
-        0x81 => usize::try_from(u64::from_be_bytes(input.array()?)).or(Err(BAD_DATA)),
+        0x80 => Ok(u32::from_be_bytes(input.array()?).into()),
+        0x81 => input.array().map(u64::from_be_bytes),
         _ => Err(BAD_DATA),
     }
 }

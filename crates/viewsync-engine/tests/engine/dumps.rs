@@ -52,7 +52,7 @@ fn a_bad_payload_is_refused_and_leaves_the_old_value() {
         (signed(b"\x01\x81\xff\xff\xff\xff\xff\xff\xff\xff"), "ERR Bad data format"),
         (signed(b"\0\xc3\x02\x03\x20\x05"), "ERR Bad data format"),
         (signed(&not_a_number), "ERR Bad data format"),
-        (signed(b"\x15\0"), "ERR Bad data format: only strings"),
+        (signed(b"\x18\0"), "ERR Bad data format: only strings"),
         (signed(&too_long), "ERR value is larger than 1 MiB"),
         (signed(b"\0\xc3\x01\x80\xff\xff\xff\xff\0"), "ERR value is larger than 1 MiB"),
         (signed(&bomb), "ERR request writes more than 12 MiB"),

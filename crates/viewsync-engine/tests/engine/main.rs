@@ -9,6 +9,7 @@ mod pieces;
 mod replication;
 mod routing;
 mod scripts;
+mod streams;
 mod support;
 mod sweeps;
 mod transactions;

@@ -65,7 +65,7 @@ fn changes_that_were_discarded_do_not_stop_a_transaction() {
 #[test]
 fn a_failed_command_does_not_stop_the_rest_but_an_unsupported_one_undoes_all() {
     let mut owner = Member::new();
-    assert_eq!(owner.transact(&[], &["SET a x", "XADD s * f v"]), "ERR unsupported command 'XADD'");
+    assert_eq!(owner.transact(&[], &["SET a x", "PFADD s v"]), "ERR unsupported command 'PFADD'");
     assert_eq!((owner.engine.seal(), owner.engine.key_count()), (None, 0));
     assert_eq!(
         owner.transact(&[], &["SET a x", "INCR a", "INCR b"]),

@@ -131,6 +131,19 @@ impl Basket {
         Ok(seats.map(|json| serde_json::from_str(&json)).transpose()?)
     }
 
+    /// The buyer of each entry in its event's stream of sales.
+    pub async fn streamed_sales(&self, via: &FrontEnd) -> anyhow::Result<Vec<String>> {
+        let (key, mut start) = (format!("{{e{}}}:sales", self.event), "-".to_string());
+        let mut buyers = Vec::new();
+        loop {
+            let words = ["XRANGE", &key, &start, "+", "COUNT", "1000"].map(String::from);
+            let page: Vec<Vec<(String, Vec<String>)>> = self.ask(via, words.into(), "").await?;
+            let Some((last, _)) = page.iter().flatten().last() else { return Ok(buyers) };
+            start = format!("({last}");
+            buyers.extend(page.into_iter().flatten().map(|(_, mut fields)| fields.swap_remove(1)));
+        }
+    }
+
     async fn count(&self, via: &FrontEnd, state: &str) -> anyhow::Result<usize> {
         let own = format!("{state}:{}", self.buyer);
         Ok(self.look(via).await?.iter().flatten().filter(|value| **value == own).count())

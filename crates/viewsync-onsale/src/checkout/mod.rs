@@ -68,6 +68,7 @@ pub async fn run(
 
     tokio::time::sleep(2 * HOLD).await;
     let reader = &FrontEnd::new(TIMEOUT);
+    let misstreamed = count_misstreamed(reader, seats_of.keys().copied(), &orders).await?;
     let map = read_map(reader, seats_of).await?;
     let (verdict, unlisted) = (Verdict::of(&orders, &map), count_unlisted(reader, &orders).await?);
     let [partial, holds_lost, unseen, unanswered] =
@@ -81,8 +82,9 @@ pub async fn run(
         verdict.seats_lost
     );
     println!("seats taken by no confirmed order: {}", verdict.stranded);
+    println!("sales that are not in their stream exactly once: {misstreamed}");
     ensure!(!orders.is_empty(), "nothing was bought");
-    let wrongs = partial + holds_lost + unseen + unlisted + unanswered;
+    let wrongs = partial + holds_lost + unseen + unlisted + misstreamed + unanswered;
     ensure!(verdict == Verdict::default() && wrongs == 0, "the checkout went wrong");
     Ok(())
 }
@@ -103,6 +105,21 @@ async fn read_map(
         }
     }
     Ok(map)
+}
+
+/// For how many buyers the streams have another number of sales than was confirmed.
+async fn count_misstreamed(
+    via: &FrontEnd,
+    events: impl Iterator<Item = u8>,
+    orders: &[Basket],
+) -> anyhow::Result<usize> {
+    let mut owed = HashMap::<_, i64>::from_iter(orders.iter().map(|it| (it.buyer.to_string(), 1)));
+    for event in events {
+        for buyer in (Basket { buyer: 0, event, seats: 0..1 }).streamed_sales(via).await? {
+            *owed.entry(buyer).or_default() -= 1;
+        }
+    }
+    Ok(owed.values().filter(|it| **it != 0).count())
 }
 
 /// How many of the orders have no record that lists their seats.

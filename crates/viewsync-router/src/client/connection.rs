@@ -1,6 +1,7 @@
 //! One connection: its input, as commands that start in order.
 
 mod backlog;
+mod blocking;
 mod cluster;
 mod dispatch;
 mod habits;
@@ -24,6 +25,7 @@ use viewsync_proto::Time;
 use viewsync_resp::{CUT_SHORT, Handshake, Request as Parsed, RequestParser, Value, split_command};
 
 use self::backlog::{Backlog, Kind, Request};
+use self::blocking::Waiting;
 use self::cluster::Redirects;
 use self::habits::Habits;
 use self::listening::Listening;
@@ -34,7 +36,7 @@ use self::overload::Lag;
 use self::transaction::Transaction;
 use self::turns::Place;
 use crate::feed::Feeds;
-use crate::limits::{REQUEST_BYTES, SPARE_BYTES};
+use crate::limits::{REQUEST_BYTES, SPARE_BYTES, WINDOW_BYTES};
 use crate::net::{GroupId, Net};
 use crate::{ClientId, Stats};
 
@@ -87,6 +89,8 @@ pub struct Connection {
     /// A command that could not start yet, and since when.
     pub held: Option<Vec<Bytes>>,
     pub held_since: Option<Time>,
+    /// A command that has started, and that waits for something to take. Nothing after it starts.
+    pub waiting: Option<Box<Waiting>>,
     pub lag: Lag,
     pub place: Place,
     pub habits: Habits,
@@ -140,6 +144,7 @@ impl Connection {
             parser,
             held,
             held_since,
+            waiting: None,
             lag,
             place: Place::default(),
             habits: Habits::default(),
@@ -203,10 +208,15 @@ impl Connection {
     }
 
     /// Starts commands until the input runs out, and then returns true. It stops sooner at one that has to wait,
-    /// or once small commands have had large replies.
+    /// or once small commands have had large replies. Behind one that [waits](blocking), true means only "read on".
     pub fn advance(&mut self, cx: &mut Context) -> bool {
+        let is_put_off = self.go_on_waiting(cx).is_none();
         let mut input = std::mem::take(&mut self.input);
         let is_done = self.start_all(cx, &mut input).is_some() || self.stage >= Stage::Finishing;
+        if self.waiting.is_some() {
+            self.input = input;
+            return !is_put_off && self.input.len() < WINDOW_BYTES;
+        }
         self.subscribe_ahead(cx, &input);
         // A buffer that is nearly empty is not kept.
         self.input = if is_done { BytesMut::from(&input[..]) } else { input };
@@ -220,14 +230,18 @@ impl Connection {
     }
 
     fn start_all(&mut self, cx: &mut Context, input: &mut BytesMut) -> Option<()> {
-        (self.stage < Stage::Finishing && self.finish_order(cx)).then_some(())?;
+        (self.stage < Stage::Finishing && self.waiting.is_none() && self.finish_order(cx))
+            .then_some(())?;
         if let Some(words) = self.held.take() {
             self.start_or_hold(cx, &Vec::from_iter(words.iter().map(|it| &it[..])))?;
         }
         let unread = |it: &Connection| it.outbox.writable_bytes + it.outbox.held_bytes;
         let most_unread = unread(self) + SPARE_BYTES;
         let may_go_on = |it: &Connection| {
-            it.stage < Stage::Finishing && !it.orders.is_under_way() && unread(it) < most_unread
+            it.stage < Stage::Finishing
+                && it.waiting.is_none()
+                && !it.orders.is_under_way()
+                && unread(it) < most_unread
         };
         loop {
             let (mut rest, mut words) = (&input[..], Vec::with_capacity(8));

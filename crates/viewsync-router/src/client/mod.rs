@@ -32,6 +32,8 @@ pub struct Clients {
     parked: Vec<(GroupId, ClientId)>,
     /// Those that have input that could not start.
     blocked: BTreeSet<ClientId>,
+    /// Those that have a command such as `BLPOP` under way.
+    waiting: BTreeSet<ClientId>,
     /// Those that are not being read from, for want of memory or behind a command that could not start.
     paused: BTreeSet<ClientId>,
     /// Those that something has happened to since the last poll.
@@ -61,6 +63,7 @@ impl Clients {
         self.memory.forget(id);
         self.memory.connections = self.connections.len();
         self.blocked.remove(&id);
+        self.waiting.remove(&id);
         self.paused.remove(&id);
         self.needs_poll = true;
     }
@@ -235,6 +238,7 @@ impl Clients {
         let connection = self.connections.get_mut(&id)?;
         let before = connection.queued_bytes;
         connection.shed(net, &mut self.stats, group);
+        connection.withdraw_try(net, &mut self.stats, group);
         self.touched.extend((connection.queued_bytes < before).then_some(id));
         let slot =
             connection.unsend(group).then(|| connection.backlogs[&group].requests[0].slot)?;
@@ -333,7 +337,7 @@ impl Clients {
         touched.sort_unstable();
         touched.dedup();
         for id in touched {
-            if self.blocked.contains(&id) {
+            if self.blocked.contains(&id) || self.waiting.contains(&id) {
                 self.advance(net, feeds, id);
             }
             self.settle(net, feeds, id);
@@ -369,6 +373,10 @@ impl Clients {
         match self.memory.may_start_commands(&connection) && connection.advance(&mut cx) {
             true => self.blocked.remove(&id),
             false => self.blocked.insert(id),
+        };
+        match connection.waiting {
+            Some(_) => self.waiting.insert(id),
+            None => self.waiting.remove(&id),
         };
         self.connections.insert(id, connection);
     }

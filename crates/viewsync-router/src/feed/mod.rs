@@ -15,6 +15,7 @@ mod recent_reads;
 mod source;
 mod topics;
 mod tracking;
+mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -24,8 +25,11 @@ pub use source::{Audience, Source};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
 use tracking::Tracking;
 pub use tracking::{Seen, Tracker};
+use viewsync_engine::Wait;
 use viewsync_proto::Time;
 use viewsync_replica::{Position, Term};
+pub use waiters::Cue;
+use waiters::Waiters;
 
 use crate::ClientId;
 use crate::limits::{ALL_TOPICS_BYTES, COPIED_TOPICS_BYTES};
@@ -43,6 +47,8 @@ pub enum Push<'a> {
     Invalidate(&'a [Bytes]),
     /// The connection that its invalidations go to has ended.
     RedirectBroken(ClientId),
+    /// It is blocked, and has a new [`Cue`].
+    Cue,
     /// It may have missed a message, and there is no other way to say so.
     Close,
 }
@@ -53,6 +59,7 @@ pub type Sink<'a> = &'a mut dyn FnMut(ClientId, Push);
 pub struct Feeds {
     pub topics: Topics,
     pub tracking: Tracking,
+    pub waiters: Waiters,
     feeds: BTreeMap<GroupId, Feed>,
     /// A feed asks for no more while it has news here. So if clients want more than the server can do, it is lost.
     undelivered: VecDeque<Undelivered>,
@@ -129,6 +136,11 @@ impl Feeds {
         self.version
     }
 
+    /// Returns whether there was room.
+    pub fn add_waiter(&mut self, client: ClientId, wait: &Wait) -> bool {
+        self.waiters.add(client, wait, &mut self.version)
+    }
+
     pub fn filter_events(&mut self, filter: EventFilter) {
         (self.topics.event_filter, self.version) = (filter, self.version + 1);
     }
@@ -136,6 +148,7 @@ impl Feeds {
     pub fn forget(&mut self, client: ClientId) {
         self.track(client, None);
         self.deaf.remove(&client);
+        self.waiters.remove(client);
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
             for topic in self.topics.of(client, kind) {
                 self.unsubscribe(client, kind, &topic);
@@ -259,6 +272,7 @@ impl Feeds {
                 return self.tracking.broadcast(sink);
             }
             Event::Changed(key, author) => {
+                self.waiters.note_change(&key);
                 self.tracking.note_change(id, &key, author, *decision, sink)
             }
             Event::Keyspace(event, key) => return self.topics.publish_event(event, key, sink),
@@ -283,7 +297,10 @@ impl Feeds {
         if self.applied_version != self.version && self.applying.is_open(&mut net.clock) {
             self.apply_interests(net);
             let copied = self.topics.copied_bytes() + self.tracking.distinct_prefix_bytes();
-            self.applying.pay(&net.clock, self.topics.bytes() + copied * self.holders.len());
+            self.applying.pay(
+                &net.clock,
+                self.topics.bytes() + self.waiters.bytes() + copied * self.holders.len(),
+            );
         }
         self.deliver_some(net, sink);
         self.tracking.make_room(sink);
@@ -309,6 +326,10 @@ impl Feeds {
         {
             self.recalling.pay(&net.clock, steps);
         }
+        while self.waiters.next_uncovered().is_some_and(|version| self.has_reached(version)) {
+            self.waiters.cover_next();
+        }
+        self.version += u64::from(self.waiters.poll(&mut net.clock, sink));
         self.deaf.retain(|&client, deaf| {
             let is_due = net.clock.has_reached(deaf.closes_at);
             if is_due {
@@ -337,6 +358,7 @@ impl Feeds {
         });
         self.feeds.retain(|id, _| net.groups[*id].may_hold_keys());
         self.version += 1;
+        self.waiters.uncover_all(self.version);
         (self.revision, self.holders, self.revised_at) =
             (net.groups.revision(), new.into(), self.version);
     }
@@ -401,6 +423,11 @@ impl Feeds {
             };
             named.insert(topic.clone(), count);
         }
+        for key in self.waiters.keys() {
+            if let Some(place) = net.groups.place(key) {
+                interests.entry(place.group).or_default().awaited.push(key.clone());
+            }
+        }
         for tracker in self.tracking.trackers.values() {
             let Tracker::Reads(groups) = tracker else { continue };
             groups
@@ -415,6 +442,7 @@ impl Feeds {
     /// publish to those is delivered late, or else shows as a gap.
     fn tell_of_loss(&mut self, net: &Net, id: GroupId, has_gap: bool, sink: Sink) {
         self.tracking.note_loss(id, sink);
+        self.waiters.uncover_all(self.version);
         self.close_subscribers(sink, |kind, topic| {
             has_gap && kind == Kind::Channel || needs(net, kind, topic, id)
         });

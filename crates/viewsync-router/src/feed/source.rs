@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use viewsync_engine::{Effect, effects};
+use viewsync_engine::{Effect, NO_EVENT, Wait, effects};
 use viewsync_proto::{Name, Time};
 use viewsync_replica::{Changes, Position, Share};
 
@@ -79,12 +79,17 @@ impl Interest {
         })
     }
 
+    fn is_awaited(&self, event: &str, key: &[u8]) -> bool {
+        self.awaited.binary_search_by(|it| it[..].cmp(key)).is_ok() && Wait::may_end_on(event)
+    }
+
     fn may_have_listeners(&self, event: &str, key: &[u8], work: &mut Work) -> bool {
         let is_wanted = |channel: &Vec<u8>| {
             self.event_channels.contains_key(&channel[..])
                 || may_fit(&self.event_patterns, channel, work)
         };
         self.event_channels.len() + self.event_patterns.len() > 0
+            && event != NO_EVENT
             && keyspace::channels(event, key).iter().any(is_wanted)
     }
 
@@ -102,7 +107,7 @@ impl Interest {
         match effect {
             Effect::Changed { key, event, author } => {
                 let is_told = matches!(to.last(), Some(Event::Changed(it, by)) if (&it[..], *by) == (key, author));
-                if !is_told && self.may_track(key, work) {
+                if !is_told && (self.is_awaited(event, key) || self.may_track(key, work)) {
                     to.push(Event::Changed(keep(key), author));
                 }
                 if self.may_have_listeners(event, key, work) {

@@ -24,7 +24,7 @@ impl Outsider {
         it
     }
 
-    fn give_news(&mut self, events: Vec<Event>) {
+    pub fn give_news(&mut self, events: Vec<Event>) {
         let ticket = self.follows.pop_front().expect("news has been asked for");
         self.reply(ticket, Reply::News(News { has_gap: false, events, to: position(5) }));
     }

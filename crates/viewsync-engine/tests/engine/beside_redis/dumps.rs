@@ -25,16 +25,22 @@ impl<S: Subject> Pair<S> {
             [vec![b"RESTORE".into(), key.clone()], lifetime, vec![payload], options].concat();
         self.check(&command, &command);
         self.check_contents();
-        let command = vec![b"PTTL".into(), key];
+        let command = vec![b"PTTL".into(), key.clone()];
         self.check(&command, &command);
+        // Redis would trim its packed entries together.
+        if self.redis.ask(&[&b"TYPE"[..], &key]).text == b"stream" {
+            self.tell_both(&[&b"DEL"[..], &key]);
+        }
     }
 
     /// With words at the edges of Redis's compact encodings.
     fn fill(&mut self, key: &[u8]) {
         let random = &mut self.generator.random;
-        let name = random.choice(["RPUSH", "SADD", "HSET", "ZADD", "MSET"]).unwrap();
+        let name = random.choice(["RPUSH", "SADD", "HSET", "ZADD", "MSET", "XADD"]).unwrap();
         let count = if name == "MSET" { 1 } else { random.choice([2, 20, 600]).unwrap() };
-        let longest = random.choice([0, 60, if count < 100 { 17_000 } else { 200 }]).unwrap();
+        // Redis 8.8 cannot read the listpack of any other version, if that has a word of 16,378 bytes.
+        let long = if name == "XADD" && self.is_redis_8 { 16_377 } else { 17_000 };
+        let longest = random.choice([0, 60, if count < 100 { long } else { 200 }]).unwrap();
         let mut command: Words = vec![name.into(), key.into()];
         for place in 0..count {
             let length = random.choice([0, 1, 63, 64, 125, 126, 254, 4095, 4096, 16_377, 16_378]);
@@ -49,6 +55,29 @@ impl<S: Subject> Pair<S> {
             });
         }
         self.tell_both(&[b"DEL", key]);
-        self.check(&command, &command);
+        if name == "XADD" {
+            self.fill_stream(key, &command[2..])
+        } else {
+            self.check(&command, &command)
+        }
+    }
+
+    /// Redis packs many entries together, with fields that they share, and keeps those that are deleted.
+    fn fill_stream(&mut self, key: &[u8], words: &[Vec<u8>]) {
+        let say = |pair: &mut Self, before: &str, after: &str, more: &[Vec<u8>]| {
+            let split = |line: &str| Vec::from_iter(line.split_whitespace().map(Vec::from));
+            let command = [split(before), vec![key.into()], split(after), more.into()].concat();
+            pair.check(&command, &command);
+        };
+        self.redis.ask(&["CONFIG", "SET", "stream-node-max-entries", "100"]);
+        for (at, pair) in words.chunks(2).enumerate() {
+            let id = format!("{}-{}", 1 + at / 3 * 5000, at % 3 * 200);
+            say(self, "XADD", &format!("{id} a 1 b"), &pair[..1]);
+            say(self, "XADD", &format!("{}-*", 1 + at / 3 * 5000), pair);
+        }
+        self.redis.ask(&["CONFIG", "SET", "stream-node-max-entries", "1"]);
+        say(self, "XGROUP CREATE", "g 0", &[]);
+        say(self, "XREADGROUP GROUP g ann COUNT 3 STREAMS", ">", &[]);
+        say(self, "XDEL", "1-1 1-200", &[]);
     }
 }

@@ -1,9 +1,9 @@
 //! Random commands cause the same keyspace events as in Redis.
 
-use viewsync_engine::{Context, Effect, effects, event_class};
+use viewsync_engine::{Context, Effect, NO_EVENT, effects, event_class};
 
 use super::subjects::Subject;
-use super::{connect, is_known_to_differ, name, now_ms, setting};
+use super::{connect, is_known_to_differ, may_wait_long, name, now_ms, setting};
 use crate::support::Member;
 use crate::support::generator::{Generator, show};
 use crate::support::resp::Resp;
@@ -22,13 +22,14 @@ pub fn compare_with_redis() {
         // Redis 7 stores a key whose time is up already, and `MSETEX` tells of a deadline before its value.
         let is_past = command.windows(2).any(|it| it[0].ends_with(b"XAT") && it[1].len() < 9);
         if matches!(&*name(&command), "spop" | "msetex")
+            || may_wait_long(&command)
             || is_past
             || compares_deadlines
             || is_known_to_differ(&command, is_redis_8)
         {
             continue;
         }
-        let classes = String::from_iter("g$lshz".chars().filter(|_| generator.random.u8(..8) > 0));
+        let classes = String::from_iter("g$lshzt".chars().filter(|_| generator.random.u8(..8) > 0));
         redis.ask(&["CONFIG", "SET", "notify-keyspace-events", &format!("E{classes}")]);
         owner.context = Context::at(now_ms());
         drop((owner.ask(&command), redis.ask(&command)));
@@ -37,6 +38,7 @@ pub fn compare_with_redis() {
         if owner.engine.unsealed_bytes() > 0 {
             let note = |effect: Effect| {
                 if let Effect::Changed { key, event, .. } = effect
+                    && event != NO_EVENT
                     && classes.as_bytes().contains(&event_class(event.as_bytes()))
                 {
                     ours.push(format!("__keyevent@0__:{event} {}", String::from_utf8_lossy(key)));
@@ -48,6 +50,10 @@ pub fn compare_with_redis() {
         while let [_, _, channel, key] = &heard.items[..] {
             theirs.push(format!("{channel} {key}"));
             heard = Resp::read(&mut listener.0);
+        }
+        // Redis 7.0 makes a consumer only when it gets an entry.
+        for events in [&mut ours, &mut theirs] {
+            events.retain(|it| is_redis_8 || !it.contains("consumer"));
         }
         // Redis tells of these even if they change nothing.
         let is_idle = ours.is_empty() && name(&command) == "ltrim";

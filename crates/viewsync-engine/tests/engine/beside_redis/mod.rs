@@ -9,12 +9,12 @@ use std::io::BufReader;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, SystemTime};
 
-use viewsync_engine::{Command, Protocol};
+use viewsync_engine::{Command, Protocol, Wait};
 
 use self::subjects::{Cache, Connection, Engines, Subject};
-use crate::support::contents;
 use crate::support::generator::{Generator, Words, show};
 use crate::support::resp::Resp;
+use crate::support::{NEW_IN_REDIS_8, OF_ONE_SERVER, contents};
 
 fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
@@ -45,6 +45,9 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
     let has = |options: [&str; 2]| {
         command.iter().any(|word| options.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())))
     };
+    let is_brief = |ms: &[u8]| {
+        String::from_utf8_lossy(ms).parse().is_ok_and(|ms: u32| (1..1_000_000).contains(&ms))
+    };
     match &*name(command) {
         // Redis gives two replies to this, if the digest is of the wrong length.
         "set" if command.windows(2).any(|it| it[0].starts_with(b"IFD") && it[1].len() != 16) => {
@@ -55,6 +58,13 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
         "msetex" => command
             .windows(2)
             .any(|it| it[0].ends_with(b"XAT") && matches!(&it[1][..], b"1" | b"2")),
+        "xload" => true,
+        // So short an idle time would race with the clocks.
+        "xclaim" | "xautoclaim" | "xpending" => {
+            command.get(4).is_some_and(|it| is_brief(it))
+                && (name(command) != "xpending" || command[3] == b"IDLE")
+        }
+        "xread" | "xreadgroup" => !is_redis_8 && has(["+", "+"]),
         "bitcount" => command.len() > 2 && !is_redis_8,
         "lset" => command.get(2).is_some_and(|index| index.len() > 9),
         "zrank" | "zrevrank" => command.len() == 4 && !is_redis_8,
@@ -62,13 +72,39 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
     }
 }
 
+/// By itself, outside a script or a transaction.
+fn may_wait_long(command: &Words) -> bool {
+    let words = Vec::from_iter(command.iter().map(Vec::as_slice));
+    let wait = Command::resolve(&words).ok().and_then(|it| Wait::of(it, &words));
+    wait.is_some_and(|it| it.timeout.is_none_or(|it| it > Duration::from_millis(2)))
+}
+
 /// Takes from a reply whatever Redis leaves open. `sampling_gives_...` checks what is drawn at random.
-fn settled(command: &Words, mut reply: Resp) -> Resp {
+fn settled(command: &Words, mut reply: Resp, is_redis_8: bool) -> Resp {
     fn shape(reply: Resp) -> Resp {
         Resp { text: Vec::new(), items: reply.items.into_iter().map(shape).collect(), ..reply }
     }
     match &*name(command) {
+        // Redis quotes a word only up to a zero.
+        _ if reply.kind == b'-'
+            && name(command).starts_with('x')
+            && command.concat().contains(&0) =>
+        {
+            shape(reply)
+        }
+        _ if !is_redis_8 && reply.text.starts_with(b"ERR Unbalanced") => shape(reply),
+        // Redis 7.0 says that an entry is too large, if a millisecond has no sequence number left.
+        "xadd"
+            if !is_redis_8
+                && reply.kind == b'-'
+                && command.iter().any(|it| it.ends_with(b"-*")) =>
+        {
+            shape(reply)
+        }
         _ if reply.kind == b'-' => reply,
+        "xinfo" if is_redis_8 => reply.without(OF_ONE_SERVER).timeless(),
+        "xinfo" => reply.without(OF_ONE_SERVER).without(NEW_IN_REDIS_8).timeless(),
+        "xpending" => reply.timeless(),
         "keys" | "hkeys" | "hvals" | "smembers" | "sinter" | "sunion" | "sdiff" => reply.sorted(1),
         "hgetall" => reply.sorted(2),
         "randomkey" | "hrandfield" | "srandmember" | "zrandmember" | "spop" | "dump" => {
@@ -105,10 +141,11 @@ impl<S: Subject> Pair<S> {
                 name(sent).starts_with("eval") && (ours, theirs) == (i64::MAX, i64::MIN);
             has_overflowed_in_lua || (ours.min(theirs) > 0 && ours.abs_diff(theirs) <= slack)
         };
-        let (ours, theirs) = (settled(command, ours), settled(command, theirs));
+        let (ours, theirs) =
+            (settled(command, ours, self.is_redis_8), settled(command, theirs, self.is_redis_8));
         self.compared += 1;
         self.errors += usize::from(theirs.kind == b'-');
-        let is_same = if name(command).starts_with('z') {
+        let is_same = if name(command).trim_start_matches('b').starts_with('z') {
             have_same_scores(&ours, &theirs)
         } else {
             ours == theirs
@@ -134,7 +171,17 @@ impl<S: Subject> Pair<S> {
 
     /// `sent` is `command`, or a script that runs it.
     fn check(&mut self, sent: &Words, command: &Words) {
-        if is_known_to_differ(command, self.is_redis_8) {
+        // Lua's order of a map's fields depends on those that only Redis has.
+        let is_reordered =
+            name(command) == "xinfo" && sent != command && sent[1].starts_with(b"redis.setresp");
+        if is_known_to_differ(command, self.is_redis_8) || may_wait_long(sent) || is_reordered {
+            return;
+        }
+        let can_wait = name(command).starts_with('b') && name(command).contains("pop")
+            || name(command) == "blmove"
+            || command.contains(&b"BLOCK".into());
+        if can_wait && sent != command && !self.is_redis_8 {
+            // Redis 7.0 refuses these in a script.
             return;
         }
         let (ours, theirs) = self.tell_both(sent);
@@ -211,8 +258,12 @@ impl<S: Subject> Pair<S> {
             self.redis.watch(&key);
             self.ours.watch(&key);
             let command = self.repeatable_command();
-            // These can be writes that change nothing, which only Redis takes for a change.
-            if name(&command) != "ltrim" && !command.iter().any(|it| it.ends_with(b"XAT")) {
+            // Only one of the two takes these for a change.
+            if !matches!(
+                &*name(&command),
+                "ltrim" | "xreadgroup" | "xack" | "xclaim" | "xautoclaim" | "xgroup" | "xsetid"
+            ) && !command.iter().any(|it| it.ends_with(b"XAT"))
+            {
                 story += &format!("{:.60}, ", show(&command));
                 self.check(&command, &command);
             }
@@ -248,7 +299,9 @@ impl<S: Subject> Pair<S> {
             self.redis.ask(&[&[b"COMMAND".into(), b"GETKEYS".into()], &command[..]].concat()).items;
         let ours = Command::resolve(&command).unwrap().keys(&command);
         assert!(
-            name(&command) == "spublish" || ours.eq(theirs.iter().map(|it| &it.text)),
+            matches!(&*name(&command), "spublish" | "xload")
+                || theirs.is_empty() && name(&command) == "xinfo"
+                || ours.eq(theirs.iter().map(|it| &it.text)),
             "{}",
             show(&command)
         );
@@ -304,7 +357,12 @@ fn connect() -> Connection<UnixStream> {
 fn compare_with_redis(ours: impl Subject, lag_ms: u64) {
     let mut redis = connect();
     let is_redis_8 = redis.ask(&["DELEX", "key"]).kind != b'-';
-    for ours in viewsync_engine::COMMANDS.iter().filter(|_| is_redis_8) {
+    // Then it trims exactly, even with `~`, and notices a timeout within 2 ms.
+    redis.ask(&["CONFIG", "SET", "stream-node-max-entries", "1", "hz", "500"]);
+    // Redis gives the places of keys for each subcommand.
+    let is_comparable =
+        |it: &&Command| is_redis_8 && !matches!(it.name, "xgroup" | "xinfo" | "xload");
+    for ours in viewsync_engine::COMMANDS.iter().filter(is_comparable) {
         let theirs = redis.ask(&["COMMAND", "INFO", ours.name]).items.remove(0).items;
         let [arity, keys @ ..] = [1, 3, 4, 5].map(|at| theirs[at].integer().unwrap());
         assert_eq!((ours.arity, ours.fixed_keys), (arity, keys), "{}", ours.name);

@@ -93,7 +93,11 @@ impl Engines {
 
 impl Subject for Engines {
     fn ask(&mut self, words: &[impl AsRef<[u8]>]) -> Resp {
-        self.owner.ask(words)
+        match (self.owner.ask(words), self.owner.context.protocol) {
+            (reply, _) if reply.kind != b'+' || !reply.text.starts_with(b"WAIT") => reply,
+            (_, Protocol::Resp2) => Resp::whole(b"*-1\r\n"),
+            (_, Protocol::Resp3) => Resp::whole(b"_\r\n"),
+        }
     }
 
     fn speak(&mut self, protocol: Protocol) {

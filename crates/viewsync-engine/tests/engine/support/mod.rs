@@ -11,6 +11,15 @@ use viewsync_engine::{Context, Engine, Host, Loader, Version};
 
 pub const NOW_MS: u64 = 1_800_000_000_000;
 
+/// The fields of `XINFO` that depend on the server and its clock.
+#[rustfmt::skip]
+pub const OF_ONE_SERVER: &[&str] = &[
+    "radix-tree-keys", "radix-tree-nodes", "seen-time", "active-time", "idle", "inactive", "nacked-count",
+    "idmp-duration", "idmp-maxsize", "pids-tracked", "iids-tracked", "iids-added", "iids-duplicates",
+];
+/// Redis 7.0 counts these in another way, and makes a consumer only when it gets an entry.
+pub const NEW_IN_REDIS_8: &[&str] = &["entries-read", "lag", "consumers"];
+
 /// Its stopwatch stands still, and it serves all keys but those that begin with `elsewhere`.
 pub struct TestHost;
 
@@ -91,6 +100,17 @@ pub fn contents(mut ask: impl FnMut(&[&[u8]]) -> Resp, exact: bool) -> Vec<Resp>
             b"hash" => (ask(&[b"HGETALL", key]), Some(2)),
             b"set" => (ask(&[b"SMEMBERS", key]), Some(1)),
             b"zset" => (ask(&[b"ZRANGE", key, b"0", b"-1", b"WITHSCORES"]), None),
+            b"stream" => {
+                let info = ask(&[b"XINFO", b"STREAM", key, b"FULL", b"COUNT", b"0"]);
+                (
+                    if exact {
+                        info
+                    } else {
+                        info.without(&[OF_ONE_SERVER, NEW_IN_REDIS_8].concat()).timeless()
+                    },
+                    None,
+                )
+            }
             _ => (ask(&[b"LRANGE", key, b"0", b"-1"]), None),
         };
         all.extend(exact.then(|| ask(&[b"PEXPIRETIME", key])));

@@ -42,6 +42,25 @@ impl Resp {
         (self.kind == b':').then(|| self.to_string().parse().unwrap())
     }
 
+    /// Less these fields and their values, at any depth.
+    pub fn without(mut self, fields: &[&str]) -> Resp {
+        let is_named = |it: &Resp| fields.iter().any(|field| field.as_bytes() == it.text);
+        while let Some(at) = self.items.iter().position(is_named) {
+            self.items.drain(at..at + 2);
+        }
+        Resp { items: self.items.into_iter().map(|it| it.without(fields)).collect(), ..self }
+    }
+
+    /// Less the time of each pending entry, which comes between its ID and its count of deliveries.
+    pub fn timeless(mut self) -> Resp {
+        if let [id, .., time, count] = &mut self.items[..]
+            && (id.kind, time.kind, count.kind) == (b'$', b':', b':')
+        {
+            time.text.clear();
+        }
+        Resp { items: self.items.into_iter().map(Resp::timeless).collect(), ..self }
+    }
+
     /// With its items sorted, in groups of this many.
     pub fn sorted(self, group: usize) -> Resp {
         let mut groups = Vec::from_iter(self.items.chunks(group));

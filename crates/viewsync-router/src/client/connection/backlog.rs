@@ -222,6 +222,7 @@ impl Connection {
             Kind::Watch => reply = self.transaction.handle_watch_reply(reply),
             Kind::Order => reply = self.orders.handle_reply(net, id, reply),
         }
+        reply = self.handle_blocked_reply(request.slot, reply);
         stats.note_reply(reply);
         self.outbox.fill(request.slot, request.part, stats.keep_reason(reply));
         self.count_refusals(net, id, reply);

@@ -1,7 +1,7 @@
 //! Where each command goes.
 
 use bytes::Bytes;
-use viewsync_engine::{CROSS_SLOT, Command, Route};
+use viewsync_engine::{CROSS_SLOT, Command, Route, Wait};
 use viewsync_replica::request;
 use viewsync_resp::Step;
 
@@ -136,6 +136,7 @@ impl Connection {
                     self.send(cx, id, kind, command.writes, words, |out| {
                         request::command(out, words)
                     });
+                    Wait::of(command, words).into_iter().for_each(|it| self.block(cx, command, it));
                 }
                 Ok(())
             }

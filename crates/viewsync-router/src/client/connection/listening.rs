@@ -529,7 +529,7 @@ impl Connection {
         let is_closing = self.stage == Stage::Finishing;
         match (push, self.listening.tracking.as_ref().map(|it| it.redirect)) {
             _ if self.stage == Stage::Aborted => {}
-            (Push::Invalidate(_), None) => {}
+            (Push::Cue, _) | (Push::Invalidate(_), None) => {}
             // The end of a connection empties its near cache, but a stalled group can put that end off for seconds.
             (Push::Invalidate(_), Some(None)) if is_closing && self.outbox.is_settled() => {}
             (Push::Message(..) | Push::Close | Push::RedirectBroken(_), _) if is_closing => {}

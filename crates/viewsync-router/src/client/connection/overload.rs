@@ -30,6 +30,10 @@ pub struct Lag {
 }
 
 impl Lag {
+    pub fn begin_again(&mut self, now: Time) {
+        (self.arrived, self.spell) = (now, None);
+    }
+
     pub fn note_read(&mut self, now: Time, is_behind: bool) {
         let was_behind = std::mem::replace(&mut self.is_behind, is_behind);
         if !was_behind {

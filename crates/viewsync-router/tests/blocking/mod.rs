@@ -1,0 +1,158 @@
+use viewsync_replica::{Answer, EraAge};
+use viewsync_resp::{Flow, Handshake};
+use viewsync_router::Router;
+use viewsync_router::wire::{Event, Reply};
+
+use crate::Outsider;
+
+const JOB: &str = "*2\r\n$4\r\njobs\r\n$1\r\na\r\n";
+
+/// The test plays a list of so many elements.
+#[derive(Default)]
+struct Jobs {
+    len: usize,
+    tries: usize,
+    probes: usize,
+}
+
+impl Outsider {
+    /// So many clients have sent this, and have found nothing.
+    fn waiting(clients: u64, lines: &str) -> Outsider {
+        let mut it = Outsider::new();
+        for client in 1..=clients {
+            it.router.open(it.now, Handshake::unguarded(client, Router::commands()));
+            it.router.handle_input(it.now, client, lines.as_bytes(), false);
+        }
+        it.poll();
+        it.play(0);
+        it.give_news(Vec::new());
+        assert_eq!(it.play(0).probes, clients as usize, "a change may have come before the feed");
+        it
+    }
+
+    /// Answers batches until there are none. Each run must have one request.
+    fn play(&mut self, len: usize) -> Jobs {
+        let mut jobs = Jobs { len, ..Jobs::default() };
+        while let Some((_, batch)) = self.batches.front() {
+            let replies = Vec::from_iter(batch.runs.iter().map(|run| match &run.requests[3..6] {
+                b"BLP" if jobs.len > 0 => {
+                    (jobs.tries, jobs.len) = (jobs.tries + 1, jobs.len - 1);
+                    JOB.into()
+                }
+                b"BLP" => {
+                    jobs.tries += 1;
+                    "+WAIT\r\n".into()
+                }
+                b"EXI" => {
+                    jobs.probes += 1;
+                    format!(":{}\r\n", jobs.len.min(1))
+                }
+                _ => "+OK\r\n".into(),
+            }));
+            let (mut out, lengths) =
+                (minicbor::Encoder::new(Vec::new()), replies.iter().map(String::len));
+            out.map(3).unwrap().u8(0).unwrap().encode(vec![1; replies.len()]).unwrap();
+            out.u8(1).unwrap().encode(Vec::from_iter(lengths)).unwrap();
+            out.u8(2).unwrap().bytes(replies.concat().as_bytes()).unwrap();
+            let replies = minicbor::decode(out.writer()).unwrap();
+            self.end(Reply::Answer(Answer::Replies(replies, EraAge::default())));
+        }
+        jobs
+    }
+
+    fn tell_of_jobs(&mut self) {
+        self.follows.drain(..self.follows.len() - 1);
+        self.give_news(vec![Event::Changed("jobs".into(), None)]);
+    }
+
+    fn served(&mut self, clients: u64) -> Vec<u64> {
+        (1..=clients)
+            .filter(|it| self.router.poll_output(*it).is_some_and(|it| it == JOB))
+            .collect()
+    }
+}
+
+#[test]
+fn a_waiter_is_woken_by_the_feed_and_later_commands_run_only_then() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\nSET seat ann\n");
+    assert_eq!((it.heard(), it.router.flow(1)), (String::new(), Flow::Read));
+    it.tell_of_jobs();
+    assert_eq!(it.play(2).len, 1);
+    assert_eq!(it.heard(), [JOB, "+OK\r\n"].concat());
+}
+
+#[test]
+fn a_waiter_that_is_told_nothing_only_reads_and_may_wait_longer_than_any_request() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\nSET seat ann\n");
+    for _ in 0..30 {
+        it.wait(1000);
+        assert!(matches!(it.play(0), Jobs { tries: 0, probes: 1.., .. }));
+    }
+    it.wait(1000);
+    it.play(1);
+    assert_eq!(it.heard(), [JOB, "+OK\r\n"].concat());
+}
+
+#[test]
+fn a_timeout_is_on_time_but_never_drops_what_a_try_has_taken() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0.25\n");
+    it.wait(240);
+    assert_eq!(it.heard(), "");
+    it.wait(10);
+    assert_eq!(it.heard(), "*-1\r\n");
+
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0.25\n");
+    it.tell_of_jobs();
+    it.wait(500);
+    it.play(1);
+    assert_eq!(it.heard(), JOB);
+}
+
+#[test]
+fn a_change_that_overtakes_an_empty_reply_is_not_lost() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
+    it.tell_of_jobs();
+    it.tell_of_jobs();
+    assert_eq!(it.play(0).tries, 2);
+}
+
+#[test]
+fn waiters_are_served_in_order_and_an_element_costs_a_few_tries_however_many_wait() {
+    let mut it = Outsider::waiting(200, "BLPOP jobs 0\n");
+    it.tell_of_jobs();
+    assert_eq!((it.play(1).tries, it.served(200)), (3, vec![1]));
+    it.tell_of_jobs();
+    assert!(it.play(50).tries <= 101);
+    assert_eq!(it.served(200), Vec::from_iter(2..52));
+}
+
+#[test]
+fn a_client_that_has_hung_up_takes_nothing_and_its_place_passes_on() {
+    let mut it = Outsider::waiting(2, "BLPOP jobs 0\nBLPOP jobs 0\n");
+    it.router.handle_end_of_input(1);
+    it.tell_of_jobs();
+    assert_eq!(it.play(1).len, 0);
+    assert_eq!((it.served(2), it.router.flow(1)), (vec![2], Flow::Finish));
+}
+
+#[test]
+fn nor_does_one_that_hangs_up_while_its_group_has_no_owner() {
+    let mut it = Outsider::new();
+    it.is_loading = true;
+    it.say("BLPOP jobs 0\n");
+    it.router.handle_end_of_input(1);
+    it.wait(500);
+    it.is_loading = false;
+    it.wait(1000);
+    assert_eq!((it.play(1).len, it.heard(), it.router.flow(1)), (1, String::new(), Flow::Finish));
+}
+
+#[test]
+fn what_waits_at_a_server_has_a_limit() {
+    let mut it = Outsider::new();
+    let keys = String::from_iter((0..1500).map(|it| format!("$8000\r\n{it:08000}\r\n")));
+    it.say(&format!("*1502\r\n$5\r\nBLPOP\r\n{keys}$1\r\n0\r\n"));
+    let replies = minicbor::decode(b"\xa3\x00\x81\x01\x01\x81\x07\x02\x47+WAIT\r\n");
+    it.end(Reply::Answer(Answer::Replies(replies.unwrap(), EraAge::default())));
+    assert!(it.heard().starts_with("-ERR the commands that wait at this server"));
+}
