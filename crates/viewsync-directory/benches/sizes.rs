@@ -37,9 +37,10 @@ fn fleet(size: usize) -> Description {
     }
     for (index, roster) in servers.chunks(5).enumerate() {
         let settings = format!("app.prefix = \"event:{index}:\"\n");
-        fleet
-            .groups
-            .insert(name(format!("event-{index}")), GroupEntry { roster: roster.into(), settings });
+        fleet.groups.insert(
+            name(format!("event-{index}")),
+            GroupEntry { roster: roster.into(), settings, replicas: Some(5) },
+        );
     }
     fleet
 }

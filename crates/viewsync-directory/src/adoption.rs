@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use viewsync_proto::Name;
 
+use crate::controller::SMALL_DIRECTORY;
 use crate::description::{Description, GroupEntry, Item};
 use crate::edit::{Refusal, check_size, some_of};
 use crate::entry::{Change, Entry};
 use crate::message::{Answer, Offer};
+use crate::placement::Placement;
 use crate::record::Record;
 use crate::version::{Generation, Version};
 
-const MOST_REPLICAS: usize = 5;
+const REPLICAS: u8 = 5;
 const GROUP_SETTINGS: &str =
     "durable = true\norder = \"total\"\n\n[app]\nviewsync_directory = true\n";
 
@@ -183,8 +185,12 @@ impl Adoption {
         changes.extend(self.absent.union(&self.gone).cloned().map(Change::Name));
         changes.extend(self.gone.iter().cloned().map(Change::Park));
         changes.extend(running.iter().filter(|it| base.is_parked(it)).cloned().map(Change::Unpark));
+        let size = if running.len() < REPLICAS.into() { SMALL_DIRECTORY } else { REPLICAS.into() };
+        let servers = running.iter().map(|it| (it, fleet.servers[it].rack.as_deref()));
+        let roster =
+            Placement::new(servers, std::iter::empty(), |_| true).place(&generation.group(), size);
         let group =
-            GroupEntry { roster: replicas(&running, fleet), settings: GROUP_SETTINGS.into() };
+            GroupEntry { roster, settings: GROUP_SETTINGS.into(), replicas: Some(REPLICAS) };
         changes.push(Change::Set(Item::Group(generation.group(), group)));
         // While the voters can still publish, the gone leave them by an ordinary change. Dropping them here
         // would let a later adoption miss every server that has an edit.
@@ -225,16 +231,4 @@ impl Adoption {
             Vec::from_iter(fleet.servers.keys().filter(|it| !is_accounted_for(it)).cloned());
         if silent.is_empty() { Ok(()) } else { Err(CannotAdopt::Silent(silent)) }
     }
-}
-
-/// One server from each rack in turn.
-fn replicas(running: &[Name], fleet: &Description) -> Vec<Name> {
-    let mut taken = BTreeMap::<_, usize>::new();
-    let mut turns = Vec::from_iter(running.iter().map(|server| {
-        let turn = taken.entry(&fleet.servers[server].rack).or_default();
-        *turn += 1;
-        (*turn, server)
-    }));
-    turns.sort_unstable();
-    turns.into_iter().take(MOST_REPLICAS).map(|(_, server)| server.clone()).collect()
 }

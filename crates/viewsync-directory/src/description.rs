@@ -35,6 +35,9 @@ pub struct GroupEntry {
     /// The rest of its table in a fleet file, as text that only the library reads.
     #[n(1)]
     pub settings: String,
+    /// If it has this, the controller chooses its roster. An edit that leaves that empty keeps the present one.
+    #[n(2)]
+    pub replicas: Option<u8>,
 }
 
 /// The name of one item.

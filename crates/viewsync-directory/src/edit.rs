@@ -27,6 +27,17 @@ pub struct Edit {
     pub items: Description,
 }
 
+impl Edit {
+    /// Its items that differ from this description's.
+    pub fn changes_to(&self, old: &Description) -> Vec<Item> {
+        let mut items = self.items.clone();
+        for (name, group) in items.groups.iter_mut().filter(|(_, it)| it.roster.is_empty()) {
+            group.roster.extend(old.groups.get(name).into_iter().flat_map(|it| it.roster.clone()));
+        }
+        items.beyond(old).collect()
+    }
+}
+
 /// Why a directory makes no edits. Only a new adoption cures it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
@@ -81,7 +92,8 @@ impl Record {
         edit: &Edit,
         check: impl FnOnce(&Description) -> Result<(), String>,
     ) -> Result<Option<Entry>, Refusal> {
-        let changes = Vec::from_iter(edit.items.beyond(self.description()).map(Change::Set));
+        let changes =
+            Vec::from_iter(edit.changes_to(self.description()).into_iter().map(Change::Set));
         if changes.is_empty() {
             return Ok(None);
         }
@@ -92,7 +104,7 @@ impl Record {
         let entry = self.bounded_entry(changes)?;
         let seen = edit.based_on.map_or(FIRST_COUNT, |it| it.count);
         for key in entry.items().map(Item::key) {
-            if self.changed_at(&key) > seen {
+            if self.edited_at(&key) > seen {
                 return Err(Refusal::Stale(key));
             }
             let why = match &key {
@@ -143,6 +155,9 @@ impl Record {
         let old = self.description().groups.get(name);
         if is_directory_group(name) && old.is_none_or(|it| it.settings != group.settings) {
             return Err("such names are the directory's, and only its roster can be changed".into());
+        }
+        if group.replicas.is_some_and(|it| !(1..MAX_MEMBERS).contains(&it.into())) {
+            return Err(format!("`replicas` must be from 1 to {}", MAX_MEMBERS - 1));
         }
         let is_unknown = |it: &&Name| !result.servers.contains_key(*it) || self.is_retired(it);
         if let Some(server) = group.roster.iter().find(is_unknown) {

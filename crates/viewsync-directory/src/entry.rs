@@ -104,6 +104,20 @@ pub(crate) enum Change {
     },
     #[n(14)]
     Retire(#[n(0)] Name),
+    /// The controller's own choice of a roster, which makes no operator's file stale.
+    #[n(15)]
+    Place {
+        #[n(0)]
+        group: Name,
+        #[n(1)]
+        roster: Vec<Name>,
+    },
+    #[n(16)]
+    SetDrained(#[n(0)] Name, #[n(1)] bool),
+    #[n(17)]
+    SetHeld(#[n(0)] bool),
+    #[n(18)]
+    SetRebalancing(#[n(0)] bool),
 }
 
 impl Change {
@@ -117,6 +131,14 @@ impl Entry {
     pub fn version(&self) -> Version {
         let hash = xxh3_64(&tagged::append(Vec::new(), self));
         Version { generation: self.generation, count: self.parent.count.saturating_add(1), hash }
+    }
+
+    /// The rosters that the controller chooses in it, by group.
+    pub fn placings(&self) -> impl Iterator<Item = (&Name, &[Name])> {
+        self.changes.iter().filter_map(|it| match it {
+            Change::Place { group, roster } => Some((group, &roster[..])),
+            _ => None,
+        })
     }
 
     /// What it adds to the description, or replaces there.

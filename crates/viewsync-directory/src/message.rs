@@ -69,6 +69,9 @@ pub struct Report {
     /// The items and orders of that version that it has not, and why.
     #[n(7)]
     pub waiting: BTreeMap<Key, String>,
+    /// The groups that it is catching up with.
+    #[n(8)]
+    pub learning: BTreeSet<Name>,
 }
 
 impl Report {
@@ -95,6 +98,9 @@ pub struct GroupReport {
     /// The agreed `app` table, if its copy has none for the group.
     #[n(4)]
     pub app: Option<ByteVec>,
+    /// The number of its view.
+    #[n(5)]
+    pub view: u64,
 }
 
 /// The way from one server's copy to a later version.

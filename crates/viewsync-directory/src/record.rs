@@ -1,6 +1,7 @@
 //! The record: a fleet's description, and what the directory has noted about it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use viewsync_proto::Name;
@@ -51,7 +52,21 @@ pub struct Record {
     lives: BTreeMap<Name, Life>,
     #[n(10)]
     retired: BTreeSet<Name>,
+    /// The count at which the controller last changed each group's roster.
+    #[n(11)]
+    placed: BTreeMap<Name, u64>,
+    #[n(12)]
+    drained: BTreeSet<Name>,
+    #[n(13)]
+    is_held: bool,
+    #[n(14)]
+    is_rebalancing: bool,
 }
+
+/// The default of [`Record::replace_after`]. It is longer than a reboot.
+pub const REPLACE_AFTER: Duration = Duration::from_secs(300);
+/// The setting that changes it, in seconds.
+pub const REPLACE_AFTER_KEY: &str = "replace_after_s";
 
 /// The count that the first adoption makes.
 pub(crate) const FIRST_COUNT: u64 = 1;
@@ -71,6 +86,10 @@ impl Record {
             is_in_doubt: false,
             lives: BTreeMap::new(),
             retired: BTreeSet::new(),
+            placed: BTreeMap::new(),
+            drained: BTreeSet::new(),
+            is_held: false,
+            is_rebalancing: false,
         }
     }
 
@@ -152,6 +171,28 @@ impl Record {
         self.parked.contains(server)
     }
 
+    /// Whether a server is to leave every group that has `replicas`, and to be given no other.
+    pub fn is_drained(&self, server: &Name) -> bool {
+        self.drained.contains(server)
+    }
+
+    /// Whether the controller is to change no roster by itself.
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    /// Whether it is to move groups until no swap would spread them better.
+    pub fn is_rebalancing(&self) -> bool {
+        self.is_rebalancing
+    }
+
+    /// How long a server may be out of a group before it is replaced there, or silent with none before it is parked.
+    pub fn replace_after(&self) -> Duration {
+        let seconds =
+            self.description.settings.get(REPLACE_AFTER_KEY).and_then(|it| it.parse().ok());
+        seconds.map_or(REPLACE_AFTER, Duration::from_secs)
+    }
+
     /// Whether a server's copy counts towards publishing.
     pub fn is_voter(&self, server: &Name) -> bool {
         self.voters.contains(server)
@@ -199,7 +240,12 @@ impl Record {
 
     /// Whether a server is on some wanted roster, or may be on an agreed one.
     pub fn is_on_a_roster(&self, server: &Name) -> bool {
-        self.sites.values().any(|it| it.get(server) == Some(&Site::Present))
+        self.groups_at(server).next().is_some()
+    }
+
+    /// The groups whose wanted roster has this server, or whose agreed one may.
+    pub fn groups_at<'a>(&'a self, server: &'a Name) -> impl Iterator<Item = &'a Name> {
+        self.sites.iter().filter(|(_, it)| it.get(server) == Some(&Site::Present)).map(|it| it.0)
     }
 
     pub(crate) fn present_in(&self, group: &Name) -> impl Iterator<Item = &Name> + use<'_> {
@@ -219,6 +265,12 @@ impl Record {
     }
 
     pub(crate) fn changed_at(&self, key: &Key) -> u64 {
+        let placed = if let Key::Group(group) = key { self.placed.get(group) } else { None };
+        self.edited_at(key).max(placed.copied().unwrap_or(0))
+    }
+
+    /// The same, without the controller's own changes.
+    pub(crate) fn edited_at(&self, key: &Key) -> u64 {
         self.changed.get(key).copied().unwrap_or(FIRST_COUNT)
     }
 
@@ -236,6 +288,7 @@ impl Record {
             let replaced = self.directory_group();
             self.description.groups.remove(&replaced);
             self.sites.remove(&replaced);
+            self.placed.remove(&replaced);
             self.changed.remove(&Key::Group(replaced));
             self.voters.since = version.count;
         }
@@ -304,6 +357,7 @@ impl Record {
                 life.identities.extend(identities);
                 life.ordered_at = count;
                 self.description.groups.remove(&group);
+                self.placed.remove(&group);
                 self.changed.remove(&Key::Group(group));
             }
             Change::Clean { group, server } => {
@@ -318,8 +372,18 @@ impl Record {
                 self.awaited().for_each(|it| _ = it.remove(&server));
                 self.named.remove(&server);
                 self.parked.insert(server.clone());
+                self.drained.remove(&server);
                 self.retired.insert(server);
             }
+            Change::Place { group, roster } => {
+                roster.iter().for_each(|it| self.note(&group, it, Site::Present));
+                self.placed.insert(group.clone(), count);
+                self.description.groups.entry(group).and_modify(|it| it.roster = roster);
+            }
+            Change::SetDrained(server, true) => _ = self.drained.insert(server),
+            Change::SetDrained(server, false) => _ = self.drained.remove(&server),
+            Change::SetHeld(is_held) => self.is_held = is_held,
+            Change::SetRebalancing(is_rebalancing) => self.is_rebalancing = is_rebalancing,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use viewsync::directory::rack_key;
 use viewsync::{Fleet, Name};
 
 /// The rack without which these servers have no majority, if there is one, and how many of them it has.
@@ -9,7 +10,7 @@ use viewsync::{Fleet, Name};
 pub fn critical_rack<'a>(fleet: &'a Fleet, servers: &[Name]) -> Option<(&'a str, usize)> {
     let mut racks = BTreeMap::new();
     for rack in servers.iter().filter_map(|it| fleet.server(it)?.rack.as_deref()).map(str::trim) {
-        racks.entry(rack.to_lowercase()).or_insert((rack, 0)).1 += 1;
+        racks.entry(rack_key(rack)).or_insert((rack, 0)).1 += 1;
     }
     racks.into_values().find(|(_, there)| 2 * there >= servers.len())
 }

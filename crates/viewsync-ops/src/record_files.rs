@@ -1,8 +1,8 @@
 //! Between fleet files and the record, which has no paths or listeners.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync::directory::{Description, Edit, GroupEntry, Record, ServerEntry};
+use viewsync::directory::{Description, Edit, GroupEntry, REPLACE_AFTER_KEY, Record, ServerEntry};
 use viewsync::toml::{Table, Value};
 use viewsync::{Fleet, Name, ServerSpec};
 
@@ -24,6 +24,7 @@ pub fn describe(fleet: &Fleet) -> Description {
     set("settings.group_budget_mib", number(fleet.settings().group_budget_mib));
     set("app", fleet.app().clone().into());
     fleet.named_format().map(|it| set("format", number(it.0.into())));
+    fleet.replace_after_s().map(|it| set(REPLACE_AFTER_KEY, number(it)));
     for spec in fleet.servers() {
         let ServerSpec { name, address, client, cluster, http, rack, .. } = spec.clone();
         let rack = rack.as_deref().map(str::to_owned);
@@ -32,8 +33,12 @@ pub fn describe(fleet: &Fleet) -> Description {
     let mut file = table_of(fleet);
     for spec in fleet.groups() {
         let table = file["groups"][&*spec.name].as_table_mut().expect("a group is a table");
-        table.remove("roster");
-        let group = GroupEntry { roster: spec.roster.clone(), settings: table.to_string() };
+        table.retain(|key, _| key != "roster" && key != "replicas");
+        let group = GroupEntry {
+            roster: spec.roster.clone(),
+            settings: table.to_string(),
+            replicas: spec.replicas,
+        };
         description.groups.insert(spec.name.clone(), group);
     }
     description
@@ -66,12 +71,14 @@ fn file_of(local: &Fleet, description: &Description) -> Result<Table, String> {
         },
     );
     let group = |(name, group): (&Name, &GroupEntry)| {
-        let table = group_table(&group.roster, &group.settings)
+        let mut table = group_table(&group.roster, &group.settings)
             .map_err(|it| format!("groups.{name}: {it}"))?;
+        table.extend(group.replicas.map(|it| ("replicas".into(), it.into())));
         Ok::<_, String>((name.to_string(), table.into()))
     };
     let groups: Table = description.groups.iter().map(group).collect::<Result<_, _>>()?;
     file.extend([
+        ("managed".into(), true.into()),
         ("servers".into(), Table::from_iter(servers).into()),
         ("groups".into(), groups.into()),
     ]);
@@ -97,7 +104,15 @@ pub fn to_text(local: &Fleet, settings: Table, record: &Record) -> Result<String
     let mut file = file_of(local, &description)?;
     file.retain(|key, _| !LOCAL_KEYS.contains(&key));
     file.extend(settings);
-    Ok(format!("{VERSION_LINE}{}\n{}", record.version(), checked(file)?.to_toml()))
+    // A roster that the controller has chosen would be out of date at its next move.
+    let text = checked(file)?.to_toml();
+    let mut lines = Vec::from_iter(text.lines().map(str::to_owned));
+    for at in 1..lines.len() {
+        if lines[at].starts_with("replicas = ") && lines[at - 1].starts_with("roster = ") {
+            lines[at - 1].insert_str(0, "# ");
+        }
+    }
+    Ok(format!("{VERSION_LINE}{}\n{}\n", record.version(), lines.join("\n")))
 }
 
 /// The edit that the text of a file asks for. Each key that it omits keeps the record's value.
@@ -105,10 +120,20 @@ pub fn edit_of(local: &Fleet, record: &Record, text: &str) -> Result<Edit, Strin
     let mut lines = text.trim_start_matches('\u{feff}').lines();
     let version = lines.find_map(|it| it.strip_prefix(VERSION_LINE));
     let mut file = file_of(local, record.description())?;
-    merge(&mut file, viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?);
+    let edit = viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?;
+    if edit.get("managed") == Some(&false.into()) {
+        return Err("a managed fleet cannot go back to files".into());
+    }
+    let with_rosters = groups_with(&edit, "roster");
+    // A roster without `replicas` is the operator's own.
+    for group in &with_rosters {
+        let table = file["groups"].get_mut(group).and_then(Value::as_table_mut);
+        table.map(|it| it.remove("replicas"));
+    }
+    merge(&mut file, edit);
     let fleet = checked(file)?;
-    if fleet.cluster() != record.cluster() || fleet.auto_init() {
-        return Err("a managed fleet can neither change its `cluster` nor have `auto_init`".into());
+    if fleet.cluster() != record.cluster() {
+        return Err("a managed fleet cannot change its `cluster`".into());
     }
     let listens_elsewhere = |it: &&ServerSpec| {
         it.listen.is_some() && local.server(&it.name).is_none_or(|was| was.listen != it.listen)
@@ -121,7 +146,18 @@ pub fn edit_of(local: &Fleet, record: &Record, text: &str) -> Result<Edit, Strin
     }
     let mut items = Description::default();
     describe(&fleet).beyond(record.description()).for_each(|it| items.set(it));
+    let is_placed = |(name, group): &(&Name, &mut GroupEntry)| {
+        group.replicas.is_some()
+            && !with_rosters.contains(&***name)
+            && record.description().groups.contains_key(*name)
+    };
+    items.groups.iter_mut().filter(is_placed).for_each(|(_, it)| it.roster.clear());
     Ok(Edit { based_on: version.map(|it| it.trim().parse()).transpose()?, items })
+}
+
+fn groups_with(file: &Table, key: &str) -> BTreeSet<String> {
+    let groups = file.get("groups").and_then(Value::as_table).into_iter().flatten();
+    groups.filter(|(_, it)| it.get(key).is_some()).map(|(it, _)| it.clone()).collect()
 }
 
 /// A group's table in a fleet file, from its roster and the text of the rest.
@@ -141,8 +177,19 @@ pub(crate) fn new_groups(
 ) -> Result<BTreeMap<Name, GroupEntry>, String> {
     let servers = record.description().servers.clone();
     let mut file = file_of(local, &Description { servers, ..Description::default() })?;
+    let has_roster =
+        |it: &Value| it.get("roster").and_then(Value::as_array).is_some_and(|it| !it.is_empty());
+    let placed = BTreeSet::from_iter(
+        tables.iter().filter(|(_, it)| !has_roster(it)).map(|(it, _)| it.clone()),
+    );
     file.insert("groups".into(), tables.into());
-    Ok(describe(&checked(file)?).groups)
+    let mut groups = describe(&checked(file)?).groups;
+    // The controller places those, since it knows the other groups, and which servers are running.
+    groups
+        .iter_mut()
+        .filter(|(it, _)| placed.contains(&***it))
+        .for_each(|(_, it)| it.roster.clear());
+    Ok(groups)
 }
 
 /// Its errors have no line numbers, which would be of a text that nobody has seen.

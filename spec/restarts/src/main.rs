@@ -1,11 +1,12 @@
 //! An exhaustive model of groups that restart from their disks. spec/README.md lists its rules.
 //!
 //! `state` is what there is, `steps` is what can happen, and `safety` and `healing` judge each state.
-//! `records` is a second model, of the fleet's consent alone, `directory` a third, of the fleet directory, and `moves`
-//! a fourth, of keys that move between cache groups.
+//! `records` is a second model, of the fleet's consent alone, `directory` a third, of the fleet directory, `moves`
+//! a fourth, of keys that move between cache groups, and `lives` a fifth, of a managed group's life and its servers'.
 
 mod directory;
 mod healing;
+mod lives;
 mod mistake;
 mod moves;
 mod options;
@@ -30,6 +31,7 @@ use crate::safety::Violation;
 const CHECKS: &str = include_str!("../checks.txt");
 const RECORD_CHECKS: &str = include_str!("../record-checks.txt");
 const DIRECTORY_CHECKS: &str = include_str!("../directory-checks.txt");
+const LIFE_CHECKS: &str = include_str!("../life-checks.txt");
 const MOVE_CHECKS: &str = include_str!("../move-checks.txt");
 
 /// Searches every order of a few restarts, bad disks, view changes and recoveries.
@@ -47,6 +49,8 @@ enum Command {
     Directory(directory::Search),
     /// The same, for the model of moving keys.
     Moves(moves::Search),
+    /// The same, for the model of a managed group's life.
+    Lives(lives::Search),
 }
 
 #[derive(Parser)]
@@ -133,6 +137,18 @@ impl Run for moves::Search {
     }
 }
 
+impl Run for lives::Search {
+    type Finding = lives::Flaw;
+
+    fn must_find(&self) -> Option<lives::Flaw> {
+        self.finds
+    }
+
+    fn search(&self) -> (Option<lives::Flaw>, usize, Vec<String>) {
+        self.find_flaw()
+    }
+}
+
 /// The lines that begin with one of these words.
 fn listed<T: Run>(
     list: &'static str,
@@ -148,6 +164,7 @@ fn failures<T: Run>(list: &'static str, sets: &[&str]) -> usize {
 
 fn run_listed(sets: &[&str]) -> bool {
     failures::<directory::Search>(DIRECTORY_CHECKS, sets)
+        + failures::<lives::Search>(LIFE_CHECKS, sets)
         + failures::<moves::Search>(MOVE_CHECKS, sets)
         + failures::<records::Search>(RECORD_CHECKS, sets)
         + failures::<Check>(CHECKS, sets)
@@ -161,6 +178,7 @@ fn main() -> ExitCode {
         Command::One(check) => check.run("", true),
         Command::Records(search) => search.run("", true),
         Command::Directory(search) => search.run("", true),
+        Command::Lives(search) => search.run("", true),
         Command::Moves(search) => search.run("", true),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -191,6 +209,13 @@ mod tests {
         }
         for &mistake in moves::Mistake::value_variants() {
             let mut searches = listed::<moves::Search>(MOVE_CHECKS, &["quick", "full"]);
+            assert!(
+                searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
+                "{mistake:?}"
+            );
+        }
+        for &mistake in lives::Mistake::value_variants() {
+            let mut searches = listed::<lives::Search>(LIFE_CHECKS, &["quick", "full"]);
             assert!(
                 searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
                 "{mistake:?}"

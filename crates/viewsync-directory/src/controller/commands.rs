@@ -11,6 +11,7 @@ use crate::directory::Directory;
 use crate::edit::{Refusal, some_of};
 use crate::entry::{Change, Entry};
 use crate::life::Stage;
+use crate::placement::Placement;
 use crate::record::Record;
 use crate::version::is_directory_group;
 
@@ -57,6 +58,7 @@ impl Controller {
                 "its keys were never recorded, so its removal must end first",
             ));
         }
+        let groups = &self.placed(now, record, groups.clone())?;
         let items = groups.iter().map(|(it, group)| Item::Group(it.clone(), group.clone()));
         let mut changes = Vec::from_iter(items.map(Change::Set));
         let mut apps = check(&record.result_of(&changes)?).map_err(Refusal::Invalid)?;
@@ -72,6 +74,80 @@ impl Controller {
             changes.push(Change::Create { group: name.clone(), mark, app, processes });
         }
         record.bounded_entry(changes).map(Some)
+    }
+
+    fn placement(&self, now: Time, record: &Record) -> Placement {
+        Placement::of(record.description(), |it| self.may_take(now, record, &self.healing, it))
+    }
+
+    /// Gives a roster to each that has only `replicas`.
+    fn placed(
+        &self,
+        now: Time,
+        record: &Record,
+        mut groups: BTreeMap<Name, GroupEntry>,
+    ) -> Result<BTreeMap<Name, GroupEntry>, Refusal> {
+        let mut placement = None;
+        for (name, group) in groups.iter_mut().filter(|(_, it)| it.roster.is_empty()) {
+            if !self.has_heard_all(now, record) {
+                return Err(Refusal::NotYet(
+                    "the directory has yet to hear from every server".into(),
+                ));
+            }
+            let replicas = group.replicas.map_or(0, usize::from);
+            group.roster =
+                placement.get_or_insert_with(|| self.placement(now, record)).place(name, replicas);
+            if group.roster.len() < replicas {
+                let why = format!(
+                    "it asks for {replicas} replicas, and only {} servers can take one",
+                    group.roster.len()
+                );
+                return Err(bad_group(name, why));
+            }
+        }
+        Ok(groups)
+    }
+
+    /// Has these servers leave every group with `replicas`, whatever the brakes on silence say, or lets them have groups again.
+    pub fn drain(
+        &self,
+        now: Time,
+        directory: &Directory,
+        servers: &[Name],
+        is_drained: bool,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        let is_unknown =
+            |it: &&Name| !record.description().servers.contains_key(*it) || record.is_retired(it);
+        if let Some(name) = servers.iter().find(is_unknown) {
+            return Err(bad_server(name, "there is no such server"));
+        }
+        let changing = servers.iter().filter(|it| record.is_drained(it) != is_drained);
+        let changes = Vec::from_iter(changing.map(|it| Change::SetDrained(it.clone(), is_drained)));
+        (!changes.is_empty()).then(|| record.bounded_entry(changes)).transpose()
+    }
+
+    /// Stops the controller from beginning any move, or lets it again. A hold also ends a rebalancing.
+    pub fn hold(
+        &self,
+        now: Time,
+        directory: &Directory,
+        is_held: bool,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        let changes = vec![Change::SetHeld(is_held), Change::SetRebalancing(false)];
+        Ok((record.is_held() != is_held).then(|| record.entry(changes)))
+    }
+
+    /// Has it move groups until no swap would spread them better.
+    pub fn rebalance(&self, now: Time, directory: &Directory) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        if record.is_held() {
+            return Err(Refusal::Invalid("moves are on hold: run `viewsync release` first".into()));
+        } else if let Some(why) = &self.healing.brakes.reason {
+            return Err(Refusal::Invalid(format!("{why}: bring those back, or drain them")));
+        }
+        Ok((!record.is_rebalancing()).then(|| record.entry(vec![Change::SetRebalancing(true)])))
     }
 
     fn check_free(&self, now: Time, record: &Record, name: &Name) -> Result<(), Refusal> {
@@ -159,8 +235,10 @@ impl Controller {
         } else if !servers.contains_key(name) {
             return Err(bad_server(name, "there is no such server"));
         } else if !wanting.is_empty() {
-            let why =
-                format!("it is on the roster of {}: take it off with `apply`", some_of(&wanting));
+            let why = format!(
+                "it is on the roster of {}: `drain` it, or take it off with `apply`",
+                some_of(&wanting)
+            );
             return Err(bad_server(name, why));
         }
         let is_running = |it: &Name| self.fresh(now, it).is_some_and(|it| !it.is_stopping);
@@ -179,19 +257,11 @@ impl Controller {
             return Err(bad_server(name, why));
         }
         if lists_it(&groups[&own]) {
-            let mut group = groups[&own].clone();
-            group.roster.retain(|it| it != name);
-            let shares_rack = |it: &&Name| {
-                group
-                    .roster
-                    .iter()
-                    .filter(|other| servers[*other].rack == servers[*it].rack)
-                    .count()
-            };
-            let spares = servers.keys().filter(|it| is_running(it) && !group.roster.contains(it));
-            let spare = spares.min_by_key(shares_rack).cloned();
-            group.roster.extend(spare);
-            return Ok(Some(record.entry(vec![Change::Set(Item::Group(own, group))])));
+            let (mut roster, mut placement) =
+                (groups[&own].roster.clone(), self.placement(now, record));
+            let spare = placement.newcomer(&roster, Some(name)).cloned();
+            placement.replace(&own, &mut roster, Some(name), spare.as_ref());
+            return Ok(Some(record.entry(vec![Change::Place { group: own, roster }])));
         } else if record.is_on_a_roster(name) {
             let why =
                 format!("a group has yet to agree that {name} has left: see `viewsync status`");

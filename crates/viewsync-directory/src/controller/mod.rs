@@ -1,6 +1,8 @@
 //! The directory's owner, which turns the record and servers' reports into offers and next steps.
 
+mod brakes;
 mod commands;
+mod healing;
 mod steps;
 mod summary;
 
@@ -9,6 +11,8 @@ use std::time::Duration;
 
 use viewsync_proto::{Name, Time};
 
+use self::healing::Healing;
+pub(crate) use self::healing::SMALL_DIRECTORY;
 pub use self::summary::Summary;
 use crate::description::Description;
 use crate::directory::Directory;
@@ -21,8 +25,6 @@ use crate::record::Record;
 pub const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// A server is silent once it has missed a few reports.
 const SILENT_AFTER: Duration = REPORT_EVERY.saturating_mul(5);
-/// How long a server with no group may be silent before it is parked. It is longer than a reboot.
-pub const PARK_AFTER: Duration = Duration::from_secs(300);
 
 /// It keeps nothing that a new owner could not learn from the next reports, and two at once do no harm.
 ///
@@ -32,6 +34,7 @@ pub struct Controller {
     began: Time,
     heard: BTreeMap<Name, Heard>,
     published: Option<u64>,
+    healing: Healing,
 }
 
 #[derive(Debug)]
@@ -49,7 +52,12 @@ pub struct Barrier(Vec<(Name, u64)>);
 impl Controller {
     /// Call as this member becomes the owner.
     pub fn new(now: Time) -> Controller {
-        Controller { began: now, heard: BTreeMap::new(), published: None }
+        Controller {
+            began: now,
+            heard: BTreeMap::new(),
+            published: None,
+            healing: Healing::default(),
+        }
     }
 
     /// Takes a server's report, unless the record has no such server. Returns whether it is news.
@@ -158,6 +166,26 @@ impl Controller {
     /// A new controller cannot tell a dead server from one that has yet to find it.
     fn may_yet_report(&self, now: Time, server: &Name) -> bool {
         !self.heard.contains_key(server) && now - self.began < SILENT_AFTER
+    }
+
+    fn has_heard_all(&self, now: Time, record: &Record) -> bool {
+        let mut servers = record.description().servers.keys();
+        now - self.began >= SILENT_AFTER
+            || servers.all(|it| self.heard.contains_key(it) || record.is_parked(it))
+    }
+
+    fn is_silent(&self, now: Time, server: &Name) -> bool {
+        self.fresh(now, server).is_none() && !self.may_yet_report(now, server)
+    }
+
+    /// Whether the controller may put a group there.
+    fn may_take(&self, now: Time, record: &Record, healing: &Healing, server: &Name) -> bool {
+        let is_fit = |it: &Report| {
+            !it.is_stopping && it.disk.version.is_some() && !healing.is_shunned(server, it.process)
+        };
+        self.fresh(now, server).is_some_and(is_fit)
+            && !record.is_drained(server)
+            && !record.is_parked(server)
     }
 
     fn fresh(&self, now: Time, server: &Name) -> Option<&Report> {

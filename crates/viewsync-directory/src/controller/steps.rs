@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync_proto::{MAX_APP_BYTES, MAX_MESSAGE_BYTES, Name, Time};
 
-use super::{Controller, PARK_AFTER};
+use super::Controller;
 use crate::description::Key;
 use crate::directory::Directory;
 use crate::entry::{Change, Entry};
@@ -21,22 +21,25 @@ const MOST_STARTS_AT_ONCE: usize = MAX_MESSAGE_BYTES / 4 / MAX_APP_BYTES;
 const HASHES_KEPT: u64 = 1024;
 
 /// For each group, its members' reports, each with the count of the sender's copy.
-type Members<'a> = BTreeMap<&'a Name, Vec<(&'a Name, u64, &'a GroupReport)>>;
+pub(super) type Members<'a> = BTreeMap<&'a Name, Vec<(&'a Name, u64, &'a GroupReport)>>;
 
 impl Controller {
     /// The next entry, if there is anything to note. It reads every report, so call it a few times a second at most.
     pub fn poll_entry(&mut self, now: Time, directory: &Directory) -> Option<Entry> {
         // To a controller that is cut off, everybody else looks silent.
+        let mut healing = std::mem::take(&mut self.healing);
         if !self.can_publish(now, directory) {
             return None;
         }
         let (published, record) = (self.published(directory), &**directory.record());
         let members = self.members(now, record);
         let mut changes = Vec::from_iter(moves(record, &members).take(MOST_AT_ONCE));
+        let placings = healing.look(now, self, record, &members);
         // Parking goes by the rosters, so it waits until those are noted.
         if changes.is_empty() {
-            changes.extend(self.parkings(now, record).take(MOST_AT_ONCE));
+            changes.extend(self.parkings(now, record, &healing.brakes.stranded).take(MOST_AT_ONCE));
         }
+        changes.extend(placings.into_iter().take(MOST_AT_ONCE));
         changes.extend(self.next_voters(now, record, published));
         let starts = Vec::from_iter(starts(record, &members).take(MOST_STARTS_AT_ONCE));
         // A creation must know every group's keys, so the doubt outlasts the noting of those.
@@ -50,6 +53,7 @@ impl Controller {
         {
             changes.push(Change::ForgetBefore(count - HASHES_KEPT));
         }
+        self.healing = healing;
         (!changes.is_empty()).then(|| record.entry(changes))
     }
 
@@ -87,8 +91,14 @@ impl Controller {
         })
     }
 
-    fn parkings(&self, now: Time, record: &Record) -> impl Iterator<Item = Change> {
-        let busy = record.on_rosters();
+    /// The `stranded` stay, or their rack would cease to count as down.
+    fn parkings(
+        &self,
+        now: Time,
+        record: &Record,
+        stranded: &BTreeSet<Name>,
+    ) -> impl Iterator<Item = Change> {
+        let (busy, patience) = (record.on_rosters(), record.replace_after());
         record.description().servers.keys().filter_map(move |server| {
             let report = self.fresh(now, server);
             if record.is_parked(server) {
@@ -97,7 +107,8 @@ impl Controller {
                 return is_back.then(|| Change::Unpark(server.clone()));
             }
             let silence = now - self.heard.get(server).map_or(self.began, |it| it.at);
-            let has_stopped = report.is_some_and(|it| it.is_stopping) || silence >= PARK_AFTER;
+            let has_stopped = report.is_some_and(|it| it.is_stopping)
+                || silence >= patience && !stranded.contains(server);
             (has_stopped && !busy.contains(server)).then(|| Change::Park(server.clone()))
         })
     }

@@ -42,6 +42,12 @@ pub struct Summary {
     /// The groups that can no longer be started, each with a server whose process has ended since their creation.
     #[n(8)]
     pub failed: BTreeMap<Name, Name>,
+    /// Why no absent server is being replaced.
+    #[n(9)]
+    pub brake: Option<String>,
+    /// The groups with `replicas` that need another server, while none can take them.
+    #[n(10)]
+    pub unplaced: BTreeSet<Name>,
 }
 
 impl Summary {
@@ -61,6 +67,8 @@ impl Controller {
             published,
             can_publish: self.can_publish(now, directory),
             stopped: self.unreported(now, record),
+            brake: self.healing.brakes.reason.clone(),
+            unplaced: self.healing.unplaced(version),
             ..Summary::default()
         };
         for server in record.description().servers.keys().filter(|it| !record.is_parked(it)) {
@@ -87,7 +95,12 @@ impl Controller {
                     && word.is_following
                     && word.is_settled
             });
-            if 2 * settled.count() <= wanted.roster.len() || record.is_leaving(name) {
+            let is_resizing = wanted.replicas.is_some_and(|it| wanted.roster.len() != it.into())
+                && !(is_directory_group(name)
+                    || record.is_held()
+                    || summary.unplaced.contains(name));
+            if 2 * settled.count() <= wanted.roster.len() || record.is_leaving(name) || is_resizing
+            {
                 summary.moving.insert(name.clone());
             }
         }

@@ -357,7 +357,7 @@ fn a_newcomer_takes_a_name_that_is_free_or_parked() {
     join(&mut world, 7, "h7:1").unwrap();
     assert_refused(join(&mut world, 6, "elsewhere:1"), "that name is in use, at h6:1");
     world.crash(&[5, 6]);
-    world.wait(PARK_AFTER);
+    world.wait(REPLACE_AFTER);
     world.settle();
     join(&mut world, 6, "elsewhere:1").unwrap();
     world.retire(5).unwrap();

@@ -84,7 +84,7 @@ impl Run {
             (910..930, _) => self.begin_adoption(),
             (930..945, Some(owner)) => self.hurt_directory(owner),
             (945..999, _) if !self.dead.contains(&host) => self.hurt_server(host),
-            (999, _) => self.world.wait(PARK_AFTER),
+            (999, _) => self.world.wait(REPLACE_AFTER),
             _ => {}
         }
     }

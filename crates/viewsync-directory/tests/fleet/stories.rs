@@ -164,7 +164,7 @@ fn a_replaced_server_stops_counting_after_five_minutes() {
     world.apply([Item::Group(name("seats"), group(&[0, 1, 3]))]).unwrap();
     world.settle();
     assert_eq!(world.fleet_at(0), [0, 1, 2, 3]);
-    world.wait(PARK_AFTER);
+    world.wait(REPLACE_AFTER);
     world.settle();
     assert_eq!(world.fleet_at(0), [0, 1, 3]);
     assert_eq!(world.record().site(&name("seats"), &server(2)), Some(Site::Left));
@@ -181,7 +181,7 @@ fn a_server_on_an_agreed_roster_is_never_parked() {
     world.stuck.insert(name("seats"));
     world.crash(&[6]);
     world.apply([Item::Group(name("seats"), group(&[3, 4, 5]))]).unwrap();
-    world.wait(PARK_AFTER);
+    world.wait(REPLACE_AFTER);
     world.settle();
     assert!(!world.record().is_parked(&server(6)));
 }
@@ -225,7 +225,7 @@ fn a_dead_zone_stops_counting_once_its_groups_have_moved() {
     let mut world = World::new(9, &[0, 3, 6]);
     world.crash(&[6, 7, 8]);
     world.apply([Item::Group(name("seats"), group(&[0, 3, 4]))]).unwrap();
-    world.wait(PARK_AFTER);
+    world.wait(REPLACE_AFTER);
     world.settle();
     assert_eq!(world.fleet_at(0), [0, 1, 2, 3, 4, 5]);
 }
@@ -235,7 +235,7 @@ fn a_directory_that_is_cut_off_cannot_shrink_the_fleet() {
     let mut world = World::new(12, &[0, 1, 2]);
     move_directory(&mut world, &[0, 1, 2]);
     let before = world.record();
-    world.wait(PARK_AFTER);
+    world.wait(REPLACE_AFTER);
     world.settle_among(&[0, 1, 2]);
     assert_eq!(world.record(), before);
 

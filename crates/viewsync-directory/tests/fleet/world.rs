@@ -23,7 +23,7 @@ pub fn index_of(server: &Name) -> usize {
 }
 
 pub fn group(roster: &[usize]) -> GroupEntry {
-    GroupEntry { roster: roster.iter().map(|it| server(*it)).collect(), settings: String::new() }
+    GroupEntry { roster: roster.iter().map(|it| server(*it)).collect(), ..Default::default() }
 }
 
 pub fn server_item(index: usize) -> Item {
@@ -208,7 +208,14 @@ impl World {
             let (agreed, identity, app) = (roster.clone(), Some(identity), Some(Vec::new().into()));
             (
                 group.clone(),
-                GroupReport { agreed, is_following: true, is_settled: true, identity, app },
+                GroupReport {
+                    agreed,
+                    is_following: true,
+                    is_settled: true,
+                    identity,
+                    app,
+                    view: 0,
+                },
             )
         });
         let cleaned = cleaned.iter().filter(|(group, obeyed)| {

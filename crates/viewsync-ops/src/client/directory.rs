@@ -93,6 +93,15 @@ pub enum Command {
         #[n(1)]
         is_erased: bool,
     },
+    /// Drains these servers, or undoes that.
+    #[n(6)]
+    Drain(#[n(0)] Vec<Name>, #[n(1)] bool),
+    /// Holds the controller's own moves, or releases them.
+    #[n(7)]
+    Hold(#[n(0)] bool),
+    /// Begins a rebalancing.
+    #[n(8)]
+    Rebalance,
 }
 
 #[derive(Debug, Encode, Decode)]

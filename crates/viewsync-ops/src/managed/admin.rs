@@ -24,6 +24,7 @@ pub struct GroupAdmin(pub(crate) Arc<Keeper>);
 
 impl GroupAdmin {
     /// Returns once the group has started. `settings` is the rest of its table in a fleet file.
+    /// With `replicas = N` there, the roster may be empty.
     ///
     /// The program at each server of the roster must join it meanwhile: see [`Server::watch_fleet`](viewsync::Server::watch_fleet).
     pub async fn create_group(

@@ -27,8 +27,12 @@ impl Application for BesideDirectory {
             return Ok(fleet);
         };
         let name = &spec.name;
-        let fleet =
-            fleet.edit().group(name, &spec.roster).order(name, spec.order).durable(name, true);
+        let fleet = fleet
+            .edit()
+            .group(name, &spec.roster)
+            .order(name, spec.order)
+            .durable(name, true)
+            .replicas(name, spec.replicas);
         fleet.group_app(name, spec.app.clone()).build().map_err(|error| error.to_string())
     }
 

@@ -181,7 +181,12 @@ impl Member {
             self.news.send_replace(());
         }
         match self.as_controller(|it, directory| it.poll_entry(self.now(), directory))? {
-            Some(entry) => self.broadcast(view, &Message::Entry(entry)).await,
+            Some(entry) => {
+                for (group, roster) in entry.placings() {
+                    tracing::info!(%group, roster = roster.join(","), "placing a group");
+                }
+                self.broadcast(view, &Message::Entry(entry)).await
+            }
             None => Ok(()),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep, sleep_until};
 use viewsync::directory::{GroupReport, Key, Offer, REPORT_EVERY, Report, Stage};
-use viewsync::{GroupStatus, Name};
+use viewsync::{GroupStatus, Name, Phase};
 
 use super::frames;
 use super::keeper::{Keeper, Stopping, id_of};
@@ -127,6 +127,9 @@ fn own_report(keeper: &Keeper) -> Option<Report> {
         ..Report::default()
     };
     for GroupStatus { group, phase, view, wanted, .. } in statuses {
+        if phase == Phase::Learning {
+            report.learning.insert(group.clone());
+        }
         let Some(view) = view.filter(|_| in_primary(phase)) else { continue };
         let agreed = &view.configuration;
         let lacks_app = record.lives().get(&group).is_none_or(|it| it.app.is_none());
@@ -144,6 +147,7 @@ fn own_report(keeper: &Keeper) -> Option<Report> {
                 .as_ref()
                 .is_some_and(|it| it.with_at_least(agreed.format) == **agreed),
             identity: Some(view.identity),
+            view: view.id.number,
             app: lacks_app.then(|| agreed.app.to_vec().into()),
         };
         report.groups.insert(group, word);

@@ -13,7 +13,7 @@ use viewsync_ops::{differences, print_error};
 
 use super::status::say_waiting_items;
 use super::target::{RunningFleet, TROUBLE};
-use super::text::{few, say};
+use super::text::{count, few, say};
 
 /// The rest of a plan is only counted.
 const MOST_SHOWN: usize = 20;
@@ -100,7 +100,7 @@ pub fn edit_in(path: &Path, target: &RunningFleet, record: &Record) -> anyhow::R
 
 pub fn say_plan(local: &Fleet, record: &Record, edit: &Edit) -> anyhow::Result<()> {
     let (old, mut new) = (record.description(), record.description().clone());
-    let items = Vec::from_iter(edit.items.beyond(old));
+    let items = edit.changes_to(old);
     items.iter().for_each(|it| new.set(it.clone()));
     let (before, after) =
         (fleet_of(local, old).map_err(Error::msg)?, fleet_of(local, &new).map_err(Error::msg)?);
@@ -109,6 +109,16 @@ pub fn say_plan(local: &Fleet, record: &Record, edit: &Edit) -> anyhow::Result<(
             Item::Setting(_, value) => format!("set it to {value}"),
             Item::Server(name, _) if old.servers.contains_key(name) => "change it".into(),
             Item::Server(_, server) => format!("add it, at {}", server.address),
+            Item::Group(name, group)
+                if old.groups.get(name).is_some_and(|it| it.replicas != group.replicas) =>
+            {
+                match group.replicas {
+                    Some(replicas) => format!("keep it on {}", count(replicas.into(), "server")),
+                    None => {
+                        format!("keep it on {}, and replace none of them", few(&group.roster, 8))
+                    }
+                }
+            }
             Item::Group(name, _) => match before.configuration(name).zip(after.configuration(name))
             {
                 Some((before, after)) if before != after => differences(&before, &after).join("; "),
@@ -130,7 +140,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.overwrite {
         edit.based_on = Some(record.version());
     }
-    let keys = Vec::from_iter(edit.items.beyond(record.description()).map(|it| it.key()));
+    let keys = Vec::from_iter(edit.changes_to(record.description()).iter().map(Item::key));
     say_plan(&Fleet::load_local(&args.target.file.fleet)?, &record, &edit)?;
     let version = fleet.change(Command::Apply(edit)).await?;
     match few(&keys, 8) {

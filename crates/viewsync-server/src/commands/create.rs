@@ -18,8 +18,11 @@ pub struct Args {
     #[arg(required = true)]
     groups: Vec<Name>,
     /// Their servers, which must all be running
-    #[arg(long, value_delimiter = ',', required_unless_present = "from", value_name = "SERVER")]
+    #[arg(long, value_delimiter = ',', required_unless_present_any = ["from", "replicas"], value_name = "SERVER")]
     roster: Vec<Name>,
+    /// How many servers each is kept on, which the fleet chooses, and replaces if they die
+    #[arg(long, conflicts_with_all = ["roster", "from"], value_name = "COUNT")]
+    replicas: Option<u8>,
     /// A line of their table in a fleet file, such as 'app.prefix = "gala:"' (repeatable)
     #[arg(long = "set", value_name = "TOML")]
     settings: Vec<String>,
@@ -64,9 +67,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl Args {
     fn tables(&self) -> anyhow::Result<Table> {
         let Some(path) = &self.from else {
-            let table = group_table(&self.roster, &self.settings.join("\n"))
+            let mut table = group_table(&self.roster, &self.settings.join("\n"))
                 .map_err(Error::msg)
                 .context("in --set")?;
+            table.extend(self.replicas.map(|it| ("replicas".into(), it.into())));
             return Ok(self
                 .groups
                 .iter()

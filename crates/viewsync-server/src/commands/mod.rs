@@ -8,6 +8,7 @@ mod create;
 mod force;
 mod init;
 mod order;
+mod placing;
 mod plan;
 mod reload;
 mod remove;
@@ -61,6 +62,20 @@ pub enum Command {
     Apply(apply::Args),
     /// Add groups to a managed fleet, and start them
     Create(create::Args),
+    /// Move every group off these servers, running or dead, and put no other there
+    ///
+    /// Exits with 3 if a group has yet to leave.
+    Drain(placing::DrainArgs),
+    /// Let drained servers have groups again
+    Undrain(placing::Servers),
+    /// Spread a managed fleet's groups over its racks and servers, as after adding some
+    ///
+    /// Exits with 3 if that has not finished.
+    Rebalance(placing::RebalanceArgs),
+    /// Keep a managed fleet from moving any group by itself
+    Hold(target::RunningFleet),
+    /// End a hold
+    Release(target::RunningFleet),
     /// Take stopped servers out of a managed fleet, and ban their names for good
     Retire(create::RetireArgs),
 }
@@ -80,6 +95,11 @@ impl Command {
             Command::Show(args) => apply::show(args).await,
             Command::Apply(args) => apply::run(args).await,
             Command::Create(args) => create::run(args).await,
+            Command::Drain(args) => placing::drain(args).await,
+            Command::Undrain(args) => placing::undrain(args).await,
+            Command::Rebalance(args) => placing::rebalance(args).await,
+            Command::Hold(target) => placing::hold(target, true).await,
+            Command::Release(target) => placing::hold(target, false).await,
             Command::Retire(args) => create::retire(args).await,
             Command::Force(args) => force::run(args).await,
         }

@@ -21,6 +21,8 @@ pub struct FleetBuilder {
     // `FleetFile` and the types of its fields say what each switch gains, and why it is off.
     insecure: bool,
     auto_init: bool,
+    managed: bool,
+    replace_after_s: Option<u64>,
     settings: Settings,
     tls_dir: Option<PathBuf>,
     allow_plaintext: Plaintext,
@@ -80,6 +82,17 @@ impl FleetBuilder {
     ) -> Self {
         self.group_entry(name).0 = roster.into_iter().map(|name| name.as_ref().into()).collect();
         self
+    }
+
+    /// Sets [`GroupSpec::replicas`](super::GroupSpec::replicas).
+    pub fn replicas(mut self, group: impl AsRef<str>, replicas: Option<u8>) -> Self {
+        self.group_entry(group).1.replicas = replicas;
+        self
+    }
+
+    /// Sets [`Fleet::is_managed`].
+    pub fn managed(self, managed: bool) -> Self {
+        FleetBuilder { managed, ..self }
     }
 
     /// Sets when a group's messages are handed to the application.
@@ -160,6 +173,8 @@ impl FleetBuilder {
             format: self.format,
             insecure: self.insecure,
             auto_init: self.auto_init,
+            managed: self.managed,
+            replace_after_s: self.replace_after_s,
             settings: self.settings,
             tls: self.tls_dir.map(|dir| TlsEntry { dir, allow_plaintext: self.allow_plaintext }),
             auth: self.auth,
@@ -196,6 +211,8 @@ impl Fleet {
             cluster,
             insecure,
             auto_init,
+            managed,
+            replace_after_s,
             settings,
             format,
             tls: _,
@@ -217,6 +234,8 @@ impl Fleet {
             format,
             insecure,
             auto_init,
+            managed,
+            replace_after_s,
             settings,
             auth,
             users,

@@ -13,6 +13,10 @@ use super::users::Permission;
 const EVICT_AFTER_MS: RangeInclusive<u64> = 10..=3_600_000;
 /// At the least, a few of the largest messages must fit.
 const GROUP_BUDGET_MIB: RangeInclusive<u64> = 1..=1 << 20;
+/// The directory takes ten seconds to call a server silent, and its brakes must come first.
+const REPLACE_AFTER_S: RangeInclusive<u64> = 10..=31_536_000;
+/// A move has one server more.
+const REPLICAS: RangeInclusive<u64> = 1..=MAX_MEMBERS as u64 - 1;
 /// A user's patterns go to a group's owner with each of its scripts.
 const MAX_PATTERNS: usize = 32;
 const MAX_PATTERN_BYTES: usize = 255;
@@ -20,6 +24,7 @@ const MAX_PATTERN_BYTES: usize = 255;
 pub(super) fn check(file: &FleetFile) -> Result<(), ConfigError> {
     file.format.map_or(Ok(()), check_format)?;
     check_settings(file)?;
+    check_managed(file)?;
     check_paths(file)?;
     check_users(file)?;
     check_servers(file)?;
@@ -44,6 +49,31 @@ fn check_settings(file: &FleetFile) -> Result<(), ConfigError> {
     let Settings { evict_after_ms, group_budget_mib } = file.settings;
     check_range(&["settings", "evict_after_ms"], evict_after_ms, EVICT_AFTER_MS)?;
     check_range(&["settings", "group_budget_mib"], group_budget_mib, GROUP_BUDGET_MIB)
+}
+
+fn check_managed(file: &FleetFile) -> Result<(), ConfigError> {
+    if file.managed && file.auto_init {
+        return Err(ConfigError::at(
+            &["auto_init"],
+            "a managed fleet starts no group by itself: remove this key",
+        ));
+    }
+    let replicas = file
+        .groups
+        .iter()
+        .map(|(name, it)| (vec!["groups", name, "replicas"], it.replicas.map(u64::from), REPLICAS));
+    for (key, value, range) in
+        replicas.chain([(vec!["replace_after_s"], file.replace_after_s, REPLACE_AFTER_S)])
+    {
+        match value {
+            Some(_) if !file.managed => {
+                return Err(ConfigError::at(&key, "needs `managed = true` at the top of the file"));
+            }
+            Some(value) => check_range(&key, value, range)?,
+            None => {}
+        }
+    }
+    Ok(())
 }
 
 fn check_range(key: &[&str], value: u64, range: RangeInclusive<u64>) -> Result<(), ConfigError> {
@@ -151,7 +181,7 @@ fn check_groups(file: &FleetFile) -> Result<(), ConfigError> {
         }
         let bad_roster = |problem| Err(ConfigError::at(&["groups", name, "roster"], problem));
         let size = group.roster.len();
-        if !(1..=MAX_MEMBERS).contains(&size) {
+        if size > MAX_MEMBERS || size == 0 && group.replicas.is_none() {
             return bad_roster(format!("must list from 1 to {MAX_MEMBERS} servers, not {size}"));
         }
         let mut seen = BTreeSet::new();

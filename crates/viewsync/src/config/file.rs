@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use viewsync_directory::Placement;
 use viewsync_proto::{Delivery, Format, MessageOrder, Name};
 
 use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
@@ -29,6 +30,12 @@ pub(super) struct FleetFile {
     // journal/bugs/2027-01-05-w6-auto-init-starts-a-second-group.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub auto_init: bool,
+    // Gains: `init` starts a fleet that needs no file copied, and replaces its dead servers. Off because a
+    // fleet cannot go back, and 0.3.0's files must keep their meaning. Turn it on for any new fleet. See
+    // journal/2027-01-10-placement.md.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub managed: bool,
+    pub replace_after_s: Option<u64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
     // Gains: peers prove their names, and traffic is encrypted. It costs about 8% more CPU and 0.2
@@ -70,7 +77,9 @@ pub(super) struct ServerEntry {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct GroupEntry {
+    #[serde(default)]
     pub roster: Vec<Name>,
+    pub replicas: Option<u8>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub delivery: Delivery,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -86,6 +95,19 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 }
 
 impl FleetFile {
+    /// Gives a first roster to each group that has only `replicas`. Every reader of the file gets the same.
+    pub fn place_groups(&mut self) {
+        if self.groups.values().all(|it| !it.roster.is_empty()) {
+            return;
+        }
+        let servers = self.servers.iter().map(|(it, entry)| (it, entry.rack.as_deref()));
+        let rosters = self.groups.iter().map(|(it, group)| (it, &group.roster[..]));
+        let mut placement = Placement::new(servers, rosters, |_| true);
+        for (name, group) in self.groups.iter_mut().filter(|(_, it)| it.roster.is_empty()) {
+            group.roster = placement.place(name, group.replicas.map_or(0, usize::from));
+        }
+    }
+
     /// Keeps one copy of each server's name and each rack's, however often the file repeats them.
     pub fn share_names(&mut self) {
         for group in self.groups.values_mut() {
@@ -115,15 +137,15 @@ impl From<&ServerSpec> for ServerEntry {
 
 impl GroupEntry {
     pub fn named(self, name: Name) -> GroupSpec {
-        let GroupEntry { roster, delivery, order, evict_after_ms, durable, app } = self;
-        GroupSpec { name, roster, delivery, order, evict_after_ms, durable, app }
+        let GroupEntry { roster, replicas, delivery, order, evict_after_ms, durable, app } = self;
+        GroupSpec { name, roster, replicas, delivery, order, evict_after_ms, durable, app }
     }
 }
 
 impl From<&GroupSpec> for GroupEntry {
     fn from(spec: &GroupSpec) -> GroupEntry {
-        let GroupSpec { name: _, roster, delivery, order, evict_after_ms, durable, app } =
+        let GroupSpec { name: _, roster, replicas, delivery, order, evict_after_ms, durable, app } =
             spec.clone();
-        GroupEntry { roster, delivery, order, evict_after_ms, durable, app }
+        GroupEntry { roster, replicas, delivery, order, evict_after_ms, durable, app }
     }
 }

@@ -116,6 +116,8 @@ pub struct GroupSpec {
     pub name: Name,
     /// The servers that may be in it.
     pub roster: Vec<Name>,
+    /// How many servers a [managed](crate::Fleet::is_managed) fleet keeps it on, if the fleet is to choose them.
+    pub replicas: Option<u8>,
     /// When a message is handed to the application.
     pub delivery: Delivery,
     /// The order of deliveries. With [`MessageOrder::Total`] they are safe, whatever `delivery` says.

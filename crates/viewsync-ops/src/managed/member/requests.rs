@@ -133,6 +133,11 @@ impl Member {
             Command::Join(server, entry) => {
                 controller.join(now, directory, server, entry, |it| judge(it).map(drop))
             }
+            Command::Drain(servers, is_drained) => {
+                controller.drain(now, directory, servers, *is_drained)
+            }
+            Command::Hold(is_held) => controller.hold(now, directory, *is_held),
+            Command::Rebalance => controller.rebalance(now, directory),
             Command::Retire { server, is_erased } => {
                 controller.retire(now, directory, server, *is_erased)
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use viewsync::Name;
-use viewsync::directory::{Stage, Summary};
+use viewsync::directory::{Stage, Summary, is_directory_group};
 use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Overview, Remedy};
 
@@ -15,6 +15,7 @@ pub struct Standing<'a> {
     /// Why the fleet cannot be changed.
     pub trouble: Option<String>,
     parked: Vec<&'a Name>,
+    drained: Vec<&'a Name>,
     /// For each removed group, the servers that have yet to delete its files.
     removals: BTreeMap<&'a Name, Vec<&'a Name>>,
 }
@@ -38,11 +39,13 @@ impl<'a> Standing<'a> {
         };
         let parked =
             record.description().servers.keys().filter(|it| record.is_parked(it)).collect();
+        let drained =
+            record.description().servers.keys().filter(|it| record.is_drained(it)).collect();
         let removals = record.lives().iter().filter_map(|(group, life)| match &life.stage {
             Stage::Removed(awaited) => Some((group, awaited.iter().collect())),
             _ => None,
         });
-        Standing { fleet, trouble, parked, removals: removals.collect() }
+        Standing { fleet, trouble, parked, drained, removals: removals.collect() }
     }
 
     pub fn say(&self) {
@@ -52,10 +55,27 @@ impl<'a> Standing<'a> {
         if !self.parked.is_empty() {
             say(format_args!("parked, until they return or are retired: {}", few(&self.parked, 8)));
         }
+        if !self.drained.is_empty() {
+            say(format_args!("drained, until `viewsync undrain`: {}", few(&self.drained, 8)));
+        }
+        if record.is_held() {
+            say("moves are on hold, so no dead server is replaced until `viewsync release`");
+        } else if record.is_rebalancing() {
+            say("rebalancing");
+        }
         let waits = |it: &[&Name]| format!("{} must delete their files, or be retired", few(it, 8));
         say_problems("removing", self.removals.iter().map(|(group, it)| (*group, waits(it))));
         let Some(summary) = self.fleet.summary() else { return };
         say_waiting_items(summary);
+        if let Some(why) = &summary.brake {
+            say(format_args!(
+                "no server is replaced while {why}. If they are gone for good, `viewsync drain` them"
+            ));
+        }
+        say_problems(
+            "short of servers:",
+            summary.unplaced.iter().filter(|it| !is_directory_group(it)).map(|it| (it, "add one")),
+        );
         if record.is_in_doubt() && !summary.stopped.is_empty() {
             say(format_args!(
                 "no group can be created until {} have run",
@@ -78,6 +98,10 @@ impl<'a> Standing<'a> {
             "version": self.fleet.record().version().to_string(),
             "trouble": self.trouble,
             "parked": self.parked,
+            "drained": self.drained,
+            "held": self.fleet.record().is_held(),
+            "brake": self.fleet.summary().and_then(|it| it.brake.as_ref()),
+            "unplaced": self.fleet.summary().map(|it| &it.unplaced),
             "removals": self.removals,
             "waiting": waiting,
         })
