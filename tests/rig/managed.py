@@ -1,12 +1,14 @@
 """A cache whose fleet has been adopted."""
 
 import json
+import subprocess
 import tomllib
 from typing import Any, Self
 
 from .cache import Cache
 from .fleet import Said
 from .machines import Name, Names, each
+from .play import BIN, show
 from .servers import label
 from .waits import need, wait_for
 
@@ -45,6 +47,16 @@ class Managed(Cache):
     def move_directory(self, roster: Names) -> None:
         self.edit(f'groups."{self.directory()}".roster = {json.dumps(list(map(label, each(roster))))}')
 
+    def rosters(self) -> dict[str, set[str]]:
+        """The agreed ones, with the directory's under that word."""
+        return {group.split(".")[0]: set(it["roster"]) for group, it in self.statuses().items()}
+
+    def answering(self, word: str, *words: str) -> Said:
+        """Runs a command, and types this word when it asks."""
+        done = subprocess.run([BIN / "viewsync", *words], cwd=self.home, input=word + "\n", text=True, capture_output=True, timeout=100, check=False)
+        show(f"$ viewsync {' '.join(words)} [exit {done.returncode}]", (done.stdout + done.stderr).splitlines(), 60)
+        return Said(done.returncode, done.stdout + done.stderr)
+
     def files_of(self, name: Name, group: str) -> list[str]:
         return [it.name for it in (self.home / "data" / label(name)).glob(f"{group}.*")]
 
@@ -63,4 +75,5 @@ class Managed(Cache):
             options += ["--seed", "%s:%d" % self.address(self._seeds[name], "http")]
             for flag, kind in ("--address", "peer"), ("--client", "client"), ("--http", "http"):
                 options += [flag, "%s:%d" % self.address(name, kind)]
+            options += ["--rack", self.racks[name]] if name in self.racks else []
         return options

@@ -16,7 +16,7 @@ from .machines import Machines, Name, Names, each
 from .play import BIN, WORK, released_programs, sh
 from .waits import wait_for
 
-# For each group, its roster and more lines of TOML.
+# For each group, its roster, which may be empty, and more lines of TOML.
 Groups = Mapping[str, tuple[Names, str]]
 
 _PORTS = {"client": 7000, "peer": 7100, "behind-proxy": 7200, "http": 7300}
@@ -46,6 +46,7 @@ class Servers:
         apart: bool = False,
         secure: bool = False,
         trip: float | None = None,
+        racks: Mapping[Name, str] | None = None,
     ):
         """`top` begins the fleet file. Servers share 127.0.0.1, unless they are `apart`, on the machines of `net`.
 
@@ -55,6 +56,7 @@ class Servers:
         self.home = WORK / f"fleet{self._number}" if self._number else WORK
         self.home.mkdir(exist_ok=True)
         self.top, self.is_apart, self.is_secure, self._is_proxied = top, apart, secure, trip is not None
+        self.racks = dict(racks or {})
         self.procs: dict[Name, subprocess.Popen[bytes]] = {}
         self.dirs: dict[Name, str] = {}  # A script may change these before a start.
         self.released: Names = ""  # The servers that start on the last release.
@@ -94,12 +96,15 @@ class Servers:
             text += f"[servers.{label(name)}]\n"
             for key, kind in ("address", "peer"), ("client", "client"), ("http", "http"):
                 text += '%s = "%s:%d"\n' % (key, *self.address(name, kind))
+            if name in self.racks:
+                text += f'rack = "{self.racks[name]}"\n'
             if self.is_apart:
                 text += f'listen = "0.0.0.0:{_PORTS["peer"]}"\n'
             elif self._is_proxied:
                 text += 'listen = "%s:%d"\n' % self.address(name, "behind-proxy")
         for group, (roster, more) in self.groups.items():
-            text += f'[groups."{group}"]\nroster = {json.dumps(list(map(label, each(roster))))}\n{more}\n'
+            listed = f"roster = {json.dumps(list(map(label, each(roster))))}\n" if each(roster) else ""
+            text += f'[groups."{group}"]\n{listed}{more}\n'
         return text
 
     def write(self, servers: Names | None = None, groups: Groups | None = None, *, to: Names | None = None, text: str = "") -> None:

@@ -19,5 +19,6 @@ mod source;
 mod target;
 
 pub use backup::Backup;
+pub use connection::resume;
 pub use restore::Restore;
 pub use source::serve;

@@ -1,5 +1,7 @@
 //! A local cluster from one command.
 
+mod first_start;
+
 use std::fmt::Write as _;
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
@@ -10,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use viewsync::Fleet;
+use viewsync::{Fleet, ServerSpec};
 
 use crate::error::Error;
 use crate::output::print_line;
@@ -37,12 +39,19 @@ pub struct DevArgs {
     /// If the program has cluster ports: the first, or `None` for any free ones.
     #[arg(skip)]
     cluster_ports: Option<Option<u16>>,
+    #[arg(skip)]
+    is_managed: bool,
 }
 
 impl DevArgs {
     /// Also gives each server a `cluster` address: these ports, or any that are free.
     pub fn with_cluster_ports(self, first: Option<u16>) -> DevArgs {
         DevArgs { cluster_ports: Some(first), ..self }
+    }
+
+    /// Starts a managed fleet, for a program that joins its groups by itself. Its record keeps the first start's ports.
+    pub fn managed(self) -> DevArgs {
+        DevArgs { is_managed: true, ..self }
     }
 
     /// Runs servers `s1` to `sN` on the loopback address until SIGINT or SIGTERM.
@@ -57,31 +66,39 @@ impl DevArgs {
         settings_of: impl Fn(&str) -> String,
     ) -> Result<(), Error> {
         let mut termination = Termination::catch().map_err(Error::io("catch signals"))?;
-        let servers = self.choose_ports()?;
         let temporary = tempfile::Builder::new().prefix("viewsync-dev-").tempdir();
         let temporary = temporary.map_err(Error::io("make a temporary directory"))?;
         let dir = self.dir.as_deref().unwrap_or(temporary.path());
         let file = dir.join("fleet.toml");
-        std::fs::create_dir_all(dir)
-            .and_then(|()| write_over_our_own(&file, &fleet_toml(&servers, groups, settings_of)))
-            .map_err(Error::io(format!("write {}", file.display())))?;
-        Fleet::load(&file)?;
+        let has_run = data_dir(&file, "s1").exists();
+        if !has_run || !Fleet::load(&file).is_ok_and(|it| it.is_managed()) {
+            // The data of a fleet that was not managed may be in an earlier format.
+            let text =
+                fleet_toml(&self.choose_ports()?, self.is_managed && !has_run, groups, settings_of);
+            std::fs::create_dir_all(dir)
+                .and_then(|()| write_over_our_own(&file, &text))
+                .map_err(Error::io(format!("write {}", file.display())))?;
+        }
+        let fleet = Fleet::load(&file)?;
+        self.check_unchanged(&fleet, &file)?;
 
         let program = std::env::current_exe().map_err(Error::io("find this program"))?;
         let (stop, stopping) = watch::channel(());
         let mut running = JoinSet::new();
         print_line(format!("fleet file: {}", file.display()));
-        for DevServer { name, client, cluster, http, .. } in servers {
+        for ServerSpec { name, client, cluster, http, .. } in fleet.servers().iter().cloned() {
+            let (client, http) = (client.unwrap_or_default(), http.unwrap_or_default());
             let child = spawn(&program, &file, &name).map_err(Error::io("start a server"))?;
             let pid = child.id().unwrap_or_default();
-            let cluster = cluster.map(|it| format!("  cluster 127.0.0.1:{it}")).unwrap_or_default();
+            let cluster = cluster.map(|it| format!("  cluster {it}")).unwrap_or_default();
             print_line(format!(
-                "{name}  pid {pid}  clients 127.0.0.1:{client}  status http://127.0.0.1:{http}/{cluster}"
+                "{name}  pid {pid}  clients {client}  status http://{http}/{cluster}"
             ));
             let stopping = stopping.clone();
             running.spawn(async move { (name, supervise(child, stopping).await) });
         }
 
+        let first_start = tokio::spawn(first_start::run(fleet));
         loop {
             tokio::select! {
                 () = termination.requested() => break,
@@ -97,6 +114,7 @@ impl DevArgs {
                 },
             }
         }
+        first_start.abort();
         drop(stop);
         // They may be saving. SIGINT kills them.
         tokio::select! {
@@ -104,6 +122,25 @@ impl DevArgs {
             () = termination.interrupted() => {}
         }
         Ok(())
+    }
+
+    fn check_unchanged(&self, fleet: &Fleet, file: &Path) -> Result<(), Error> {
+        let first = fleet.server("s1");
+        let is_at = |address: &Option<String>, port: Option<u16>| {
+            port.is_none_or(|it| *address == Some(format!("127.0.0.1:{it}")))
+        };
+        let has_ports = |it: &ServerSpec| {
+            is_at(&it.client, Some(self.port))
+                && is_at(&it.http, self.http_port)
+                && is_at(&it.cluster, self.cluster_ports.flatten())
+        };
+        if first.is_some_and(has_ports) && fleet.servers().len() == usize::from(self.servers) {
+            return Ok(());
+        }
+        Err(Error::Directory(format!(
+            "the fleet in {} has other servers or ports: give the flags of its first start, or another --dir",
+            file.display()
+        )))
     }
 
     /// Holds every port until all are chosen, so that no two are the same and a port which is in
@@ -145,18 +182,24 @@ fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error
 
 fn fleet_toml(
     servers: &[DevServer],
+    is_managed: bool,
     groups: &[&str],
     settings_of: impl Fn(&str) -> String,
 ) -> String {
-    let mut toml = format!("{HEADING}\ncluster = \"dev\"\nauto_init = true\n\n");
+    let start = if is_managed { "managed" } else { "auto_init" };
+    let mut toml = format!("{HEADING}\ncluster = \"dev\"\n{start} = true\n\n");
     for DevServer { name, peer, client, cluster, http } in servers {
         let _ = writeln!(toml, "[servers.{name}]\naddress = \"127.0.0.1:{peer}\"");
         toml.extend(cluster.map(|port| format!("cluster = \"127.0.0.1:{port}\"\n")));
         let _ = writeln!(toml, "client = \"127.0.0.1:{client}\"\nhttp = \"127.0.0.1:{http}\"\n");
     }
     let roster: Vec<_> = servers.iter().map(|server| &server.name).collect();
+    let place = match is_managed && roster.len() < viewsync::MAX_MEMBERS {
+        true => format!("replicas = {}", roster.len()),
+        false => format!("roster = {roster:?}"),
+    };
     for group in groups {
-        let _ = writeln!(toml, "[groups.{group:?}]\nroster = {roster:?}\n{}", settings_of(group));
+        let _ = writeln!(toml, "[groups.{group:?}]\n{place}\n{}", settings_of(group));
     }
     toml
 }

@@ -3,9 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use viewsync::{
-    Answers, AppState, Cause, Name, Obstacle, Origin, Plan, UNVERIFIED_CALLER, Wait, Why,
-};
+use viewsync::{Answers, Cause, Name, Obstacle, Origin, Plan, UNVERIFIED_CALLER, Wait, Why};
 
 use crate::survey::Survey;
 use crate::words::{age_ms, duration, few};
@@ -130,14 +128,10 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
              lack all that the group has done since."
                 .to_owned(),
         );
-    } else if survey
-        .answers
-        .values()
-        .any(|it| matches!(it.app_states.get(group), Some(AppState::Halted(_))))
-    {
+    } else if survey.was_halted(group) {
         sentences
             .push("It was already halted, so it may lack data from before this order.".to_owned());
-    } else if participants.only_disks_are_in_doubt(plan) {
+    } else if survey.is_whole_if_disks_are(group, plan) {
         sentences.push(
             "They have every stable message, unless one of those disks was restored from an older \
              copy, or the group was forced onto other servers while these were down. No server can check that."

@@ -34,6 +34,9 @@ pub struct Overview {
     pub servers: usize,
     /// Those that gave no answer, and why.
     pub unreachable: BTreeMap<Name, String>,
+    /// The racks or zones none of whose servers answered, with those servers.
+    #[serde(default)]
+    pub down_racks: BTreeMap<String, Vec<Name>>,
     /// For each server, the peers that it cannot talk to directly, and why.
     pub peer_problems: BTreeMap<Name, BTreeMap<Name, String>>,
     /// For each server, the peers that are up, but that its application's messages do not reach.
@@ -165,6 +168,7 @@ impl Overview {
             cluster: fleet.cluster().clone(),
             servers: survey.answers.len() + unreachable.len(),
             unreachable,
+            down_racks: crate::racks::down_racks(fleet, |it| survey.answers.contains_key(it)),
             peer_problems,
             failing_paths: failing_paths(survey),
             warnings,

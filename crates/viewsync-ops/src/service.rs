@@ -125,7 +125,7 @@ impl ServeArgs {
         let file = files::read_fleet(self.fleet.clone(), is_managed).await?;
         let copy =
             self.data_dir.as_ref().map(|_| files::own_copy(found, file.cluster())).transpose()?;
-        if !is_managed {
+        if !is_managed && (copy.is_some() || !file.is_managed()) {
             return Ok(Start { file, copy, next: None });
         }
         let wrong = |why: &dyn std::fmt::Display| Error::Directory(why.to_string());

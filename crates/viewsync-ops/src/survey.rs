@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use viewsync::directory::Record;
 use viewsync::{
-    Answers, Attendance, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order,
-    Phase, Plan, ServerStatus, Standing, View, Wait, Why,
+    Answers, AppState, Attendance, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle,
+    Order, Phase, Plan, ServerStatus, Standing, View, Wait, Why,
 };
 
 use crate::statuses::Statuses;
@@ -160,6 +160,17 @@ impl Survey {
         if obstacle.waiting_for.is_empty() { verdict } else { Err(obstacle) }
     }
 
+    pub(crate) fn was_halted(&self, group: &Name) -> bool {
+        self.answers
+            .values()
+            .any(|it| matches!(it.app_states.get(group), Some(AppState::Halted(_))))
+    }
+
+    /// Whether a plan that reports a possible loss can have lost something only by an old disk, or by an order that no answer shows.
+    pub fn is_whole_if_disks_are(&self, group: &Name, plan: &Plan) -> bool {
+        self.participants(group).only_disks_are_in_doubt(plan) && !self.was_halted(group)
+    }
+
     /// The servers that `force` would have to be told are gone: the silent, and callers that are turned away.
     pub fn missing(&self, group: &Name, fleet: &Fleet) -> Vec<Wait> {
         let verdict = self.judge(group, fleet, Some(&Order::Force { gone: BTreeSet::new() }));
@@ -253,7 +264,7 @@ impl Survey {
     }
 
     /// The `force` that names as gone all the silent servers that the group waits for.
-    pub(crate) fn fullest_force(&self, group: &Name, fleet: &Fleet) -> Order {
+    pub fn fullest_force(&self, group: &Name, fleet: &Fleet) -> Order {
         let silent = self.missing(group, fleet).into_iter().filter(|wait| wait.why == Why::Silent);
         Order::Force { gone: silent.map(|wait| wait.server).collect() }
     }

@@ -123,6 +123,22 @@ impl Share {
     }
 }
 
+impl std::fmt::Display for Share {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match &*self.prefix {
+            "" => write!(f, "every key")?,
+            prefix => write!(f, "every key that begins with {prefix:?}")?,
+        }
+        if self.parts() > 1 {
+            write!(f, " in slots {} to {}", self.slots().start, self.slots().end - 1)?;
+        }
+        if !self.except.is_empty() {
+            write!(f, ", except those that begin with one of {:?}", self.except)?;
+        }
+        Ok(())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,6 +3,7 @@
 //! The rules are in [`viewsync::directory`]. In a fleet that nobody has adopted, none of this does anything.
 
 mod admin;
+mod adopting;
 mod beside;
 mod follower;
 mod frames;
@@ -17,6 +18,7 @@ mod stray;
 use std::sync::Arc;
 
 pub use self::admin::GroupAdmin;
+pub use self::adopting::Proposal;
 pub(crate) use self::beside::BesideDirectory;
 pub use self::joining::JoinArgs;
 pub(crate) use self::keeper::{Keeper, Reply};

@@ -1,18 +1,13 @@
 //! `viewsync adopt`: gives a running fleet a directory, or replaces the one that it has.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow, bail, ensure};
 use viewsync::Name;
-use viewsync::directory::{
-    Adoption, Answer, Assurance, Generation, Plan, Record, is_directory_group,
-};
-use viewsync_ops::managed::{ManagedFleet, PATIENCE, Request, describe, fleet_of};
-use viewsync_ops::{Client, RequestError};
+use viewsync::directory::Adoption;
+use viewsync_ops::managed::{ManagedFleet, Proposal};
 
 use super::target::RunningFleet;
-use super::text::{confirm_by, few, say};
+use super::text::{confirm_by, say};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -38,155 +33,15 @@ pub async fn run(Args { absent, gone, pick, yes, target }: Args) -> anyhow::Resu
     let (absent, gone) = (absent.into_iter().collect(), gone.into_iter().collect());
     let orders = Adoption { absent, gone, pick, ..Adoption::default() };
     let proposal = Proposal::new(target.client().await?, orders).await?;
-    proposal.say();
+    say(&proposal);
     if !yes {
         confirm_by("`adopt`", "adopt")?;
     }
-    proposal.carry_out().await.map(|_| ExitCode::SUCCESS)
+    carry_out(proposal).await.map(|_| ExitCode::SUCCESS)
 }
 
-/// An adoption that has been planned, and has changed nothing yet.
-pub struct Proposal {
-    client: Client,
-    adoption: Adoption,
-    plan: Plan,
-}
-
-impl Proposal {
-    pub async fn new(mut client: Client, mut adoption: Adoption) -> anyhow::Result<Proposal> {
-        adoption.answers = look(&client, None).await?;
-        // The newest copy may have more servers, and parked ones are asked too.
-        if let Some(record) = base(&client, &adoption).await? {
-            let fleet = fleet_of(client.fleet(), record.description());
-            client = client.with_fleet(fleet.map_err(anyhow::Error::msg)?);
-            adoption.answers = look(&client, None).await?;
-        }
-        let plan = plan(&client, &adoption, adoption.next_generation(fastrand::u64(..))).await?;
-        Ok(Proposal { client, adoption, plan })
-    }
-
-    pub fn say(&self) {
-        say(match self.plan.assurance {
-            Assurance::FromFiles => {
-                "The fleet's record is made from this file, which must have every server and group. \
-                 Afterwards only `apply` changes the fleet, and there is no way back."
-            }
-            Assurance::Quorum => {
-                "The record is taken from the servers' copies. No published edit is lost."
-            }
-            Assurance::BareMajority => {
-                "The record is taken from the copies of a bare majority, so one old disk could hide an edit."
-            }
-            Assurance::Minority => {
-                "No majority has a copy of the record, so edits may be lost. Erase the named servers \
-                 before they start again."
-            }
-        });
-        say(format_args!(
-            "The directory will run on {}.",
-            few(self.plan.record.directory_servers(), 5)
-        ));
-    }
-
-    pub async fn carry_out(self) -> anyhow::Result<ManagedFleet> {
-        let Proposal { client, mut adoption, plan: shown } = self;
-        let (generation, again) =
-            (shown.record.version().generation, "the adoption was cut short, so run `adopt` again");
-        adoption.answers = look(&client, Some(generation)).await.context(again)?;
-        let plan = plan(&client, &adoption, generation).await.context(again)?;
-        ensure!(plan.assurance >= shown.assurance, "fewer copies answered this time: {again}");
-        let offers = adoption
-            .answers
-            .iter()
-            .map(|(it, answer)| (it.clone(), Request::Take(plan.offer(answer))));
-        all_agree(client.ask_directories(offers).await).context(again)?;
-        let starts = plan.record.directory_servers().into_iter().map(|it| (it, Request::Start));
-        all_agree(client.ask_directories(starts).await).context(again)?;
-
-        let mut fleet = ManagedFleet::at(client, plan.record);
-        let has_settled = fleet.wait_until(PATIENCE, |it, summary| {
-            it.is_published() && (!it.record().is_in_doubt() || !summary.stopped.is_empty())
-        });
-        ensure!(
-            has_settled.await,
-            "the directory has started, and has yet to publish: see `viewsync status`"
-        );
-        say(format_args!("adopted, at version {}", fleet.record().version()));
-        Ok(fleet)
-    }
-}
-
-/// A server that refuses is running, so it cannot be passed over as silent.
-async fn look(
-    client: &Client,
-    promise: Option<Generation>,
-) -> anyhow::Result<BTreeMap<Name, Answer>> {
-    let requests =
-        client.fleet().servers().iter().map(|it| (it.name.clone(), Request::Look(promise)));
-    let mut answers = BTreeMap::new();
-    for (server, reply) in client.ask_directories(requests).await {
-        match reply {
-            Ok(answer) => _ = answers.insert(server, answer),
-            Err(RequestError::Refused(why)) if why.starts_with("GET /") => {
-                bail!("{server} cannot be adopted: upgrade it first")
-            }
-            Err(RequestError::Refused(why)) if !why.ends_with("is at its address") => {
-                bail!("{server} cannot be adopted: {why}")
-            }
-            Err(_) => {}
-        }
-    }
-    Ok(answers)
-}
-
-fn all_agree(replies: BTreeMap<Name, Result<(), RequestError>>) -> anyhow::Result<()> {
-    replies.into_iter().try_for_each(|(server, it)| it.map_err(|why| anyhow!("{server}: {why}")))
-}
-
-async fn base(client: &Client, adoption: &Adoption) -> anyhow::Result<Option<Record>> {
-    let Some((server, _)) = adoption.source()? else { return Ok(None) };
-    let mut replies = client.ask_directories([(server.clone(), Request::Fetch)]).await;
-    replies.remove(server).context("it was not asked")?.with_context(|| server.clone())
-}
-
-async fn plan(
-    client: &Client,
-    adoption: &Adoption,
-    generation: Generation,
-) -> anyhow::Result<Plan> {
-    if let Some(record) = base(client, adoption).await? {
-        return Ok(adoption.plan(generation, &record)?);
-    }
-    let (files, cluster) = (describe(client.fleet()), client.fleet().cluster().clone());
-    // The file may be one that `show` printed, before every disk was lost.
-    if let Some(group) = files.groups.keys().find(|it| is_directory_group(it)) {
-        bail!(
-            "no server has the record that this file came from: take [groups.\"{group}\"] out of every file"
-        );
-    }
-    if let Some((server, _)) = files.servers.iter().find(|(_, it)| it.http.is_none()) {
-        bail!("{server} has no `http` address, which every server of a managed fleet needs");
-    }
-    adoption.plan_from_files(generation, cluster.clone(), &files, &BTreeMap::new())?;
-    let requests = adoption.answers.keys().map(|it| (it.clone(), Request::Compare(files.clone())));
-    all_agree(client.ask_directories(requests).await)?;
-    Ok(adoption.plan_from_files(generation, cluster, &files, &holders(client).await?)?)
-}
-
-/// The servers that each group is on, or has left files at. Only a running group shows that there are no others.
-async fn holders(client: &Client) -> anyhow::Result<BTreeMap<Name, BTreeSet<Name>>> {
-    let (fleet, survey) = (client.fleet(), client.survey().await);
-    if let Some(group) = survey.groups().into_iter().find(|it| fleet.group(it).is_none()) {
-        bail!("servers have group {group}, and this file does not: put it back, or remove it");
-    }
-    let holders_of = |group: &Name| {
-        let [view] = survey.primaries(group)[..] else {
-            bail!(
-                "{group} is not running: start it or, if it never has run, take it out of every file"
-            );
-        };
-        let servers = view.configuration.roster.iter().chain(survey.remembering(group));
-        Ok((group.clone(), servers.cloned().collect()))
-    };
-    fleet.groups().iter().map(|it| holders_of(&it.name)).collect()
+pub async fn carry_out(proposal: Proposal) -> anyhow::Result<ManagedFleet> {
+    let fleet = proposal.carry_out().await?;
+    say(format_args!("adopted, at version {}", fleet.record().version()));
+    Ok(fleet)
 }

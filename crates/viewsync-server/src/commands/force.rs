@@ -8,13 +8,13 @@ use anyhow::{Context, anyhow, bail, ensure};
 use tokio::time::Instant;
 use viewsync::directory::{Adoption, Description, Edit, GroupEntry, is_directory_group};
 use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
-use viewsync_ops::managed::{Command, ManagedFleet};
+use viewsync_ops::managed::{Command, ManagedFleet, Proposal};
 use viewsync_ops::{
     Client, GroupOverview, Overview, SECOND_LOOK_AFTER, Survey, explain_obstacle, veto_for_silence,
     vetoes_of_plans,
 };
 
-use super::adopt::Proposal;
+use super::adopt;
 use super::order::{check_names, say_plan};
 use super::status::{asks_for_force, say_remedy, say_servers};
 use super::target::{RunningFleet, look};
@@ -27,107 +27,148 @@ const DIRECTORY_RETURNS_IN: Duration = Duration::from_secs(5);
 pub struct Args {
     /// The group that has no primary
     #[arg(required_unless_present = "all")]
-    group: Option<Name>,
+    pub group: Option<Name>,
     /// Every group for which `status` offers a `force`
     #[arg(long, conflicts_with = "group")]
-    all: bool,
+    pub all: bool,
     /// The servers that are gone for good: switched off, and not just out of reach
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
-    gone: Vec<Name>,
+    pub gone: Vec<Name>,
     /// Every other server that does not answer, as `status` lists them: your word that they run
     /// neither this group nor another with the same data. If one was forced onto them, use --gone
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
-    absent: Vec<Name>,
+    pub absent: Vec<Name>,
     /// Your word that no server named above will ever start with its files of the group. Needed only
     /// if the plan says CANNOT BE FENCED
     #[arg(long)]
-    erased: bool,
+    pub erased: bool,
     // Gains: runs with no terminal. Off because a false order starts a second primary. Turn it on
     // only in a script that has made sure that the named servers are gone. Nothing was measured.
     // See journal/bugs/2027-01-05-w10-false-orders.md.
     /// Do not ask for confirmation
     #[arg(long)]
-    yes: bool,
+    pub yes: bool,
     #[command(flatten)]
-    target: RunningFleet,
+    pub target: RunningFleet,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut client, mut managed) = args.target.reach().await?;
-    let mut adoption = None;
-    if let Some(fleet) = &mut managed {
-        adoption = args.adoption(fleet).await?;
-        client = fleet.client()?;
-    }
-    let (groups, survey) = args.look(&client).await?;
-    let second_look = Instant::now() + SECOND_LOOK_AFTER;
-    ensure!(!groups.is_empty(), "no group asks for `force`: see `viewsync status`");
-    let (fleet, order) = (client.fleet(), args.order());
-    let names = Vec::from_iter(groups.iter().map(|it| it.group.clone()));
-    if let [group] = &groups[..] {
-        say_servers(&Overview::of_groups(fleet, &survey, []), group);
-    }
-    check_names(&order, &names, fleet, &survey)?;
-    let plans = args.plans(&groups, fleet, &survey)?;
-    plans.iter().for_each(|(name, plan)| say_risks(name, plan, &survey));
-    args.check_fences(&plans, &survey)?;
-    if let Some(adoption) = &adoption {
-        say("\nThe fleet's directory cannot publish, so it is replaced first.");
-        adoption.say();
-    }
+    let forcing = Forcing::show(&args, args.reach().await?).await?;
+    args.check_fences(&forcing.plans, &forcing.survey)?;
     match &args.group {
         _ if args.yes => {}
         Some(name) => confirm(name)?,
-        None => confirm_by(&format!("`all`, for these {},", count(names.len(), "group")), "all")?,
+        None => confirm_by(
+            &format!("`all`, for these {},", count(forcing.plans.len(), "group")),
+            "all",
+        )?,
+    }
+    forcing.carry_out(&args).await.map(|_| ExitCode::SUCCESS)
+}
+
+/// Orders that have been planned and shown, and have changed nothing yet.
+pub struct Forcing {
+    client: Client,
+    managed: Option<ManagedFleet>,
+    adoption: Option<Proposal>,
+    pub plans: BTreeMap<Name, Plan>,
+    pub survey: Survey,
+    second_look: Instant,
+}
+
+/// An order that has been obeyed.
+pub struct Forced {
+    pub plan: Plan,
+    /// As of the last look before the order.
+    pub is_whole_if_disks_are: bool,
+}
+
+impl Forcing {
+    pub async fn show(
+        args: &Args,
+        (client, managed): (Client, Option<ManagedFleet>),
+    ) -> anyhow::Result<Forcing> {
+        let adoption = match &managed {
+            Some(fleet) => args.adoption(fleet).await?,
+            None => None,
+        };
+        let (groups, survey) = args.look(&client).await?;
+        let second_look = Instant::now() + SECOND_LOOK_AFTER;
+        ensure!(!groups.is_empty(), "no group asks for `force`: see `viewsync status`");
+        let (fleet, order) = (client.fleet(), args.order());
+        let names = Vec::from_iter(groups.iter().map(|it| it.group.clone()));
+        if let [group] = &groups[..] {
+            say_servers(&Overview::of_groups(fleet, &survey, []), group);
+        }
+        check_names(&order, &names, fleet, &survey)?;
+        let plans = args.plans(&groups, fleet, &survey)?;
+        plans.iter().for_each(|(name, plan)| say_risks(name, plan, &survey));
+
+        if let Some(adoption) = &adoption {
+            say(format_args!(
+                "\nThe fleet's directory cannot publish, so it is replaced first.\n{adoption}"
+            ));
+        }
+        Ok(Forcing { client, managed, adoption, plans, survey, second_look })
     }
 
-    if let Some(adoption) = adoption {
-        managed = Some(adoption.carry_out().await?);
-    }
-    tokio::time::sleep_until(second_look).await;
-    let (groups, survey) = args.look(&client).await?;
-    ensure!(
-        args.plans(&groups, fleet, &survey)? == plans,
-        "a server has changed since the plan was made, so nothing was done: run this again"
-    );
-    args.check_fences(&plans, &survey)?;
-    let plan_of = |group: &Name| plans.get(group).cloned();
-    let vetoes = vetoes_of_plans(&client, &survey, &order, &args.silent(), &names, plan_of).await;
-    if let Some((name, why)) = vetoes.first_key_value() {
-        bail!("{name} may not start: {why}");
-    }
+    pub async fn carry_out(self, args: &Args) -> anyhow::Result<BTreeMap<Name, Forced>> {
+        let Forcing { client, mut managed, adoption, mut plans, second_look, .. } = self;
+        let (fleet, order, names) =
+            (client.fleet(), args.order(), Vec::from_iter(plans.keys().cloned()));
+        if let Some(adoption) = adoption {
+            managed = Some(adopt::carry_out(adoption).await?);
+        }
+        tokio::time::sleep_until(second_look).await;
+        let (groups, survey) = args.look(&client).await?;
+        ensure!(
+            args.plans(&groups, fleet, &survey)? == plans,
+            "a server has changed since the plan was made, so nothing was done: run this again"
+        );
+        args.check_fences(&plans, &survey)?;
+        let plan_of = |group: &Name| plans.get(group).cloned();
+        let vetoes =
+            vetoes_of_plans(&client, &survey, &order, &args.silent(), &names, plan_of).await;
+        if let Some((name, why)) = vetoes.first_key_value() {
+            bail!("{name} may not start: {why}");
+        }
 
-    let mut failures = Vec::new();
-    for (name, reply) in client.order(&survey, plans.clone()).await {
-        match (reply, plans[&name].origin) {
-            (Ok(()), Origin::NothingLost) => {
-                say(format!("{name} has a primary; nothing was lost."))
-            }
-            (Ok(()), _) => say(format!(
-                "{name} has a primary; applications are told that data may have been lost."
-            )),
-            (Err(error), _) => {
-                failures.push(format!("{name} was not forced: {}: {error}", plans[&name].founder))
+        plans.values_mut().for_each(|it| it.mark = Some(fastrand::u64(..)));
+        let mut failures = Vec::new();
+        for (name, reply) in client.order(&survey, plans.clone()).await {
+            match (reply, plans[&name].origin) {
+                (Ok(()), Origin::NothingLost) => {
+                    say(format!("{name} has a primary; nothing was lost."))
+                }
+                (Ok(()), _) => say(format!(
+                    "{name} has a primary; applications are told that data may have been lost."
+                )),
+                (Err(error), _) => failures
+                    .push(format!("{name} was not forced: {}: {error}", plans[&name].founder)),
             }
         }
-    }
-    if !failures.is_empty() {
-        args.look(&client).await?.0.iter().for_each(|it| say_remedy(it, &args.target.file));
-        bail!("{}", failures.join("\n"));
-    }
-    let gone: Vec<_> = args.gone.iter().filter(|it| &***it != UNVERIFIED_CALLER).collect();
-    if let Some(fleet) = &mut managed {
-        take_off_rosters(fleet, &names, &gone)
-            .await
-            .context("the gone are still on the rosters: take them off with `apply`")?;
-    } else if !gone.is_empty() {
-        say(format_args!(
-            "Now take {} off the roster in every file, and reload. Until then, any later recovery \
+        if !failures.is_empty() {
+            args.look(&client).await?.0.iter().for_each(|it| say_remedy(it, &args.target.file));
+            bail!("{}", failures.join("\n"));
+        }
+        let gone: Vec<_> = args.gone.iter().filter(|it| &***it != UNVERIFIED_CALLER).collect();
+        if let Some(fleet) = &mut managed {
+            take_off_rosters(fleet, &names, &gone)
+                .await
+                .context("the gone are still on the rosters: take them off with `apply`")?;
+        } else if !gone.is_empty() {
+            say(format_args!(
+                "Now take {} off the roster in every file, and reload. Until then, any later recovery \
              waits for them too.",
-            few(&gone, 8)
-        ));
+                few(&gone, 8)
+            ));
+        }
+        let forced = |(name, plan): (Name, Plan)| {
+            let is_whole_if_disks_are = survey.is_whole_if_disks_are(&name, &plan);
+            (name, Forced { plan, is_whole_if_disks_are })
+        };
+        Ok(plans.into_iter().map(forced).collect())
     }
-    Ok(ExitCode::SUCCESS)
 }
 
 async fn take_off_rosters(
@@ -145,9 +186,13 @@ async fn take_off_rosters(
     }
     if !items.groups.is_empty() {
         let changed = few(items.groups.keys(), 8);
+        let next = match items.groups.values().all(|it| it.replicas.is_some()) {
+            true => "Spare servers take their places. Afterwards,",
+            false => "Put other servers there with `apply`, and",
+        };
         fleet.change(Command::Apply(Edit { based_on: Some(record.version()), items })).await?;
         say(format_args!(
-            "Took {} off the roster of {changed}. Put other servers there with `apply`, and `retire` these.",
+            "Took {} off the roster of {changed}. {next} `retire` these.",
             few(gone, 8)
         ));
     }
@@ -155,18 +200,25 @@ async fn take_off_rosters(
 }
 
 impl Args {
-    /// An order waits until the rosters that it may use are published (D2). If they cannot be, this plans an adoption
-    /// with the same names.
-    async fn adoption(&self, fleet: &mut ManagedFleet) -> anyhow::Result<Option<Proposal>> {
-        ensure!(
-            self.group.as_ref().is_none_or(|it| !is_directory_group(it)),
-            "the directory is never forced: run `viewsync adopt`"
-        );
+    /// As [`RunningFleet::reach`], once a directory that is only restarting has had time to return.
+    pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
+        let (client, managed) = self.target.reach().await?;
+        let Some(mut fleet) = managed else { return Ok((client, None)) };
         fleet
             .wait_until(DIRECTORY_RETURNS_IN, |it, summary| {
                 it.is_published() || summary.trouble.is_some()
             })
             .await;
+        Ok((fleet.client()?, Some(fleet)))
+    }
+
+    /// An order waits until the rosters that it may use are published (D2). If they cannot be, this plans an adoption
+    /// with the same names.
+    pub async fn adoption(&self, fleet: &ManagedFleet) -> anyhow::Result<Option<Proposal>> {
+        ensure!(
+            self.group.as_ref().is_none_or(|it| !is_directory_group(it)),
+            "the directory is never forced: run `viewsync adopt`"
+        );
         if fleet.is_published() {
             return Ok(None);
         }
@@ -204,7 +256,11 @@ impl Args {
         [&self.gone[..], &self.absent].concat()
     }
 
-    fn check_fences(&self, plans: &BTreeMap<Name, Plan>, survey: &Survey) -> anyhow::Result<()> {
+    pub fn check_fences(
+        &self,
+        plans: &BTreeMap<Name, Plan>,
+        survey: &Survey,
+    ) -> anyhow::Result<()> {
         for (name, plan) in plans.iter().filter(|_| !self.erased) {
             let unfenced = few(survey.unfenced(name, plan), 8);
             ensure!(

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
-use viewsync::directory::is_directory_group;
+use anyhow::{Context, bail};
+use viewsync::directory::{Adoption, is_directory_group};
 use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
+use viewsync_ops::managed::Proposal;
 use viewsync_ops::{
     Client, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
     veto_for_silence,
@@ -56,6 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if managed.is_some() {
         return in_a_managed_fleet(&client, &args.groups).await;
     }
+    check_placement(client.fleet())?;
     let order = Order::Init { absent: args.absent.iter().cloned().collect() };
     let (Outcome { running, mut plans, mut failed }, survey) =
         prepare(&client, &args, &order).await?;
@@ -86,7 +88,36 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         let command = args.target.file.complete(&format!("viewsync init {rest}"));
         say(format_args!("The fleet has now run, so the rest must be named:\n    {command}"));
     }
-    Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    if !failed.is_empty() {
+        return Ok(ExitCode::FAILURE);
+    } else if client.fleet().is_managed() {
+        start_the_directory(client, &args.absent)
+            .await
+            .context("the fleet is not managed yet: repeat `init` once that is put right")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// What would keep the directory from starting, or a group from having its replicas, is refused before anything starts.
+fn check_placement(fleet: &Fleet) -> anyhow::Result<()> {
+    if let Some(it) = fleet.servers().iter().find(|it| fleet.is_managed() && it.http.is_none()) {
+        bail!("{} has no `http` address, which every server of a managed fleet needs", it.name);
+    }
+    match fleet
+        .groups()
+        .iter()
+        .find(|it| it.replicas.is_some_and(|count| fleet.servers().len() < count.into()))
+    {
+        Some(it) => bail!("{} asks for more replicas than the file has servers", it.name),
+        None => Ok(()),
+    }
+}
+
+async fn start_the_directory(client: Client, absent: &[Name]) -> anyhow::Result<()> {
+    let orders = Adoption { absent: absent.iter().cloned().collect(), ..Adoption::default() };
+    Proposal::new(client, orders).await?.carry_out().await?;
+    say("The fleet is managed: from now on, change it with `viewsync apply`.");
+    Ok(())
 }
 
 /// Only `create` starts a group there. A script that runs `init` at every start goes on working.

@@ -10,6 +10,7 @@ mod init;
 mod order;
 mod placing;
 mod plan;
+mod recover;
 mod reload;
 mod remove;
 mod revoke;
@@ -48,6 +49,10 @@ pub enum Command {
     /// Exits with 1 if a server refuses its file or has another one, and otherwise with 3 if a
     /// server cannot be reached or a group has not finished moving.
     Reload(reload::Args),
+    /// After a loss of servers: show one plan, force what needs it, and resume each cache or say what to put back
+    ///
+    /// Exits with 3 unless every group is serving afterwards.
+    Recover(recover::Args),
     /// Recover a group without servers that are gone for good. Data may be lost
     Force(force::Args),
     /// Drop a group of a managed fleet, or one that has been taken out of the fleet file. All its data is lost
@@ -101,6 +106,7 @@ impl Command {
             Command::Hold(target) => placing::hold(target, true).await,
             Command::Release(target) => placing::hold(target, false).await,
             Command::Retire(args) => create::retire(args).await,
+            Command::Recover(args) => recover::run(args).await,
             Command::Force(args) => force::run(args).await,
         }
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use viewsync::directory::is_directory_group;
 use viewsync::{AppState, Name, Origin, Phase};
 use viewsync_ops::{
     Concern, GroupOverview, Health, Move, Overview, Role, ServerInGroup, size, word,
@@ -19,6 +20,7 @@ use super::text::{Table, count, duration, few, say, say_problems, waits};
 /// With no more groups than this, there is room for every member.
 const FEW_GROUPS: usize = 3;
 const FEW_REMEDIES: usize = 5;
+const FEW_RACKS: usize = 10;
 const FEW_CASES: usize = 4;
 
 /// A path that has just been mended goes on failing until it is next dialled, so it gets a second look.
@@ -56,6 +58,11 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else if args.json {
         say(serde_json::to_string_pretty(&overview)?);
     } else {
+        // A directory that runs has a line of its own.
+        let is_shown = |it: &GroupOverview| {
+            !is_directory_group(&it.group) || !matches!(it.health, Health::Ok | Health::Degraded)
+        };
+        overview.groups.retain(|it| is_shown(it) || args.members || !args.groups.is_empty());
         say(groups_table(&overview));
         if args.members || !args.groups.is_empty() || overview.groups.len() <= FEW_GROUPS {
             overview.groups.iter().for_each(|group| say_servers(&overview, group));
@@ -69,7 +76,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 
-fn groups_table(overview: &Overview) -> Table<6> {
+fn groups_table(overview: &Overview) -> Table<7> {
     let row = |group: &GroupOverview| {
         let slowest = group.servers.iter().filter(|s| s.lag_ms > 0).max_by_key(|s| s.lag_ms);
         let waits = group.waiting_for.iter().map(|b| format!("{} ({})", b.server, word(b.why)));
@@ -80,9 +87,10 @@ fn groups_table(overview: &Overview) -> Table<6> {
             format!("{}/{}", group.members, group.roster.len()),
             slowest.map_or("-".into(), |s| format!("{} {}", duration(s.lag_ms), s.server)),
             if group.waiting_for.is_empty() { "-".into() } else { few(waits, 4) },
+            group.figures.owner.as_ref().map_or("-".into(), Name::to_string),
         ]
     };
-    let headings = ["GROUP", "STATE", "VIEW", "MEMBERS", "WORST LAG", "WAITING FOR"];
+    let headings = ["GROUP", "STATE", "VIEW", "MEMBERS", "WORST LAG", "WAITING FOR", "OWNER"];
     Table::new(headings, overview.groups.iter().map(row))
 }
 
@@ -226,9 +234,14 @@ fn say_remedies(overview: &Overview, file: &FleetFile) {
         let groups = few(rest.iter().map(|group| &group.group), 6);
         say(format_args!("\nAlso waiting: {groups}. `viewsync status GROUP` says what to do."));
     }
-    if waiting.iter().filter(|it| asks_for_force(it)).count() > 1 {
+    let (stuck, recover) =
+        (waiting.iter().filter(|it| asks_for_force(it)).count(), file.complete("viewsync recover"));
+    if stuck > 1 {
         let command = file.complete("viewsync force --all");
         say(format_args!("\n`{command}` takes them together, given every --gone and --absent."));
+    }
+    if stuck > 0 {
+        say(format_args!("\n`{recover}` shows one plan for all of that, and asks before it acts."));
     }
 }
 
@@ -281,6 +294,9 @@ fn say_summary(overview: &Overview, directory: Option<&Standing>) {
     directory.into_iter().for_each(Standing::say);
     say_builds(overview);
     say_problems("no status from", &overview.unreachable);
+    for (rack, servers) in overview.down_racks.iter().take(FEW_RACKS) {
+        say(format_args!("{rack} IS DOWN: none of its servers answers ({})", few(servers, 8)));
+    }
     overview.concerns.iter().rev().for_each(say_concern);
     say_problems("warning at", &overview.warnings);
     let paths = overview.failing_paths.iter();

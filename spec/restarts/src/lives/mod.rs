@@ -65,8 +65,6 @@ pub enum Flaw {
 pub enum Mistake {
     /// D4: any process of a listed server may start the group.
     AnyProcess,
-    /// D4: a group is forced that nobody has seen start, and nobody remembers.
-    ForceUnstarted,
     /// D5: a tombstone destroys any group of its name.
     RemoveByName,
     /// D5: the name is free at once.

@@ -157,14 +157,13 @@ impl Fleet {
                     && !is_live
                     && is_free
                     && newest.life < 2
-                    && roster.count_ones() == search.replicas.into()
+                    && roster.count_ones() == u32::from(search.replicas)
                     && roster & (self.dead | self.retired) == 0
             }
             Step::Remove => may_edit && is_live && !search.running,
             Step::Force(at) => {
                 let is_remembered = self.epoch_at(at).is_some_and(|it| it.1.life == newest.life);
-                let has_run = newest.stage == Stage::Started
-                    || is_live && (is_remembered || search.makes(Mistake::ForceUnstarted));
+                let has_run = newest.stage == Stage::Started || is_live && is_remembered;
                 // Only sites answer or are named, and the operator tells the truth about those.
                 let none_runs = search.makes(Mistake::ForceBySilence)
                     || self
@@ -175,7 +174,7 @@ impl Fleet {
                 may_edit
                     && has_run
                     && none_runs
-                    && forces < search.forces.into()
+                    && forces < usize::from(search.forces)
                     && (newest.wanted & !self.dead) >> at & 1 == 1
             }
             // The controller cannot tell a dead server from one that is out of reach.

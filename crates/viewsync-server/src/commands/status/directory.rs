@@ -50,7 +50,12 @@ impl<'a> Standing<'a> {
 
     pub fn say(&self) {
         let record = self.fleet.record();
-        say(format_args!("managed, at version {}", record.version()));
+        let servers = few(record.directory_servers(), 8);
+        say(format_args!(
+            "managed, at version {}, by {} on {servers}",
+            record.version(),
+            record.directory_group()
+        ));
         self.trouble.iter().for_each(|it| say(format_args!("THE FLEET CANNOT BE CHANGED: {it}")));
         if !self.parked.is_empty() {
             say(format_args!("parked, until they return or are retired: {}", few(&self.parked, 8)));

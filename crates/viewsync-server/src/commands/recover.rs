@@ -1,0 +1,169 @@
+//! `viewsync recover`: all that a fleet needs from an operator after a loss of servers, with one plan and one question.
+
+mod caches;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use viewsync::Name;
+use viewsync_ops::managed::Command;
+use viewsync_ops::{Client, Overview, Survey};
+
+use super::adopt;
+use super::force::{self, Forced, Forcing};
+use super::status::{asks_for_force, say_remedy};
+use super::target::{RunningFleet, TROUBLE};
+use super::text::{confirm_by, few, say};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The servers that are gone for good: switched off, and not just out of reach [default, unless
+    /// --yes: the silent servers that a stopped group waits for]
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
+    gone: Vec<Name>,
+    /// Other silent servers: your word that they run no stopped group, nor one with its data [default,
+    /// unless --yes: all that must be named]
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
+    absent: Vec<Name>,
+    /// With --yes, your word that no named server will ever start with its files. Needed only if the
+    /// plan says CANNOT BE FENCED
+    #[arg(long)]
+    erased: bool,
+    /// Leave every halted cache halted. Use it if a surviving disk may have been restored from a copy
+    #[arg(long)]
+    no_resume: bool,
+    // Gains: runs with no terminal. Off for the same reason as that of `force`. Turn it on only in a script that
+    // has made sure that the named servers are gone. Nothing was measured. See journal/2027-01-10-placement.md.
+    /// Do not ask for confirmation. Every silent server that matters must then be named
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    target: RunningFleet,
+}
+
+pub async fn run(
+    Args { gone, absent, erased, no_resume, yes, target }: Args,
+) -> anyhow::Result<ExitCode> {
+    let mut orders = force::Args { group: None, all: true, gone, absent, erased, yes, target };
+    let (client, managed) = orders.reach().await?;
+    let is_managed = managed.is_some();
+    let survey = client.survey().await;
+    ensure!(!survey.answers.is_empty(), "no server answers: start those that are left");
+    let running = few(orders.gone.iter().filter(|it| survey.answers.contains_key(*it)), 8);
+    ensure!(running.is_empty(), "{running} has just answered, and so is not gone");
+    let groups = Overview::of(client.fleet(), &survey).groups;
+    let stuck = Vec::from_iter(groups.into_iter().filter(asks_for_force).map(|it| it.group));
+    let broken = managed.as_ref().filter(|it| !it.is_published());
+    if !yes {
+        name_the_silent(&mut orders, &client, &survey, &stuck, broken.is_some());
+    }
+
+    let mut forced = BTreeMap::new();
+    if !stuck.is_empty() {
+        let forcing = Forcing::show(&orders, (client, managed)).await?;
+        forced = force_all(forcing, &mut orders, no_resume).await?;
+    } else if let Some(fleet) = broken {
+        if let Some(adoption) = orders.adoption(fleet).await? {
+            say(format_args!(
+                "The fleet's directory cannot publish, so it is replaced.\n{adoption}"
+            ));
+            ask(&orders, "recover")?;
+            adopt::carry_out(adoption).await?;
+        }
+    }
+    if is_managed && !orders.gone.is_empty() {
+        drain_the_gone(&orders).await?;
+    }
+    let client = orders.target.client().await?;
+    let resumable = forced.iter().filter(|(_, it)| it.is_whole_if_disks_are && !no_resume);
+    let groups = caches::reopen(&client, &forced, &resumable.map(|it| it.0).collect()).await;
+    let stopped = Vec::from_iter(groups.iter().filter(|it| !it.has_primary || it.remedy.is_some()));
+    stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
+    let halted = groups.iter().filter(|it| caches::say_refill(it, client.fleet())).count();
+    if halted > 0 || !stopped.is_empty() {
+        say("\nNot every group is serving: see `viewsync status`.");
+        return Ok(TROUBLE.into());
+    }
+    say("Every group is serving.");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The operator confirms these names with the plan.
+fn name_the_silent(
+    orders: &mut force::Args,
+    client: &Client,
+    survey: &Survey,
+    stuck: &[Name],
+    must_adopt: bool,
+) {
+    let (mut gone, mut absent) = (BTreeSet::new(), BTreeSet::from_iter(orders.absent.clone()));
+    for group in stuck {
+        let order = survey.fullest_force(group, client.fleet());
+        gone.extend(order.excused().iter().filter(|it| !orders.absent.contains(it)).cloned());
+        if let Ok(plan) = survey.judge(group, client.fleet(), Some(&order)) {
+            absent.extend(survey.unheard(group, &plan).into_iter().cloned());
+        }
+    }
+    absent.extend(survey.unreachable.keys().filter(|_| must_adopt).cloned());
+    if orders.gone.is_empty() {
+        orders.gone.extend(gone);
+    }
+    orders.absent = absent.into_iter().filter(|it| !orders.gone.contains(it)).collect();
+}
+
+async fn force_all(
+    forcing: Forcing,
+    orders: &mut force::Args,
+    no_resume: bool,
+) -> anyhow::Result<BTreeMap<Name, Forced>> {
+    let (plans, survey) = (&forcing.plans, &forcing.survey);
+    let whole =
+        plans.iter().filter(|(it, plan)| !no_resume && survey.is_whole_if_disks_are(it, plan));
+    match few(whole.map(|it| it.0), usize::MAX) {
+        whole if whole.is_empty() => {}
+        whole => say(format_args!(
+            "\nIf {whole} is a cache, it then RESUMES WITH NO REFILL. That is your word that no surviving disk was \
+             restored from a copy, and that it was not forced onto other servers meanwhile. If in doubt, use --no-resume."
+        )),
+    }
+    let fences = orders.check_fences(plans, survey);
+    if orders.yes {
+        fences?;
+    } else if fences.is_err() {
+        say(
+            "\nSome CANNOT BE FENCED, as the plan says, so see that they never start with their files.",
+        );
+        ask(orders, "erased")?;
+        orders.erased = true;
+    } else {
+        ask(orders, "recover")?;
+    }
+    forcing.carry_out(orders).await
+}
+
+fn ask(orders: &force::Args, word: &str) -> anyhow::Result<()> {
+    if orders.yes {
+        return Ok(());
+    } else if !orders.gone.is_empty() {
+        say(format_args!(
+            "\nGone for good: {}. They must be SWITCHED OFF, and not just out of reach.",
+            few(&orders.gone, usize::MAX)
+        ));
+    }
+    confirm_by(&format!("`{word}`"), word)
+}
+
+/// Groups that have outlived them need not wait to replace them, and no brake waits for their return.
+async fn drain_the_gone(orders: &force::Args) -> anyhow::Result<()> {
+    let mut fleet = orders.target.directory().await?;
+    let record = fleet.record().clone();
+    let is_listed =
+        |it: &&Name| record.description().servers.contains_key(*it) && !record.is_retired(it);
+    let gone = Vec::from_iter(orders.gone.iter().filter(is_listed).cloned());
+    if !gone.is_empty() {
+        fleet.change(Command::Drain(gone.clone(), true)).await?;
+        say(format_args!("Draining {}.", few(gone, 8)));
+    }
+    Ok(())
+}
