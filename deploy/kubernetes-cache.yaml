@@ -9,6 +9,7 @@
 #   kubectl create secret generic cache-token --from-file=token
 #   kubectl apply -f kubernetes-cache.yaml
 #
+# The fleet file only starts the fleet: change servers and groups afterwards with `viewsync apply` (docs/managed.md).
 # After a change to the pods, apply it again and run `./rollout cache`. To renew certificates, only update their Secret.
 apiVersion: v1
 kind: ConfigMap
@@ -17,6 +18,7 @@ metadata:
 data:
   fleet.toml: |
     cluster = "tidewell"
+    managed = true
     tls.dir = "../certs"
     auth.operator_token_file = "../token/operator.token"
     auth.client_token_file = "../token/client.token"
@@ -40,7 +42,7 @@ data:
     http = "cache-2.cache:9100"
 
     [groups.seats]
-    roster = ["cache-0", "cache-1", "cache-2"]
+    replicas = 3
     app.max_memory_mib = 1024
 ---
 apiVersion: v1
@@ -227,7 +229,7 @@ spec:
 # keep it: give it no ttlSecondsAfterFinished, do not make it a hook that runs at each release, and
 # leave its image alone, since a Job's template cannot be changed. If it is made again, it starts
 # nothing once any pod remembers a group. But if every volume has been lost too, it starts the groups
-# empty, as if they were new. For a group that is added later, or that the Job's log says was not started:
+# empty, as if they were new. For a group that the Job's log says was not started:
 #
 #   kubectl exec cache-0 -c viewsync -- viewsync init GROUP
 apiVersion: batch/v1

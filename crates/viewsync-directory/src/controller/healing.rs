@@ -71,7 +71,7 @@ impl<'a> Running<'a> {
 }
 
 /// The most urgent comes first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need<'a> {
     Shrink,
     ReplaceAbsent(&'a Name),
@@ -205,7 +205,7 @@ impl Healing {
         let needs =
             look.groups.iter().filter(is_settled).filter_map(|it| Some((self.need(look, it)?, it)));
         let mut needs = Vec::from_iter(needs);
-        needs.sort_by(|a, b| a.0.cmp(&b.0));
+        needs.sort_by_key(|(need, group)| (*need, group.members.len()));
         let mut arriving =
             BTreeSet::from_iter(look.groups.iter().flat_map(Running::newcomers).cloned());
         let most = (record.description().groups.len() / GROUPS_PER_MOVE).max(1);

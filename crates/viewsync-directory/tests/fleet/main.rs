@@ -4,6 +4,8 @@ mod bytes;
 mod edits;
 mod groups;
 mod oracle;
+mod placing;
+mod placing_seeds;
 mod seeds;
 mod stories;
 mod world;

@@ -170,8 +170,15 @@ impl Run {
         };
         let edit = Edit { based_on: Some(record.version()), items: described([item]) };
         let outcome = self.world.apply_at(owner, &edit);
-        let has_retired = self.dead.iter().any(|it| record.is_retired(&server(*it)));
-        assert!(matches!(outcome, Ok(()) | Err(Refusal::Trouble(_))) || has_retired, "{outcome:?}");
+        let names_the_retired =
+            edit.items.groups.values().flat_map(|it| &it.roster).any(|it| record.is_retired(it));
+        match outcome {
+            Err(Refusal::Trouble(_)) => {}
+            Err(Refusal::BadItem(Key::Group(_), why)) if names_the_retired => {
+                assert!(why.starts_with("there is no server"), "{why}")
+            }
+            outcome => assert!(outcome.is_ok() && !names_the_retired, "{outcome:?}"),
+        }
     }
 
     fn lend(&mut self, to: usize) {
@@ -339,7 +346,7 @@ impl Run {
     }
 }
 
-fn number(variable: &str, default: u64) -> u64 {
+pub fn number(variable: &str, default: u64) -> u64 {
     std::env::var(variable).map_or(default, |it| it.parse().unwrap())
 }
 

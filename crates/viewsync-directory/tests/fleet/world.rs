@@ -79,6 +79,8 @@ pub struct World {
     pub agreed: BTreeMap<Name, Vec<Name>>,
     /// Groups that have no primary, and so neither move nor report.
     pub stuck: BTreeSet<Name>,
+    /// Servers that report, and can be in no group.
+    pub broken: BTreeSet<usize>,
     pub oracle: Oracle,
     /// The latest generation that `seats` has obeyed.
     obeyed: Generation,
@@ -108,6 +110,7 @@ impl World {
                 .collect(),
             files,
             stuck: BTreeSet::new(),
+            broken: BTreeSet::new(),
             oracle: Oracle::default(),
             obeyed: Generation::default(),
             draws: 0,
@@ -199,7 +202,9 @@ impl World {
         let Process { id, is_stopping, cleaned, copy, .. } = self.hosts[host].process.as_ref()?;
         let groups = (self.agreed.iter())
             .filter(|(group, roster)| {
-                roster.contains(&server(host)) && !self.stuck.contains(*group)
+                roster.contains(&server(host))
+                    && !self.stuck.contains(*group)
+                    && !self.broken.contains(&host)
             })
             .map(|(it, roster)| (it, roster, identity(1)));
         let created =
@@ -233,14 +238,18 @@ impl World {
         Some(decode(&encode(&report)).unwrap())
     }
 
-    /// A group moves once every running server on its roster wants the same.
+    /// A group moves once every running server on its roster wants the same, and its newcomers can join.
     pub fn move_groups(&mut self) {
         for (group, agreed) in self.agreed.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
             let members = agreed.iter().filter_map(|it| self.hosts[index_of(it)].process.as_ref());
             let wanted =
                 members.map(|it| Some(&it.copy.record()?.description().groups.get(group)?.roster));
             if let [Some(roster)] = Vec::from_iter(BTreeSet::from_iter(wanted))[..] {
-                *agreed = roster.clone();
+                let can_join =
+                    |it: usize| self.hosts[it].process.is_some() && !self.broken.contains(&it);
+                if roster.iter().all(|it| agreed.contains(it) || can_join(index_of(it))) {
+                    *agreed = roster.clone();
+                }
             }
         }
     }
