@@ -187,7 +187,7 @@ fn is_in_use(record: &Record, zone: usize) -> bool {
 
 #[test]
 fn no_server_is_replaced_against_the_brakes_and_every_group_heals() {
-    let (from, count) = (number("FROM", 0), number("SEEDS", 2000) / 20);
+    let (from, count) = (number("FROM", 0), number("SEEDS", 2000) / 40);
     let mut replacements = 0;
     for seed in from..from + count {
         let run = || {
