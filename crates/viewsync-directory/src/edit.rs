@@ -104,7 +104,10 @@ impl Record {
         let entry = self.bounded_entry(changes)?;
         let seen = edit.based_on.map_or(FIRST_COUNT, |it| it.count);
         for key in entry.items().map(Item::key) {
-            if self.edited_at(&key) > seen {
+            // Only a file that has the roster could undo the controller's moves.
+            let has_roster =
+                matches!(&key, Key::Group(it) if !edit.items.groups[it].roster.is_empty());
+            if seen < if has_roster { self.changed_at(&key) } else { self.edited_at(&key) } {
                 return Err(Refusal::Stale(key));
             }
             let why = match &key {

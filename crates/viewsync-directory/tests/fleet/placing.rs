@@ -218,8 +218,10 @@ fn replicas_are_placed_at_creation_and_can_be_changed_by_a_file_from_before_a_mo
     assert_eq!(world.roster("gala"), [3, 4, 5]);
 
     let based_on = Some(world.record().version());
+    let old = described([Item::Group(name("g0"), world.rosters()["g0"].clone())]);
     world.drain(&[0], true).unwrap();
     world.settle();
+    assert!(matches!(world.apply_at(0, &Edit { based_on, items: old }), Err(Refusal::Stale(_))));
     world
         .apply_at(0, &Edit { based_on, items: described([Item::Group(name("g0"), wanted(5))]) })
         .unwrap();

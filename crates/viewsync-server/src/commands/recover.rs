@@ -63,14 +63,12 @@ pub async fn run(
     if !stuck.is_empty() {
         let forcing = Forcing::show(&orders, (client, managed)).await?;
         forced = force_all(forcing, &mut orders, no_resume).await?;
-    } else if let Some(fleet) = broken {
-        if let Some(adoption) = orders.adoption(fleet).await? {
-            say(format_args!(
-                "The fleet's directory cannot publish, so it is replaced.\n{adoption}"
-            ));
-            ask(&orders, "recover")?;
-            adopt::carry_out(adoption).await?;
-        }
+    } else if let Some(fleet) = broken
+        && let Some(adoption) = orders.adoption(fleet).await?
+    {
+        say(format_args!("The fleet's directory cannot publish, so it is replaced.\n{adoption}"));
+        ask(&orders, "recover")?;
+        adopt::carry_out(adoption).await?;
     }
     if is_managed && !orders.gone.is_empty() {
         drain_the_gone(&orders).await?;
