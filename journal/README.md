@@ -113,7 +113,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 - [Moving keys between groups: pieces, and the handover](2027-01-10-moving-keys.md)
 - [The cache moves what is left in sparse pages](2027-01-10-memory-is-what-it-says.md)
-- [The wholly absent fleet is a known issue again](2027-01-10-the-wholly-absent-fleet.md)
+- [The wholly absent fleet](2027-01-10-the-wholly-absent-fleet.md)
 - [Named users](2027-01-10-users.md)
 - [Testing users, compaction and pieces](2027-01-10-testing-users-and-pieces.md)
 - [Marks: any member answers what makes no edit](2027-01-10-marks.md)

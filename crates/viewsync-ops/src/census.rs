@@ -23,6 +23,9 @@ pub struct Census {
     /// The servers that did answer. Any that is in neither set is not in the operator's file.
     #[serde(default)]
     pub answered: BTreeSet<Name>,
+    /// Whether each of those is [new to the fleet](ServerStatus::is_new_to_fleet).
+    #[serde(default)]
+    pub are_all_new: bool,
     /// The groups that the operator is starting, and so vouches are not running on any silent server.
     pub starting: BTreeSet<Name>,
     /// What each of those would start with. It may come from an old note, and be in no file.
@@ -37,7 +40,8 @@ impl Census {
     pub fn of(survey: &Survey) -> Census {
         let silent = survey.unreachable.keys().cloned().collect();
         let answered = survey.answers.keys().cloned().collect();
-        Census { silent, answered, ..Census::of_answers(survey.answers.values()) }
+        let are_all_new = survey.answers.values().all(|it| it.is_new_to_fleet);
+        Census { silent, answered, are_all_new, ..Census::of_answers(survey.answers.values()) }
     }
 
     /// Only the groups that a survey found to have a primary.

@@ -209,6 +209,7 @@ impl<'a> Plan<'a> {
             doubt(&silent, group, share)
                 .or_else(|| rivalry(&rivals, group, share))
                 .or_else(|| self.too_few_to_tell(group))
+                .or_else(|| self.only_new_servers_to_tell(group))
         };
         let vetoes = shares.into_iter().map(|(group, share)| (group, veto(group, share)));
         Ok(vetoes.filter_map(|(group, why)| Some((group.clone(), why?))).collect())
@@ -231,6 +232,21 @@ impl<'a> Plan<'a> {
                  bring some back or, if they are gone for good, take them out of the fleet file"
             )
         })
+    }
+
+    /// It also asks only the servers of that file, so one of those must hear of the start.
+    fn only_new_servers_to_tell(&self, group: &Name) -> Option<String> {
+        let Census { order: Some(Order::Init { .. }), silent, started, are_all_new: true, .. } =
+            self.census
+        else {
+            return None;
+        };
+        let is_silent = |spec: &&GroupSpec| spec.roster.iter().all(|it| silent.contains(it));
+        let older = &self.file.groups().iter().find(is_silent).filter(|_| started.is_empty())?.name;
+        Some(format!(
+            "only new servers answer, so those of {older} could later leave {group} out of KEYS and \
+             FLUSHDB: start one of them or, if they hold nothing, take {older} out of the fleet file"
+        ))
     }
 
     /// The groups that may have started on servers that do not answer, with their prefixes. This

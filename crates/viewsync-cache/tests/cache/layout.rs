@@ -178,6 +178,10 @@ fn a_new_group_starts_and_serves_while_an_unrelated_one_is_down() {
     (0..3).for_each(|server| fleet.kill(server));
     let both = format!("{seats}\n{H_APART}\ngroups.h.app.prefix = 'cart:'");
     start_the_rest(&mut fleet, &both);
+    // No server of the old file would hear of it.
+    assert_vetoed(&fleet, "h", "only new servers answer");
+    fleet.restart(0);
+    fleet.until(0..1, "group_g:state=loading");
     assert_eq!(fleet.start_veto(&["h"]), None);
     fleet.init_group("h");
     fleet.client(3).transcript("SET cart:1 ann NX => OK");

@@ -3,7 +3,7 @@
 //! The application's check is what keeps two groups of the cache from holding one key. Servers do not
 //! watch each other's groups, so only a command that has surveyed the fleet can tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use viewsync::SECOND_LOOK_AFTER;
 use viewsync::{Name, Order, Plan, ServerStatus};
@@ -13,6 +13,8 @@ use crate::census::Census;
 use crate::requests::Preview;
 use crate::survey::Survey;
 use crate::words::{as_argument, few};
+
+const MOST_REASONS: usize = 3;
 
 /// For each of these groups that may not be started, why not. Call it on the survey that the order
 /// rests on. Give only groups that have a plan, since each is taken not to be running anywhere.
@@ -49,9 +51,10 @@ pub async fn vetoes_of_plans(
     let objectors = Vec::from_iter(previews.iter().filter(|(_, it)| !is_content(it)));
     let veto = |group: &Name| {
         let is_new = !census.has_started(group) && !census.is_for_force();
-        let other_files = survey.statuses(group).filter(|_| is_new).filter_map(|(server, _)| {
-            other_file_at(server, previews.get(server)?.as_ref().ok()?, group, survey)
-        });
+        let mut other_files =
+            survey.statuses(group).filter(|_| is_new).filter_map(|(server, _)| {
+                other_file_at(server, previews.get(server)?.as_ref().ok()?, group, survey)
+            });
         let vetoes =
             objectors.iter().filter_map(|(at, preview)| veto_at(at, preview.as_ref(), group));
         let of_plan = || {
@@ -60,7 +63,8 @@ pub async fn vetoes_of_plans(
                 .or_else(|| veto_for_files(survey, &census, group, &plan))
                 .or_else(|| veto_for_unseen_settings(survey, &previews, group, &plan))
         };
-        Some((group.clone(), other_files.chain(vetoes).next().or_else(of_plan)?))
+        let of_servers = other_files.next().or_else(|| distinct_reasons(vetoes));
+        Some((group.clone(), of_servers.or_else(of_plan)?))
     };
     groups.iter().filter_map(veto).collect()
 }
@@ -181,6 +185,13 @@ fn veto_for_unseen_settings(
              is the newest, copy it to them, {founder} included, and reload. If not, use the newest"
         )
     })
+}
+
+/// Each of the `vetoes` begins with a server's name. Servers with different files may have different reasons.
+fn distinct_reasons(vetoes: impl Iterator<Item = String>) -> Option<String> {
+    let mut seen = BTreeSet::new();
+    let is_new = |it: &String| seen.insert(it.split_once(' ').map(|(_, why)| why.to_owned()));
+    vetoes.filter(is_new).take(MOST_REASONS).reduce(|all, it| format!("{all}; {it}"))
 }
 
 fn veto_at(

@@ -91,6 +91,9 @@ pub struct ServerStatus {
     /// Whether it has been told to shut down.
     #[serde(default)]
     pub is_stopping: bool,
+    /// Whether it has yet to catch up on its fleet's orders, which takes the whole fleet, or four fifths that have.
+    #[serde(default)]
+    pub is_new_to_fleet: bool,
     /// The groups that it has joined, by name.
     #[serde(deserialize_with = "sorted")]
     pub groups: Vec<GroupStatus>,
@@ -309,6 +312,7 @@ impl Server {
 
     /// How each group is doing, and whom it is waiting for.
     pub fn status(&self) -> ServerStatus {
+        let is_new_to_fleet = self.0.fences.has_gap();
         let (groups, mut peers, app_states, mut unwritten_notes) =
             self.0.hold.lock().map_or_else(Default::default, |mut state| {
                 let now = self.0.hold.now();
@@ -342,6 +346,7 @@ impl Server {
         let mut notes = self.notes();
         groups.iter().filter(|it| it.view.is_some()).for_each(|it| _ = notes.remove(&it.group));
         ServerStatus {
+            is_new_to_fleet,
             cluster,
             server,
             build: crate::BUILD.to_owned(),
