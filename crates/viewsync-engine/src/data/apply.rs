@@ -41,6 +41,7 @@ impl Undo {
             Undo::Replaced(_, entry) | Undo::Removed { entry, .. } => {
                 entry.collection().is_some_and(|it| it.len() > 64)
             }
+            Undo::Changed { inverse: Change::InsertRun(_, run), .. } => run.len() > 64,
             Undo::Holdings { .. } | Undo::Scripts { .. } => true,
             Undo::Created(_) | Undo::Changed { .. } | Undo::Note(_) => false,
         }
@@ -117,9 +118,8 @@ impl Keyspace {
                     .collection()
                     .filter(|it| count < it.len() && rank <= it.len() - count)?;
                 let changes: SmallVec<[Change; 1]> = match held.kind() {
-                    Kind::List | Kind::Stream => {
-                        (0..count).map(|_| Change::RemoveAt(rank)).collect()
-                    }
+                    Kind::List | Kind::Stream if count == 1 => [Change::RemoveAt(rank)].into(),
+                    Kind::List | Kind::Stream => [Change::RemoveRun(rank, count)].into(),
                     Kind::Sorted => {
                         held.range(rank..rank + count).cloned().map(Change::Remove).collect()
                     }

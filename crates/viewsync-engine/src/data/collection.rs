@@ -136,7 +136,12 @@ impl Collection {
     }
 
     pub fn get(&self, name: &[u8]) -> Option<&Member> {
-        find(&self.by_name, self.order_of(name), name).ok().map(|(_, member)| member)
+        self.find(name).map(|(_, member)| member)
+    }
+
+    /// With its rank [by name](Collection::by_name).
+    pub fn find(&self, name: &[u8]) -> Option<(usize, &Member)> {
+        find(&self.by_name, self.order_of(name), name).ok()
     }
 
     pub fn at(&self, rank: usize) -> &Member {
@@ -218,7 +223,7 @@ impl Collection {
     }
 
     pub fn remove(&mut self, name: &[u8]) -> Option<Member> {
-        let (rank, _) = find(&self.by_name, self.order_of(name), name).ok()?;
+        let (rank, _) = self.find(name)?;
         let old = self.by_name.remove(rank);
         self.forget(&old);
         Some(old)
@@ -240,12 +245,21 @@ impl Collection {
         }
     }
 
-    /// Only for a list or a stream.
+    /// Only for a list or a stream, like the next two.
+    fn only_index(&mut self) -> &mut Tree<Member> {
+        if self.kind == Kind::Stream { &mut self.by_name } else { &mut self.in_order }
+    }
+
     pub fn remove_at(&mut self, rank: usize) -> Member {
-        let tree = if self.kind == Kind::Stream { &mut self.by_name } else { &mut self.in_order };
-        let old = tree.remove(rank);
+        let old = self.only_index().remove(rank);
         self.cost -= old.cost();
         old
+    }
+
+    pub fn remove_run(&mut self, rank: usize, count: usize) -> Vec<Member> {
+        let run = self.only_index().remove_run(rank, count);
+        self.cost -= run.iter().map(Member::cost).sum::<usize>();
+        run
     }
 
     /// Sweeps from `position` on, and leaves that at 0 only if it has finished. Positions run through the index

@@ -64,6 +64,9 @@ pub enum Change {
     Remove(Member),
     InsertAt(usize, Member),
     RemoveAt(usize),
+    /// From a rank on. These two take time for each member, but less than the two above.
+    InsertRun(usize, Vec<Member>),
+    RemoveRun(usize, usize),
 }
 
 impl Entry {
@@ -286,6 +289,14 @@ impl Header {
             }
             (Change::RemoveAt(rank), Some(Body::Collection(it))) => {
                 Change::InsertAt(rank, it.remove_at(rank))
+            }
+            (Change::InsertRun(rank, run), Some(Body::Collection(it))) => {
+                let inverse = Change::RemoveRun(rank, run.len());
+                (rank..).zip(run).for_each(|(rank, member)| it.insert_at(rank, member));
+                inverse
+            }
+            (Change::RemoveRun(rank, count), Some(Body::Collection(it))) => {
+                Change::InsertRun(rank, it.remove_run(rank, count))
             }
             _ => unreachable!("an edit is checked against the type of its key"),
         }

@@ -171,7 +171,7 @@ impl<'a> Pending<'a> {
         value
     }
 
-    fn of(record: &'a Member) -> Pending<'a> {
+    pub fn of(record: &'a Member) -> Pending<'a> {
         let [delivered_ms, deliveries] = decode(record);
         Pending { delivered_ms: delivered_ms as i64, deliveries, consumer: &record.value()[16..] }
     }

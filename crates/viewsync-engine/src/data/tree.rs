@@ -160,10 +160,29 @@ impl<T: Clone> Tree<T> {
     }
 
     pub fn remove(&mut self, rank: usize) -> T {
-        self.len -= 1;
+        self.take_from_leaf(rank, |items, at| items.remove(at).1)
+    }
+
+    /// Gives them in order. It descends once for each leaf.
+    pub fn remove_run(&mut self, rank: usize, count: usize) -> Vec<T> {
+        let mut run = Vec::with_capacity(count);
+        while run.len() < count {
+            self.take_from_leaf(rank, |items, at| {
+                let (start, taken) = (run.len(), (count - run.len()).min(items.len() - at));
+                items.make_mut()[at..].rotate_left(taken);
+                run.extend((0..taken).filter_map(|_| Some(items.pop()?.1)));
+                run[start..].reverse();
+            });
+        }
+        run
+    }
+
+    /// `take` is given the leaf that has this rank, and the place in it.
+    fn take_from_leaf<R>(&mut self, rank: usize, take: impl FnOnce(&mut Leaf<T>, usize) -> R) -> R {
         match &mut self.node {
             Node::Leaf(items) => {
-                let (_, item) = items.remove(rank);
+                let item = take(items, rank);
+                self.len = items.len();
                 // Nothing counts this room against the limit on memory.
                 if items.capacity() > 4 * items.len().max(1) {
                     *items = items.as_slice().into();
@@ -173,7 +192,9 @@ impl<T: Clone> Tree<T> {
             }
             Node::Branch(children) => {
                 let (at, rank) = locate(children, rank);
-                let item = children.make_mut()[at].remove(rank);
+                let child = &mut children.make_mut()[at];
+                let (before, item) = (child.len, child.take_from_leaf(rank, take));
+                self.len -= before - child.len;
                 if children[at].width() < SPARSE {
                     let left = at.saturating_sub(1);
                     let right = children.remove(left + 1);
@@ -192,6 +213,7 @@ impl<T: Clone> Tree<T> {
     }
 
     fn absorb(&mut self, right: Tree<T>) -> Option<Tree<T>> {
+        self.first = self.first_order().unwrap_or(right.first);
         self.len += right.len;
         match (&mut self.node, right.node) {
             (Node::Leaf(items), Node::Leaf(more)) => items.extend(more),
@@ -391,7 +413,11 @@ mod tests {
         }
         while !model.is_empty() {
             let rank = random.usize(..model.len()) * random.usize(..2);
-            assert_eq!(tree.remove(rank), model.remove(rank).1);
+            let count = random.usize(1..80).min(model.len() - rank);
+            assert!(
+                model.drain(rank..rank + count).map(|it| it.1).eq(tree.remove_run(rank, count))
+            );
+            assert!(tree.range(0..tree.len()).eq(&model));
             assert_eq!(tree.first_order(), model.first().map(|it| it.0));
             assert_eq!(tree.rank(30, |_| false), model.partition_point(|it| it.0 < 30));
         }

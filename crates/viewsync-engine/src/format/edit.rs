@@ -66,7 +66,7 @@ pub enum Edit<'a> {
         #[n(1)] rank: usize,
         #[cbor(b(2), with = "minicbor::bytes")] element: &'a [u8],
     },
-    /// Takes from any collection but a list, and leaves something there.
+    /// Takes from a hash, a set or a sorted set, and leaves something there.
     #[n(11)] Remove {
         #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
         #[cbor(b(1), with = "minicbor::bytes")] member: &'a [u8],

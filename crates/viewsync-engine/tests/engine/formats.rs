@@ -8,6 +8,7 @@ const DECISION: &[u8] = include_bytes!("samples/decision-1.cbor");
 /// The same, with the causes of its edits.
 const WITH_CAUSES: &[u8] = include_bytes!("samples/decision-1-causes.cbor");
 const SNAPSHOT: &[u8] = include_bytes!("samples/snapshot-1.cbor");
+const OF_A_STREAM: &[u8] = include_bytes!("samples/decision-1-stream.cbor");
 
 /// Makes every kind of edit.
 fn sample() -> (Member, Vec<u8>) {
@@ -158,4 +159,18 @@ fn this_build_writes_and_reads_an_omitted_key_so() {
     owner.decide();
     assert_eq!(Vec::from_iter(owner.engine.snapshot()).concat(), part);
     assert_eq!(Member::loaded([part]).say(&format!("SMEMBERS {key}")), "[a b]");
+}
+
+#[test]
+fn this_build_writes_and_reads_the_sample_of_a_stream() {
+    let mut owner = Member::new();
+    let lines = "XADD x 1 a b,XADD x 2 c d,XADD x 3 e f,XGROUP CREATE x g 0,XREADGROUP GROUP g ann STREAMS x >,\
+        XACK x g 1,XDEL x 2";
+    owner.transact(&[], &Vec::from_iter(lines.split(',')));
+    let decision = owner.decide();
+    assert_eq!(decision, OF_A_STREAM);
+    let mut replica = Member::new();
+    replica.engine.apply(OF_A_STREAM).unwrap();
+    assert_eq!(replica.say("XRANGE x - +"), "[[1-0 [a b]] [3-0 [e f]]]");
+    assert_eq!(replica.say("XPENDING x g - + 9 ann"), "[[2-0 ann 0 1] [3-0 ann 0 1]]");
 }

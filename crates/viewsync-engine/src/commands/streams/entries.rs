@@ -1,6 +1,6 @@
 //! Adding, listing and removing entries.
 
-use super::{id, id_or, ids, interval, put, stream, write_entries};
+use super::{id, id_or, ids, interval, put, remove, stream, write_entries};
 use crate::call::Call;
 use crate::commands::Words;
 use crate::commands::arguments::{End, lower, pairs, take, take_option};
@@ -209,7 +209,7 @@ pub fn xdel(call: &mut Call, words: &Words) -> Result {
     let (key, held) = (words[1], stream(&call.keys, words[1])?);
     let (mut head, mut count) = (Head { last_id: held.last_id(), ..held.head() }, 0);
     for id in if held.exists() { ids(&words[2..])? } else { Vec::new() } {
-        if call.remove(key, Kind::Stream, &entry_name(id))? {
+        if remove(call, key, &entry_name(id))?.is_some() {
             (head.max_deleted_id, count) = (head.max_deleted_id.max(id), count + 1);
         }
     }

@@ -1,7 +1,9 @@
 //! Consumer groups, their consumers, and the changes to their pending entries.
 
 use super::entries::put_head;
-use super::{Subcommand, bad_subcommand, bound, id, ids, no_group, put, stream, subcommand};
+use super::{
+    Subcommand, bad_subcommand, bound, id, ids, no_group, put, remove, stream, subcommand,
+};
 use crate::call::Call;
 use crate::commands::Words;
 use crate::commands::arguments::{End, take_option};
@@ -76,7 +78,7 @@ impl GroupAt<'_> {
         let owned = |consumer: &[u8]| Pending::name(self.name, Some(consumer), id);
         let old = self.consumer_of(call, id)?;
         if old.as_deref() != Some(new.consumer) {
-            old.map(|it| call.remove(self.key, Kind::Stream, &owned(&it))).transpose()?;
+            old.map(|it| remove(call, self.key, &owned(&it))).transpose()?;
             put(call, self.key, &owned(new.consumer), b"")?;
         }
         put(call, self.key, &Pending::name(self.name, None, id), &new.value())
@@ -84,9 +86,11 @@ impl GroupAt<'_> {
 
     /// Says whether the entry was pending.
     pub fn acknowledge(self, call: &mut Call, id: Id) -> Result<bool> {
-        let Some(consumer) = self.consumer_of(call, id)? else { return Ok(false) };
-        call.remove(self.key, Kind::Stream, &Pending::name(self.name, Some(&consumer), id))?;
-        call.remove(self.key, Kind::Stream, &Pending::name(self.name, None, id))
+        let Some(old) = remove(call, self.key, &Pending::name(self.name, None, id))? else {
+            return Ok(false);
+        };
+        remove(call, self.key, &Pending::name(self.name, Some(Pending::of(&old).consumer), id))
+            .map(|_| true)
     }
 
     fn consumer_of(self, call: &mut Call, id: Id) -> Result<Option<Short>> {
@@ -98,7 +102,7 @@ impl GroupAt<'_> {
         for ranks in stream(&call.keys, self.key)?.group_ranks(self.name) {
             call.remove_range(self.key, Kind::Stream, ranks)?;
         }
-        call.remove(self.key, Kind::Stream, &Group::name(self.name)).map(drop)
+        remove(call, self.key, &Group::name(self.name)).map(drop)
     }
 
     /// Gives the number of its pending entries.
@@ -108,9 +112,9 @@ impl GroupAt<'_> {
         let ids = Vec::from_iter(call.budget.visit_each(held.0.range(ranks.clone()))?.map(Id::of));
         call.remove_range(self.key, Kind::Stream, ranks)?;
         for &id in &ids {
-            call.remove(self.key, Kind::Stream, &Pending::name(self.name, None, id))?;
+            remove(call, self.key, &Pending::name(self.name, None, id))?;
         }
-        call.remove(self.key, Kind::Stream, &Consumer::name(self.name, consumer))?;
+        remove(call, self.key, &Consumer::name(self.name, consumer))?;
         Ok(ids.len())
     }
 }

@@ -30,6 +30,14 @@ fn put(call: &mut Call, key: &[u8], name: &[u8], value: &[u8]) -> Result {
     call.edit(Edit::PutRecord { key, name, value })
 }
 
+/// Gives the record, if it was there. It is removed by rank, which spares every member a search.
+fn remove(call: &mut Call, key: &[u8], name: &[u8]) -> Result<Option<Member>> {
+    call.budget.search(name)?;
+    let Some((rank, record)) = stream(&call.keys, key)?.0.find(name) else { return Ok(None) };
+    let record = record.clone();
+    call.edit(Edit::RemoveRange { key, rank, count: 1 }).map(|()| Some(record))
+}
+
 fn id_or(word: &[u8], missing_sequence: u64) -> Result<Id> {
     let number = |text: &str| text.parse().ok();
     let text = (word.len() < 128).then(|| str::from_utf8(word).ok()).flatten();
