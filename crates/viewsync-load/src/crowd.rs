@@ -35,6 +35,8 @@ pub enum Buyers<'a> {
     Waiting { depth: usize, hang_up: bool },
     /// The same, with writes of new keys.
     Loading { depth: usize },
+    /// So many arrive in each second after this time. Each takes the connection that has been free for longest.
+    Paced { rate: u32, from: Duration },
     /// In each second so many arrive, answered or not, and share the connections. Each asks once more, after a timeout
     /// or at once after an error or a broken connection. A request that has timed out is still sent.
     Arriving { rates: &'a [u32], all_reconnect_at: Option<Duration> },
@@ -58,6 +60,7 @@ struct Connection {
     input: Vec<u8>,
     is_full: bool,
     is_listed: bool,
+    has_been_free: bool,
 }
 
 struct Thread<'a> {
@@ -73,6 +76,9 @@ struct Thread<'a> {
     buffer: Vec<u8>,
     workload: Workload<'a>,
     arrived: f64,
+    /// Of paced buyers: the connections that are free, and when each buyer came who has yet to get one.
+    free: VecDeque<usize>,
+    unseated_us: VecDeque<u32>,
     tally: Tally,
 }
 
@@ -101,6 +107,8 @@ impl Crowd {
                 buffer: vec![0; BUFFER_BYTES],
                 workload: Workload::new(ledger, is_bulk, index, threads),
                 arrived: 0.0,
+                free: VecDeque::new(),
+                unseated_us: VecDeque::new(),
                 tally: Tally::new(warm_up, length),
             };
             thread.run(length)
@@ -132,6 +140,7 @@ impl Thread<'_> {
                 let before = std::mem::replace(&mut stepped_at, self.read_clock());
                 self.step(before, stepped_at)?;
             }
+            self.seat();
             for (id, may_read) in std::mem::take(&mut self.listed) {
                 self.tend(id, may_read)?;
             }
@@ -148,9 +157,18 @@ impl Thread<'_> {
     /// Does what the passing of time brings.
     fn step(&mut self, before: Duration, now: Duration) -> anyhow::Result<()> {
         let count = self.connections.len();
-        if let Buyers::Arriving { rates, all_reconnect_at } = self.buyers {
+        let part = count as f64 / self.crowd.connections as f64;
+        if let Buyers::Paced { rate, from } = self.buyers {
+            // Each has its own moment, so a generator that is late shows in the latencies.
+            let gap = 1.0 / (f64::from(rate) * part);
+            while let due = from + Duration::from_secs_f64(self.arrived * gap)
+                && due <= now
+            {
+                self.unseated_us.push_back(due.as_micros() as u32);
+                self.arrived += 1.0;
+            }
+        } else if let Buyers::Arriving { rates, all_reconnect_at } = self.buyers {
             let rate = rates.get(before.as_secs() as usize).map_or(0.0, |&it| f64::from(it));
-            let part = count as f64 / self.crowd.connections as f64;
             self.arrived += rate * part * (now - before).as_secs_f64();
             while self.arrived >= 1.0 {
                 self.arrived -= 1.0;
@@ -182,6 +200,15 @@ impl Thread<'_> {
         Ok(())
     }
 
+    fn seat(&mut self) {
+        while let Some(&due_us) = self.unseated_us.front()
+            && let Some(id) = self.free.pop_front()
+        {
+            self.unseated_us.pop_front();
+            self.add_attempt(id, Attempt { due_us, is_last: true });
+        }
+    }
+
     fn dial(&mut self, id: usize) -> anyhow::Result<()> {
         let address = self.crowd.addresses[(id + self.index) % self.crowd.addresses.len()];
         let mut wire = Wire::dial(address, self.crowd.tls.as_ref()).context("cannot dial")?;
@@ -196,12 +223,20 @@ impl Thread<'_> {
         self.connections[id].is_full = false;
         if let Buyers::Waiting { depth, .. } | Buyers::Loading { depth } = self.buyers {
             (self.connections[id].attempts.len()..depth).for_each(|_| self.ask(id, true));
+        } else if let Buyers::Paced { .. } = self.buyers
+            && !std::mem::replace(&mut self.connections[id].has_been_free, true)
+        {
+            self.free.push_back(id);
         }
     }
 
     fn ask(&mut self, id: usize, is_last: bool) {
+        self.add_attempt(id, Attempt { due_us: self.now_us, is_last });
+    }
+
+    fn add_attempt(&mut self, id: usize, attempt: Attempt) {
         let connection = &mut self.connections[id];
-        connection.attempts.push_back(Attempt { due_us: self.now_us, is_last });
+        connection.attempts.push_back(attempt);
         if !connection.is_full && !std::mem::replace(&mut connection.is_listed, true) {
             self.listed.push((id, false));
         }
@@ -209,6 +244,9 @@ impl Thread<'_> {
 
     fn close(&mut self, id: usize) {
         let old = std::mem::take(&mut self.connections[id]);
+        if old.has_been_free {
+            self.free.retain(|it| *it != id);
+        }
         let retries = old.attempts.range(old.timed_out..).filter(|it| !it.is_last);
         retries.for_each(|_| self.ask(id, true));
     }
@@ -258,8 +296,10 @@ impl Thread<'_> {
             _ => self.tally.note_answer(attempt.due_us, self.now_us, is_timely),
         }
         let is_refused = matches!(reply, Reply::Error(_)) && is_timely && !attempt.is_last;
-        if is_refused || !matches!(self.buyers, Buyers::Arriving { .. }) {
-            self.ask(id, true);
+        match self.buyers {
+            Buyers::Paced { .. } => self.free.push_back(id),
+            Buyers::Arriving { .. } if !is_refused => {}
+            _ => self.ask(id, true),
         }
         Ok(())
     }

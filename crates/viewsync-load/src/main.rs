@@ -81,6 +81,12 @@ enum Test {
         #[arg(long)]
         hang_up: bool,
     },
+    /// Buyers who arrive at a fixed rate, and each take a connection that is free. A wait for one counts
+    Paced {
+        /// Requests a second
+        #[arg(long)]
+        rate: u32,
+    },
     /// Pipelines that write new keys
     Bulk {
         /// The requests under way on each connection
@@ -161,6 +167,11 @@ fn play(args: &Args, crowd: &Crowd) -> anyhow::Result<(Tally, String)> {
     match args.test {
         Test::Steady { depth, hang_up } => {
             steadily(Buyers::Waiting { depth: depth.get(), hang_up }, seconds).map(rate)
+        }
+        Test::Paced { rate: each_second } => {
+            // Connections are made in the first half of the warm-up.
+            let from = Duration::from_secs(warm_up as u64) / 2;
+            steadily(Buyers::Paced { rate: each_second, from }, seconds).map(rate)
         }
         Test::Bulk { depth } => {
             let patient = Crowd { timeout: Duration::from_secs(3600), ..crowd.clone() };
