@@ -36,6 +36,8 @@ pub struct Clients {
     waiting: BTreeSet<ClientId>,
     /// Those that are not being read from, for want of memory or behind a command that could not start.
     paused: BTreeSet<ClientId>,
+    /// Those whose invalidations for other connections wait for their own replies to be written.
+    redirecting: BTreeSet<ClientId>,
     /// Those that something has happened to since the last poll.
     touched: Vec<ClientId>,
     next_tick: Time,
@@ -59,12 +61,15 @@ impl Clients {
         if let Some(mut connection) = self.connections.remove(&id) {
             self.memory.recount(&mut connection.counted, Usage::default());
             self.turns.forget(&mut connection);
+            connection.outbox.release_redirects(u64::MAX);
+            self.pass_on(id, connection.outbox.redirects);
         }
         self.memory.forget(id);
         self.memory.connections = self.connections.len();
         self.blocked.remove(&id);
         self.waiting.remove(&id);
         self.paused.remove(&id);
+        self.redirecting.remove(&id);
         self.needs_poll = true;
     }
 
@@ -125,7 +130,9 @@ impl Clients {
         (connection.has_unread, connection.written_at) = (connection.outbox.awaits_client(), now);
         let usage = connection.usage();
         self.memory.recount(&mut connection.counted, usage);
-        if self.blocked.contains(&id) {
+        let redirects = std::mem::take(&mut connection.outbox.redirects);
+        if self.blocked.contains(&id) || !redirects.is_empty() {
+            self.pass_on(id, redirects);
             self.touched.push(id);
             self.needs_poll = true;
         }
@@ -358,6 +365,7 @@ impl Clients {
         self.release(net);
         self.turns.give(&mut self.connections, is_tick, |it| wake(net, it));
         if !self.blocked.is_empty()
+            || !self.redirecting.is_empty()
             || self.turns.is_busy()
             || self.memory.holder_of_pass().is_some()
             || self.memory.timeout_for_readers().is_some()
@@ -401,7 +409,16 @@ impl Clients {
         if self.turns.recount(net, connection) {
             wake(net, connection);
         }
-        for (to, keys) in std::mem::take(&mut connection.outbox.redirects) {
+        match connection.outbox.has_waiting_redirects() {
+            true => self.redirecting.insert(id),
+            false => self.redirecting.remove(&id),
+        };
+        let redirects = std::mem::take(&mut connection.outbox.redirects);
+        self.pass_on(id, redirects);
+    }
+
+    fn pass_on(&mut self, id: ClientId, redirects: Vec<(ClientId, Vec<Bytes>)>) {
+        for (to, keys) in redirects {
             match self.connections.get_mut(&to) {
                 Some(target) => target.receive_redirected(&keys),
                 None => self.sink()(id, Push::RedirectBroken(to)),

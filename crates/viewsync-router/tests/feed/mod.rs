@@ -159,3 +159,28 @@ fn a_client_that_is_being_closed_is_told_of_changes_while_its_replies_are_stalle
         assert_eq!(it.router.poll_output(told).unwrap_or_default(), ALL_IS_STALE, "{mode}");
     }
 }
+
+#[test]
+fn a_redirected_invalidation_waits_until_the_reply_is_in_its_socket() {
+    for ending in ["written", "late", "closed"] {
+        let mut it = Outsider::new();
+        it.router.open(it.now, Handshake::unguarded(2, Router::commands()));
+        it.router.handle_input(it.now, 2, b"HELLO 3\n", false);
+        it.say("CLIENT TRACKING ON BCAST REDIRECT 2\nGET seat\n");
+        it.give_news(Vec::new());
+        it.serve();
+        let taken = it.router.poll_output(1).unwrap();
+        it.router.poll_output(2);
+        it.tell_of_sale();
+        it.router.handle_written(1, taken.len() - 1);
+        it.wait(100);
+        assert_eq!(it.router.poll_output(2), None);
+        match ending {
+            "written" => it.router.handle_written(1, 1),
+            "late" => it.wait(500),
+            _ => it.router.close(1),
+        }
+        let told = if ending == "late" { ALL_IS_STALE } else { SEAT_IS_STALE };
+        assert_eq!(it.router.poll_output(2).unwrap_or_default(), told, "{ending}");
+    }
+}

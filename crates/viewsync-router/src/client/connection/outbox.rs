@@ -21,6 +21,14 @@ enum Slot {
     Redirect(ClientId, Vec<Bytes>),
 }
 
+/// One that has left its slot. It waits until those replies are in their socket, which another thread may be writing.
+struct Redirect {
+    to: ClientId,
+    keys: Vec<Bytes>,
+    slot: u64,
+    after_bytes: u64,
+}
+
 #[derive(Default)]
 pub struct Outbox {
     slots: VecDeque<Slot>,
@@ -38,13 +46,16 @@ pub struct Outbox {
     /// How much of that is in slots, and how much the driver has taken.
     shared_held_bytes: usize,
     shared_taken_bytes: usize,
+    written_bytes: u64,
+    waiting_redirects: VecDeque<Redirect>,
+    /// Those that may go.
     pub redirects: Vec<(ClientId, Vec<Bytes>)>,
-    /// Every invalidation has left once `first` has come to this.
+    /// Every invalidation has left once the slots before this have.
     invalidations_end: u64,
     /// The same for those that have waited longest, and since when.
     oldest_invalidations: Option<(u64, Time)>,
-    /// What `first` was when the client was last told that they are late.
-    warned_at: Option<u64>,
+    /// How far its replies had got when the client was last told that they are late.
+    warned_at: Option<(u64, Option<u64>)>,
 }
 
 impl Outbox {
@@ -77,6 +88,21 @@ impl Outbox {
         self.shared_taken_bytes -= shared;
         self.shared_bytes -= shared;
         self.writable_bytes -= bytes - shared;
+        self.written_bytes += bytes as u64;
+        self.release_redirects(self.written_bytes);
+    }
+
+    pub fn has_waiting_redirects(&self) -> bool {
+        !self.waiting_redirects.is_empty()
+    }
+
+    /// Lets those go that follow no more output than this.
+    pub fn release_redirects(&mut self, bytes: u64) {
+        let due = self.waiting_redirects.partition_point(|it| it.after_bytes <= bytes);
+        for it in self.waiting_redirects.drain(..due) {
+            self.held_bytes -= it.keys.iter().map(Bytes::len).sum::<usize>();
+            self.redirects.push((it.to, it.keys));
+        }
     }
 
     /// Whether anything waits only for the client to read.
@@ -124,11 +150,14 @@ impl Outbox {
 
     /// Whether an invalidation is late. It says so again only once the client has had another reply to keep.
     pub fn take_late_invalidation(&mut self, now: Time) -> bool {
-        self.oldest_invalidations.take_if(|(end, _)| *end <= self.first);
-        self.invalidations_end > self.first
+        let waiting = self.waiting_redirects.front();
+        let first = waiting.map_or(self.first, |it| it.slot);
+        let progress = (first, waiting.map(|_| self.written_bytes));
+        self.oldest_invalidations.take_if(|(end, _)| *end <= first);
+        self.invalidations_end > first
             && now - self.oldest_invalidations.get_or_insert((self.invalidations_end, now)).1
                 >= INVALIDATION_WAIT
-            && self.warned_at.replace(self.first) != Some(self.first)
+            && self.warned_at.replace(progress) != Some(progress)
     }
 
     /// `part` says which group's reply it is, if the command went to several.
@@ -164,8 +193,12 @@ impl Outbox {
                     self.blocks.push_back((message, true));
                 }
                 Some(Slot::Redirect(to, keys)) => {
-                    self.held_bytes -= keys.iter().map(Bytes::len).sum::<usize>();
-                    self.redirects.push((to, keys));
+                    let unwritten =
+                        self.writable_bytes + self.shared_bytes - self.shared_held_bytes;
+                    let (slot, after_bytes) =
+                        (self.first - 1, self.written_bytes + unwritten as u64);
+                    self.waiting_redirects.push_back(Redirect { to, keys, slot, after_bytes });
+                    self.release_redirects(self.written_bytes);
                 }
                 _ => {}
             }
