@@ -1,12 +1,13 @@
 //! Connects the client port's sockets to the router.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use viewsync::Name;
-use viewsync_resp::{Conversation, Flow, Handshake, Haste};
+use viewsync_resp::{Conversation, Flow, Handshake};
 use viewsync_router::{ClientId, Router};
 
 use crate::clock;
@@ -19,8 +20,6 @@ pub struct Driven {
     pub router: Router,
     /// The task that polls it.
     pub poller: Waker,
-    /// For the task that runs the connections.
-    pub haste: Haste,
     connections: HashMap<ClientId, Waker>,
 }
 
@@ -31,8 +30,7 @@ pub struct Client {
 
 impl SharedRouter {
     pub fn new(router: Router) -> SharedRouter {
-        let (haste, connections) = Default::default();
-        let driven = Driven { router, poller: Waker::noop().clone(), haste, connections };
+        let driven = Driven { router, poller: Waker::noop().clone(), connections: HashMap::new() };
         SharedRouter(Arc::new(Mutex::new(driven)))
     }
 
@@ -76,8 +74,10 @@ impl Conversation for Client {
         self.shared.lock().router.may_be_dropped(self.id)
     }
 
-    fn is_stalled(&self) -> bool {
-        self.shared.lock().router.is_stalled(self.id)
+    fn note_giving_up(&mut self, count: &AtomicUsize) {
+        if !self.shared.lock().router.is_stalled(self.id) {
+            count.fetch_add(1, Relaxed);
+        }
     }
 
     fn end_input(&mut self) {

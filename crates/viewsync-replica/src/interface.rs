@@ -99,8 +99,6 @@ pub struct Summary {
     pub is_owner: bool,
     /// Whether it is worth [trying](crate::Replica::try_locally) requests here.
     pub answers_locally: bool,
-    /// Whether many clients of other members are waiting for its marks.
-    pub keeps_a_crowd_waiting: bool,
     /// How many keys it holds.
     pub keys: usize,
     /// What they count against the limit.

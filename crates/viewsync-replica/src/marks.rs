@@ -50,9 +50,6 @@ pub struct Ticket {
     /// Each process counts its own. No two processes of a server are in one view.
     #[n(1)]
     number: u64,
-    /// How many connections wait for it.
-    #[n(2)]
-    runs: u32,
 }
 
 #[derive(Debug, Clone, Copy, Encode, Decode)]

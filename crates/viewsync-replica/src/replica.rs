@@ -266,7 +266,6 @@ impl Replica {
             is_halted: self.state.is_halted,
             is_owner: self.owner.is_some() && !self.is_in_minority,
             answers_locally: self.giver_of_marks().is_some(),
-            keeps_a_crowd_waiting: self.asks.is_crowded(),
             keys: self.state.engine.key_count(),
             memory_bytes: self.state.engine.memory_bytes(),
             max_memory_bytes: self.settings.max_memory_bytes(),

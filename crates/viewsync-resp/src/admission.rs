@@ -1,6 +1,6 @@
 //! Who is let in, and how many.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -17,6 +17,7 @@ const LINGER_WHEN_CROWDED: Duration = Duration::from_millis(100);
 const HANDSHAKES_PER_TURN: usize = 8;
 /// However many places are free, since anybody can be a stranger and each takes memory.
 const MOST_STRANGERS: usize = 8192;
+const MOST_KNOWN_SOURCES: usize = 1 << 16;
 
 /// How clients are told from strangers.
 #[derive(Clone, Default)]
@@ -199,6 +200,8 @@ pub(crate) struct Admission {
     pub refused: AtomicU64,
     /// How many have hung up while they waited for an answer.
     pub given_up: AtomicUsize,
+    /// Where clients have been admitted from.
+    known_sources: Mutex<HashSet<Source>>,
     /// A permit for each byte of [`Limits::shared_bytes`].
     pub client_memory: Arc<Semaphore>,
     /// What small commands may have of that. They can wait long for their answers, and a large one has
@@ -215,6 +218,7 @@ pub(crate) struct Admission {
 pub(crate) struct Probation {
     admission: Arc<Admission>,
     id: u64,
+    source: Source,
     displaced: oneshot::Receiver<()>,
 }
 
@@ -225,6 +229,7 @@ impl Admission {
             places: Arc::new(Semaphore::new(limits.clients)),
             refused: AtomicU64::new(0),
             given_up: AtomicUsize::new(0),
+            known_sources: Mutex::default(),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
             small_commands: Arc::new(Semaphore::new(limits.shared_bytes / 2)),
             handshakes: Semaphore::new(HANDSHAKES_PER_TURN),
@@ -245,6 +250,14 @@ impl Admission {
     pub async fn handshake_turn(&self) {
         let _turn = self.handshakes.acquire().await;
         tokio::task::yield_now().await;
+    }
+
+    /// A caller has given up before its first turn. It counts only if clients come from its address, so that strangers
+    /// cannot have the door [narrowed](crate::throttle).
+    pub fn note_caller_gone(&self, source: Source) {
+        if !self.gate.has_token() || lock(&self.known_sources).contains(&source) {
+            self.given_up.fetch_add(1, Relaxed);
+        }
     }
 
     /// Few are closed for whom there would be a place.
@@ -269,15 +282,24 @@ impl Admission {
             let oldest = strangers.iter().find(|(_, (source, _))| counts.get(source) == most);
             oldest.map(|(&id, _)| id).map(|id| strangers.remove(&id));
         }
-        Probation { admission: self.clone(), id, displaced }
+        Probation { admission: self.clone(), id, source, displaced }
     }
 }
 
 impl Probation {
     /// Completes when the connection has run out of time, or must make room for a newer one.
-    pub async fn failed(mut self) {
+    pub async fn failed(&mut self) {
         let within = self.admission.limits.authenticate_within;
         let _ = tokio::time::timeout(within, &mut self.displaced).await;
+    }
+
+    /// Its client has been admitted.
+    pub fn pass(self) {
+        let mut known = lock(&self.admission.known_sources);
+        if known.len() >= MOST_KNOWN_SOURCES {
+            known.clear();
+        }
+        known.insert(self.source);
     }
 }
 

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -27,7 +27,7 @@ const ROUND_BYTES: usize = 64 << 20;
 /// Only about so many of them have a turn before the runtime's other tasks have another.
 const WRITERS_AT_ONCE: usize = 128;
 /// A client that closes its side sooner than this after a request is only saying that it has no more.
-const LEAST_PATIENCE: Duration = Duration::from_millis(10);
+pub(crate) const LEAST_PATIENCE: Duration = Duration::from_millis(10);
 
 /// The caller's side of one connection. It is dropped when the connection ends.
 ///
@@ -45,8 +45,9 @@ pub trait Conversation: Send + 'static {
     /// Whether to close the connection unread, if its client has hung up while the server was too busy to look.
     fn may_be_dropped(&self) -> bool;
 
-    /// Whether it waits for something that has answered nobody since it asked. Fewer clients would not help then.
-    fn is_stalled(&self) -> bool;
+    /// Its client has hung up while it waited. Count it, unless it waited for something that has answered nobody since
+    /// it asked. Fewer clients would not help then.
+    fn note_giving_up(&mut self, count: &AtomicUsize);
 
     /// The client has closed its side, and may still want its replies.
     fn end_input(&mut self);
@@ -105,12 +106,11 @@ pub(crate) async fn run(
     let mut pump = Pump::new(socket, line, task, conversation, admission.writers.clone());
     let first = poll_fn(|cx| pump.poll(cx)).await;
     let has_waited = pump.asked_at.is_some_and(|at| at.elapsed() >= LEAST_PATIENCE);
-    let has_given_up = match task.is_late() {
-        true => has_waited || first.is_err(),
-        false => has_waited && !pump.conversation.is_stalled(),
-    };
-    if line.is_admitted() && has_given_up {
-        admission.given_up.fetch_add(1, Relaxed);
+    match task.is_late() {
+        _ if !line.is_admitted() => {}
+        true if has_waited || first.is_err() => _ = admission.given_up.fetch_add(1, Relaxed),
+        false if has_waited => pump.conversation.note_giving_up(&admission.given_up),
+        _ => {}
     }
     let first = first?;
     let rest = async {
@@ -252,7 +252,7 @@ impl<'a, S: Socket, C: Conversation> Pump<'a, S, C> {
 }
 
 /// Unlike a plain wake, this lets the runtime look at its sockets and timers first.
-fn wake_after_others(cx: &mut Context<'_>) {
+pub(crate) fn wake_after_others(cx: &mut Context<'_>) {
     let _ = pin!(tokio::task::yield_now()).poll(cx);
 }
 
@@ -277,9 +277,7 @@ mod tests {
             true
         }
 
-        fn is_stalled(&self) -> bool {
-            false
-        }
+        fn note_giving_up(&mut self, _: &AtomicUsize) {}
 
         fn end_input(&mut self) {}
 

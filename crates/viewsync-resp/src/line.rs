@@ -54,9 +54,10 @@ pub(crate) trait RawSocket: Socket {
         false
     }
 
-    /// How long ago the kernel took the connection. Ask before anything is written. Only TCP can tell.
-    fn age(&self) -> io::Result<Duration> {
-        Ok(Duration::ZERO)
+    /// How long ago the kernel took the connection, and whether its client has closed it since. Ask before anything
+    /// is written. Only TCP can tell.
+    fn wait_in_kernel(&self) -> io::Result<(Duration, bool)> {
+        Ok((Duration::ZERO, false))
     }
 }
 
@@ -85,7 +86,8 @@ impl RawSocket for TcpStream {
 
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code)]
-    fn age(&self) -> io::Result<Duration> {
+    fn wait_in_kernel(&self) -> io::Result<(Duration, bool)> {
+        const ESTABLISHED: u8 = 1;
         let socket = std::os::fd::AsRawFd::as_raw_fd(self);
         let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
         let mut size = size_of_val(&info) as libc::socklen_t;
@@ -100,8 +102,8 @@ impl RawSocket for TcpStream {
         };
         match status {
             0 => {
-                Ok(Duration::from_millis(info.tcpi_last_data_sent.into())
-                    .saturating_sub(KERNEL_TICK))
+                let age = Duration::from_millis(info.tcpi_last_data_sent.into());
+                Ok((age.saturating_sub(KERNEL_TICK), info.tcpi_state != ESTABLISHED))
             }
             _ => Err(io::Error::last_os_error()),
         }

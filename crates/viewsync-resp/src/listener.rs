@@ -20,10 +20,10 @@ use crate::admission::{Admission, Gate, Security, Source, Unprotected};
 use crate::command::CommandSpec;
 use crate::connection::{self, Caller};
 use crate::conversation::Conversation;
+use crate::fronts;
 use crate::handshake::Handshake;
 use crate::limits::Limits;
 use crate::line::RawSocket;
-use crate::scheduler::{self, Haste};
 use crate::session::Session;
 use crate::throttle::{BACKLOG, Throttle};
 
@@ -148,29 +148,23 @@ impl Listener {
 
     /// The same, with a [`Conversation`] for each connection. `commands` are for `COMMAND` to describe.
     ///
-    /// All the connections share one task, which never keeps the runtime from its others for long.
+    /// The conversations stay on this runtime, and never keep it from its other tasks for long. Once there are many,
+    /// their sockets are served by threads of their own.
     pub async fn converse<C: Conversation>(
-        mut self,
+        self,
         commands: &'static [CommandSpec],
-        haste: Haste,
-        begin: impl Fn(Handshake) -> C + Clone + Send + 'static,
+        begin: impl Fn(Handshake) -> C + Clone + Send + Sync + 'static,
     ) {
-        let (mut alone, mut throttle) = (JoinSet::new(), Throttle::new());
-        alone.spawn(scheduler::run(haste, move |cx, may_displace| {
-            if let Some(backlog) = throttle.update(cx, self.admission.given_up.load(Relaxed)) {
-                self.doors.iter().for_each(|door| door.set_backlog(backlog));
+        let admission = self.admission.clone();
+        let (mut listener, mut throttle) = (self, Throttle::new());
+        let accept = move |cx: &mut Context<'_>| {
+            let given_up = listener.admission.given_up.load(Relaxed);
+            if let Some(backlog) = throttle.update(cx, given_up) {
+                listener.doors.iter().for_each(|door| door.set_backlog(backlog));
             }
-            // One that is displaced must close before another descriptor is taken.
-            if !may_displace && !self.admission.has_room_for_a_stranger() {
-                return None;
-            }
-            let Poll::Ready(caller) = throttle.poll_accept(cx, |cx| self.poll_caller(cx)) else {
-                return None;
-            };
-            let begin = begin.clone();
-            Some(move |task| connection::converse(caller, task, commands, begin))
-        }));
-        alone.join_all().await;
+            throttle.poll_accept(cx, |cx| listener.poll_caller(cx))
+        };
+        fronts::serve(Box::new(accept), admission, commands, begin).await;
     }
 
     fn poll_caller(&mut self, cx: &mut Context<'_>) -> Poll<Caller> {

@@ -1,4 +1,4 @@
-//! Runs all of a listener's connections in one task, a slice of time at once.
+//! Runs all of one thread's connections in one task, a slice of time at once.
 //!
 //! As tasks of the runtime, thousands of busy connections would each have a turn before a group's heartbeat had one.
 //! Here the runtime's other tasks wait for one slice, however many connections there are.
@@ -9,45 +9,26 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use tokio::task::{unconstrained, yield_now};
+use tokio::task::unconstrained;
 
-/// With 1 ms a group's rounds were so small that clients which do not pipeline lost an eighth of their rate.
-const SLICE: Duration = Duration::from_millis(4);
-/// While [other servers wait](Haste) for this one, each of their messages waits for a slice. With 1 ms, nine servers
-/// carried a sixth less.
-const BRIEF_SLICE: Duration = Duration::from_micros(250);
-const HASTE_LASTS: Duration = Duration::from_millis(50);
-/// A connection is late if it has waited this long for others. A pause of the server counts as one slice.
+use crate::conversation::wake_after_others;
+
+/// With a quarter of this, a few deep pipelines made smaller batches, and lost a seventh of their rate.
+const SLICE: Duration = Duration::from_millis(1);
+/// A pause of the server counts as this long.
+const LONGEST_STEP: Duration = Duration::from_millis(4);
+/// A connection is late if it has waited this long for others.
 const LATE: Duration = Duration::from_millis(40);
 /// For each second that newcomers take, the others get one or, while they are late, this many.
 const OTHERS_SHARE_WHEN_LATE: u32 = 4;
 /// The oldest newcomer has a turn after so many of the newest, so that a flood locks nobody out.
 const NEWEST_PER_OLDEST: usize = 9;
-
-/// Lets a listener's connections be told to give way sooner to the runtime's other tasks. That costs them some speed.
-#[derive(Clone, Default)]
-pub struct Haste(Arc<Mutex<Option<Instant>>>);
-
-impl Haste {
-    /// It lasts only a moment, so call it for as long as many clients of other servers are waiting for this one.
-    pub fn request(&self) {
-        *self.until() = Some(Instant::now() + HASTE_LASTS);
-    }
-
-    fn slice(&self, now: Instant) -> Duration {
-        if self.until().is_some_and(|until| now < until) { BRIEF_SLICE } else { SLICE }
-    }
-
-    fn until(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.0.lock().expect("nothing panics while holding this lock")
-    }
-}
 
 /// A connection's handle on its scheduler, and its waker.
 #[derive(Default)]
@@ -77,7 +58,6 @@ struct Woken {
 }
 
 struct Scheduler<F> {
-    haste: Haste,
     queues: Arc<Mutex<Queues>>,
     /// By slot.
     connections: Vec<Option<Connection<F>>>,
@@ -124,22 +104,21 @@ impl Wake for Task {
                 true => queues.regulars.push_back(woken),
                 false => _ = queues.newcomers.insert(self.number, woken),
             }
-            queues.idle_scheduler.take().into_iter().for_each(Waker::wake);
+            let idle_scheduler = queues.idle_scheduler.take();
+            drop(queues);
+            idle_scheduler.into_iter().for_each(Waker::wake);
         }
     }
 }
 
 /// Never returns. `accept` gives what begins the next connection, and is told whether that may displace another.
 /// If it has none even then, it must see that the task is woken when it has.
-pub(crate) async fn run<F, B>(
-    haste: Haste,
-    mut accept: impl FnMut(&mut Context<'_>, bool) -> Option<B>,
-) where
+pub(crate) async fn run<F, B>(mut accept: impl FnMut(bool) -> Option<B>)
+where
     F: Future<Output = ()>,
     B: FnOnce(Arc<Task>) -> F,
 {
     let mut scheduler = Scheduler {
-        haste,
         queues: Arc::default(),
         connections: Vec::new(),
         free_slots: Vec::new(),
@@ -158,14 +137,13 @@ impl<F: Future<Output = ()>> Scheduler<F> {
     fn run_slice<B: FnOnce(Arc<Task>) -> F>(
         &mut self,
         cx: &mut Context<'_>,
-        accept: &mut impl FnMut(&mut Context<'_>, bool) -> Option<B>,
+        accept: &mut impl FnMut(bool) -> Option<B>,
     ) -> Poll<()> {
         let began = Instant::now();
-        let gap = self.gave_way_at.take().map(|at| (began - at).min(SLICE));
+        let gap = self.gave_way_at.take().map(|at| (began - at).min(LONGEST_STEP));
         lock(&self.queues).clock += gap.unwrap_or_default();
         let (mut now, mut has_newcomers) = (began, true);
-        let slice = self.haste.slice(began);
-        while now - began < slice {
+        while now - began < SLICE {
             let is_newcomers_turn = has_newcomers && self.owed.is_zero();
             let regular =
                 if is_newcomers_turn { None } else { lock(&self.queues).regulars.pop_front() };
@@ -173,9 +151,9 @@ impl<F: Future<Output = ()>> Scheduler<F> {
                 self.are_regulars_late = self.poll(woken);
                 self.owed = self.owed.saturating_sub(lap(&mut now));
             } else if has_newcomers {
-                has_newcomers = self.serve_a_newcomer(cx, accept);
+                has_newcomers = self.serve_a_newcomer(accept);
                 let share = if self.are_regulars_late { OTHERS_SHARE_WHEN_LATE } else { 1 };
-                self.owed = share * lap(&mut now).min(2 * SLICE);
+                self.owed = share * lap(&mut now).min(2 * LONGEST_STEP);
             } else {
                 let mut queues = lock(&self.queues);
                 if queues.regulars.is_empty() && queues.newcomers.is_empty() {
@@ -186,21 +164,19 @@ impl<F: Future<Output = ()>> Scheduler<F> {
                 has_newcomers = true;
             }
         }
-        lock(&self.queues).clock += (now - began).min(SLICE);
+        lock(&self.queues).clock += (now - began).min(LONGEST_STEP);
         self.gave_way_at = Some(now);
-        // Unlike a plain wake, this lets the runtime look at its sockets and timers first.
-        let _ = pin!(yield_now()).poll(cx);
+        wake_after_others(cx);
         Poll::Pending
     }
 
     /// Returns whether there may be more to do. Accepting comes first, since the newest is at the end of the kernel's queue.
     fn serve_a_newcomer<B: FnOnce(Arc<Task>) -> F>(
         &mut self,
-        cx: &mut Context<'_>,
-        accept: &mut impl FnMut(&mut Context<'_>, bool) -> Option<B>,
+        accept: &mut impl FnMut(bool) -> Option<B>,
     ) -> bool {
         let may_displace = self.newest_served == 0 || lock(&self.queues).newcomers.is_empty();
-        if let Some(begin) = accept(cx, may_displace && !self.has_just_accepted) {
+        if let Some(begin) = accept(may_displace && !self.has_just_accepted) {
             self.add(begin);
             self.has_just_accepted = true;
             return true;
@@ -243,11 +219,14 @@ impl<F: Future<Output = ()>> Scheduler<F> {
 
     /// Returns whether it was late.
     fn poll(&mut self, Woken { task, at }: Woken) -> bool {
-        let is_late = lock(&self.queues).clock - at >= LATE;
+        let queues = lock(&self.queues);
+        let is_late = queues.clock - at >= LATE;
+        // Under the lock, so that the turn sees whatever another thread did before a wake that found it queued.
+        task.is_queued.store(false, Relaxed);
+        drop(queues);
         let entry = &mut self.connections[task.slot];
         // A connection can be woken after it has ended.
         if let Some(connection) = entry.as_mut().filter(|it| Arc::ptr_eq(&it.task, &task)) {
-            task.is_queued.store(false, Relaxed);
             task.is_late.store(is_late, Relaxed);
             let cx = &mut Context::from_waker(&connection.waker);
             if connection.future.as_mut().poll(cx).is_ready() {
@@ -280,16 +259,9 @@ fn lock(queues: &Mutex<Queues>) -> MutexGuard<'_, Queues> {
 mod tests {
     use std::sync::atomic::AtomicUsize;
 
-    use super::*;
+    use tokio::task::yield_now;
 
-    #[test]
-    fn haste_shortens_slices_only_for_a_while() {
-        let (haste, before) = (Haste::default(), Instant::now());
-        assert_eq!(haste.slice(before), SLICE);
-        haste.request();
-        assert_eq!(haste.slice(before), BRIEF_SLICE);
-        assert_eq!(haste.slice(Instant::now() + HASTE_LASTS), SLICE);
-    }
+    use super::*;
 
     /// Runs so many connections, which all arrive at once, until `is_done`. That is asked as often as the runtime can.
     async fn run_all<F: Future<Output = ()> + Send + 'static>(
@@ -298,7 +270,7 @@ mod tests {
         mut is_done: impl FnMut() -> bool,
     ) {
         let mut arrivals = 0..count;
-        let scheduler = tokio::spawn(run(Haste::default(), move |_, _| {
+        let scheduler = tokio::spawn(run(move |_| {
             let (number, begin) = (arrivals.next()?, begin.clone());
             Some(move |task| begin(number, task))
         }));

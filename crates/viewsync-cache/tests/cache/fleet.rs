@@ -214,6 +214,13 @@ impl Fleet {
         table.lines().skip(1).map(|row| row.split_whitespace().collect()).filter(counts).count()
     }
 
+    /// How many threads it has started for its clients' sockets.
+    pub fn fronts(&self, server: usize) -> usize {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.process(server).id()));
+        let names = threads.unwrap().flatten().map(|it| std::fs::read(it.path().join("comm")));
+        names.flatten().filter(|it| it.starts_with(b"front-")).count()
+    }
+
     pub fn open_files(&self, server: usize) -> usize {
         self.process(server).open_files().unwrap()
     }

@@ -11,6 +11,7 @@ mod discovery;
 mod durable;
 mod failures;
 mod fleet;
+mod fronts;
 mod idle;
 mod layout;
 mod limits;

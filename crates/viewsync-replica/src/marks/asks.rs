@@ -13,8 +13,6 @@ use crate::owner::{Owner, Turn};
 /// A round costs the owner about three messages for each member, so in a view of so many, rounds are apart.
 const LARGE_VIEW: usize = 10;
 const GAP_PER_MEMBER: Duration = Duration::from_micros(100);
-/// So many waiting connections are worth some of the speed of the owner's own.
-const CROWD: u64 = 32;
 
 type Askers = BTreeMap<Name, Ticket>;
 
@@ -42,11 +40,6 @@ impl Asks {
     /// Whether [`Asks::serve`] has a round to end.
     pub fn are_checked(&self) -> bool {
         self.round.as_ref().is_some_and(|it| it.checks.peek().is_some())
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        let askers = self.waiting.iter().chain(self.round.iter().flat_map(|it| &it.askers));
-        askers.map(|(_, ticket)| u64::from(ticket.runs)).sum::<u64>() >= CROWD
     }
 
     pub fn refuse_all(&mut self, network: &mut dyn Network) {

@@ -85,8 +85,7 @@ impl Tickets {
         }
         if self.asked.is_none() && !self.gathering.is_empty() {
             self.issued += 1;
-            let runs = self.gathering.iter().map(|(_, runs)| runs.len() as u32).sum();
-            let ticket = Ticket { term: giver.term(), number: self.issued, runs };
+            let ticket = Ticket { term: giver.term(), number: self.issued };
             Notice::Ask(ticket).tell(turn.network, giver.owner());
             let batches = std::mem::take(&mut self.gathering);
             self.asked = Some(Issued { ticket, at: now, mark: None, batches, reply_bytes: 0 });

@@ -139,16 +139,3 @@ fn a_lone_claim_that_wins_waits_for_no_mark_and_one_that_loses_does() {
         assert_eq!(group.local_answer(token), answer);
     }
 }
-
-#[test]
-fn an_owner_hurries_for_a_crowd_at_another_member_but_not_for_a_few() {
-    let (mut group, member) = group();
-    let is_hurrying = |group: &Group| group.replicas[group.owner()].summary().keeps_a_crowd_waiting;
-    for (token, connections) in [(1000, 3), (1001, 100)] {
-        group.replicas[member].try_locally(token, vec![run("GET seat"); connections]);
-        group.run(&[member]);
-        assert_eq!(is_hurrying(&group), connections == 100);
-        group.run(ALL);
-        assert!(!is_hurrying(&group));
-    }
-}
