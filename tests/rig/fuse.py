@@ -119,6 +119,8 @@ class Disk:
             self.check("unlink", names(0)[0])
             os.unlink(f"{self.backing}/{names(0)[0]}")
             return b""
+        if code == 45 and struct.unpack_from("QI", body)[1] & 2:  # an exchange, which NFS refuses too
+            raise OSError(errno.EINVAL, "")
         if code in (12, 45):  # rename
             old, new = names(8 if code == 12 else 16)
             self.check("rename", new)

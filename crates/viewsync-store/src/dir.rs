@@ -39,6 +39,12 @@ pub trait Dir: Debug + Send + Sync {
     /// Renames a file, in place of any that has the new name. It stays open for those who have it open.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Gives two files each other's names, in one step. If its file system cannot, this is a [rename](Dir::rename), and
+    /// returns false.
+    fn exchange(&self, from: &str, to: &str) -> io::Result<bool> {
+        self.rename(from, to).map(|()| false)
+    }
+
     /// Removes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
 

@@ -41,7 +41,7 @@ struct Disk {
 /// One atomic change of names.
 struct Change {
     unlink: Option<String>,
-    link: Option<(String, Inode)>,
+    links: Vec<(String, Inode)>,
 }
 
 #[derive(Default)]
@@ -147,9 +147,9 @@ impl Disk {
         Ok(self.names.get(name).ok_or(ErrorKind::NotFound)?.clone())
     }
 
-    fn change(&mut self, unlink: Option<&str>, link: Option<(&str, Inode)>) {
-        let link = link.map(|(name, inode)| (name.into(), inode));
-        let change = Change { unlink: unlink.map(Into::into), link };
+    fn change<const N: usize>(&mut self, unlink: Option<&str>, links: [(&str, Inode); N]) {
+        let links = links.map(|(name, inode)| (name.into(), inode)).into();
+        let change = Change { unlink: unlink.map(Into::into), links };
         change.apply(&mut self.names);
         self.unsynced.push(change);
     }
@@ -181,7 +181,7 @@ impl Change {
         if let Some(name) = &self.unlink {
             names.remove(name);
         }
-        names.extend(self.link.clone());
+        names.extend(self.links.clone());
     }
 }
 
@@ -231,7 +231,7 @@ impl Dir for MemoryDir {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.step()?.change(None, Some((name, Inode::default())));
+        self.step()?.change(None, [(name, Inode::default())]);
         self.edit(name)
     }
 
@@ -246,14 +246,21 @@ impl Dir for MemoryDir {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut disk = self.step()?;
         let inode = disk.inode(from)?;
-        disk.change(Some(from), Some((to, inode)));
+        disk.change(Some(from), [(to, inode)]);
         Ok(())
+    }
+
+    fn exchange(&self, from: &str, to: &str) -> io::Result<bool> {
+        let mut disk = self.step()?;
+        let links = [(to, disk.inode(from)?), (from, disk.inode(to)?)];
+        disk.change(None, links);
+        Ok(true)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut disk = self.step()?;
         disk.inode(name)?;
-        disk.change(Some(name), None);
+        disk.change(Some(name), []);
         Ok(())
     }
 

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use rustix::fs::{
-    FallocateFlags, IFlags, OFlags, fallocate, fcntl_setfl, ioctl_getflags, ioctl_setflags,
+    CWD, FallocateFlags, IFlags, OFlags, RenameFlags, fallocate, fcntl_setfl, ioctl_getflags,
+    ioctl_setflags, renameat_with,
 };
 use rustix::io::Errno;
 
@@ -88,6 +89,16 @@ impl Dir for RealDir {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn exchange(&self, from: &str, to: &str) -> io::Result<bool> {
+        match renameat_with(CWD, self.0.join(from), CWD, self.0.join(to), RenameFlags::EXCHANGE) {
+            // As on NFS.
+            Err(Errno::INVAL | Errno::OPNOTSUPP | Errno::NOSYS) => {
+                self.rename(from, to).map(|()| false)
+            }
+            exchanged => Ok(exchanged.map(|()| true)?),
+        }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -28,6 +28,8 @@ pub(crate) struct Draft {
     stamp: Option<Vec<u8>>,
     slice_bytes: u64,
     synced_bytes: u64,
+    /// Another file has been given its name.
+    is_exchanged: bool,
 }
 
 impl Draft {
@@ -48,6 +50,7 @@ impl Draft {
             stamp: None,
             slice_bytes: SYNC_EVERY_BYTES,
             synced_bytes: 0,
+            is_exchanged: false,
         };
         draft.append(format!("viewsync {VERSION} {}", files.group).as_bytes())?;
         Ok(draft)
@@ -73,17 +76,29 @@ impl Draft {
     }
 
     pub fn written_bytes(&self) -> u64 {
-        self.writer.get_ref().offset
+        self.writer.get_ref().offset + self.writer.buffer().len() as u64
     }
 
     /// Syncs it, and renames it. The caller syncs the directory.
     pub fn finish_as(mut self, kind: &str) -> io::Result<()> {
+        self.end()?;
+        self.files.dir.rename(&self.files.name(self.kind), &self.files.name(kind))
+    }
+
+    /// Likewise, but the file that it replaces becomes the room for the next draft, if it [can](crate::Dir::exchange).
+    /// Returns whether it has. Nothing may be written there until the directory is synced.
+    pub fn exchange_with(mut self, kind: &str) -> io::Result<bool> {
+        self.end()?;
+        let (own, other) = (self.files.name(self.kind), self.files.name(kind));
+        self.files.dir.exchange(&own, &other).inspect(|&it| self.is_exchanged = it)
+    }
+
+    fn end(&mut self) -> io::Result<()> {
         self.take_run()?.end(&mut self.writer)?;
         self.writer.flush()?;
         let Cursor { file, offset } = self.writer.get_mut();
         file.truncate(*offset)?;
-        file.sync()?;
-        self.files.dir.rename(&self.files.name(self.kind), &self.files.name(kind))
+        file.sync()
     }
 
     fn take_run(&mut self) -> io::Result<Run> {
@@ -94,7 +109,9 @@ impl Draft {
 impl Drop for Draft {
     fn drop(&mut self) {
         // Only to free its room. The next draft replaces one that stays.
-        let _ = self.files.dir.remove(&self.files.name(self.kind));
+        if !self.is_exchanged {
+            let _ = self.files.dir.remove(&self.files.name(self.kind));
+        }
     }
 }
 

@@ -523,6 +523,21 @@ fn segments_are_reused_so_the_files_stop_growing() {
 }
 
 #[test]
+fn the_last_checkpoints_file_becomes_the_room_for_the_next_and_shrinks_with_the_state() {
+    let dir = MemoryDir::default();
+    let (_, App { mut writer, mut upkeep, .. }) = running(&log(&dir), 1);
+    let mut write = |record: &[u8]| {
+        upkeep.begin_checkpoint(writer.commit().unwrap()).unwrap();
+        upkeep.add_to_checkpoint(record).unwrap();
+        upkeep.finish_checkpoint().unwrap();
+        dir.image()
+    };
+    let [first, larger, small] = [&[1; 9_000][..], &[2; 10_000], &[3; 100]].map(&mut write);
+    assert_eq!(larger["g.checkpointing"], first["g.checkpoint"]);
+    assert!(small["g.checkpointing"].len() <= small["g.checkpoint"].len());
+}
+
+#[test]
 fn a_full_disk_refuses_sends_takes_votes_and_is_cured_by_a_checkpoint() {
     let dir = MemoryDir::default();
     let (_, App { mut writer, mut upkeep, .. }) = running(&log(&dir), 1);

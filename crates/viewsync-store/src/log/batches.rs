@@ -6,9 +6,13 @@ use super::layout::{BATCH_OVERHEAD_BYTES, Layout, Position};
 use crate::dir::PAGE_BYTES;
 use crate::record::{FRAME_BYTES, MAX_RECORD_BYTES, Run, too_large};
 
-/// More than one only if they reach into another segment.
 #[derive(Debug, Default)]
-pub(super) struct Batches(pub Vec<Unwritten>);
+pub(super) struct Batches {
+    /// More than one only if they reach into another segment.
+    pub all: Vec<Unwritten>,
+    /// Of the records that are about to be added, so that a batch is not copied as it grows.
+    expected_bytes: usize,
+}
 
 /// A batch that may yet be added to.
 #[derive(Debug)]
@@ -46,6 +50,10 @@ impl Unwritten {
 }
 
 impl Batches {
+    pub fn expect(&mut self, records: &[impl AsRef<[u8]>]) {
+        self.expected_bytes = records.iter().map(|it| FRAME_BYTES + it.as_ref().len()).sum();
+    }
+
     /// Adds a record to a log that is `committed` so far, and may not use the segment `limit`. A refusal changes nothing.
     pub fn add(
         &mut self,
@@ -58,7 +66,10 @@ impl Batches {
         if record.len() > most.min(MAX_RECORD_BYTES) {
             return Err(too_large(record.len(), most.min(MAX_RECORD_BYTES)));
         }
-        self.with_room(layout, committed, limit, FRAME_BYTES + record.len())?.add(record)
+        let framed = FRAME_BYTES + record.len();
+        self.with_room(layout, committed, limit, framed)?.add(record)?;
+        self.expected_bytes = self.expected_bytes.saturating_sub(framed);
+        Ok(())
     }
 
     /// The last batch, or a new one if that could not take so many more bytes.
@@ -69,7 +80,7 @@ impl Batches {
         limit: u64,
         framed: usize,
     ) -> io::Result<&mut Unwritten> {
-        let last = self.0.last().map(|it| (it.at, it.length + FRAME_BYTES));
+        let last = self.all.last().map(|it| (it.at, it.length + FRAME_BYTES));
         let end = last.map_or(committed, |(at, bytes)| at.after(bytes));
         let at = match last {
             Some((at, bytes)) if layout.fits(at, bytes + framed) => at,
@@ -80,12 +91,15 @@ impl Batches {
             return Err(io::Error::new(ErrorKind::StorageFull, "there is no room in the log"));
         }
 
-        if self.0.last().is_none_or(|last| last.at != at) {
-            let (mut run, mut bytes) = (layout.run_at(at), Vec::with_capacity(PAGE_BYTES));
+        if self.all.last().is_none_or(|last| last.at != at) {
+            let room = (layout.segment_bytes - layout.offset_of(at)) as usize;
+            let expected =
+                (BATCH_OVERHEAD_BYTES + self.expected_bytes).next_multiple_of(PAGE_BYTES);
+            let (mut run, mut bytes) = (layout.run_at(at), Vec::with_capacity(expected.min(room)));
             run.write(&mut bytes, &end.0.to_le_bytes())?;
             let length = bytes.len();
-            self.0.push(Unwritten { at, records: 0, written_records: 0, run, bytes, length });
+            self.all.push(Unwritten { at, records: 0, written_records: 0, run, bytes, length });
         }
-        Ok(self.0.last_mut().expect("one was just added"))
+        Ok(self.all.last_mut().expect("one was just added"))
     }
 }

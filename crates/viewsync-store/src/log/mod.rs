@@ -336,7 +336,7 @@ impl Log {
             records.iter().take_while(|it| batches.add(layout, replay.end(), limit, it).is_ok());
         let fitting = Vec::from_iter(fitting.map(|it| it.to_vec()));
         may_lack_a_commit |= fitting.len() < records.len();
-        let pages = batches.0.iter_mut().map(|it| Ok((it.at, it.pages()?.to_vec())));
+        let pages = batches.all.iter_mut().map(|it| Ok((it.at, it.pages()?.to_vec())));
         Ok(Sequel { records: fitting, pages: pages.collect::<io::Result<_>>()?, may_lack_a_commit })
     }
 

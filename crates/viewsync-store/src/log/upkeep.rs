@@ -204,13 +204,17 @@ impl Upkeep {
         let (start, draft) = self.take_checkpoint()?;
         // They have not been needed since the last checkpoint.
         self.remove_spares(u64::MAX)?;
-        let (files, is_large) = (&self.shared.files, draft.written_bytes() > FREED_AT_ONCE_BYTES);
-        let old = is_large.then(|| files.dir.edit(&files.name(CHECKPOINT)));
-        draft.finish_as(CHECKPOINT)?;
+        let (files, bytes) = (&self.shared.files, draft.written_bytes());
+        let old = files.dir.edit(&files.name(CHECKPOINT)).ok();
+        // The next is written over the old one. In room that is only allocated, each sync has metadata to write too.
+        let is_kept = match old.as_ref().is_some_and(|it| !it.has_missed_keep_in_place()) {
+            true => draft.exchange_with(CHECKPOINT)?,
+            false => draft.finish_as(CHECKPOINT).map(|()| false)?,
+        };
         self.shared.or_fail(|| self.shared.files.dir.sync())?;
         self.start = start;
-        // After a failure, closing it frees the rest.
-        let _ = old.map(|file| free_by_steps(file?));
+        // After a failure, closing it frees the rest, or else the next checkpoint does.
+        let _ = old.map(|file| free_by_steps(file, if is_kept { bytes } else { 0 }));
         if self.is_outdated {
             self.shared.or_fail(|| {
                 doubt::dispel(&self.shared.files, self.shared.layout)?;
@@ -315,9 +319,12 @@ pub(super) fn prepare_segment(files: &Files, kind: &str, layout: Layout) -> io::
 }
 
 /// To free a gibibyte at once holds up every sync on that disk.
-fn free_by_steps(mut file: Box<dyn File>) -> io::Result<()> {
-    let mut steps = (0..file.size()? / FREED_AT_ONCE_BYTES).rev();
-    steps.try_for_each(|it| file.truncate(it * FREED_AT_ONCE_BYTES).and_then(|()| file.sync()))
+fn free_by_steps(mut file: Box<dyn File>, kept_bytes: u64) -> io::Result<()> {
+    let extra_bytes = file.size()?.saturating_sub(kept_bytes);
+    (0..extra_bytes.div_ceil(FREED_AT_ONCE_BYTES)).rev().try_for_each(|left| {
+        file.truncate(kept_bytes + left * FREED_AT_ONCE_BYTES)?;
+        if left > 0 { file.sync() } else { Ok(()) }
+    })
 }
 
 /// Zeros are written, and not just allocated, or each commit would have the file's metadata to sync too.

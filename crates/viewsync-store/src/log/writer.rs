@@ -66,6 +66,7 @@ impl Writer {
             return self.write_growing(batch, to).map(|()| records.len());
         }
         let mut taken = 0;
+        self.waiting.expect(records);
         for record in records {
             match self.append_vote(record.as_ref()) {
                 Err(error) if error.kind() == ErrorKind::StorageFull => break,
@@ -75,8 +76,8 @@ impl Writer {
         let may_grow = |it: &mut Unwritten| {
             it.fits_a_page_with(&records[..0]) && self.shared.layout.fits(it.at, 2 * PAGE_BYTES)
         };
-        if self.waiting.0.len() == 1
-            && let Some(batch @ Unwritten { at, .. }) = self.waiting.0.pop_if(may_grow)
+        if self.waiting.all.len() == 1
+            && let Some(batch @ Unwritten { at, .. }) = self.waiting.all.pop_if(may_grow)
         {
             return self.write_growing(batch, at).map(|()| taken);
         }
@@ -120,7 +121,7 @@ impl Writer {
     pub fn commit(&mut self) -> io::Result<Position> {
         self.shared.check()?;
         self.stop_growing();
-        if self.waiting.0.is_empty()
+        if self.waiting.all.is_empty()
             && self.reach().is_some_and(|it| it != Reach::to(self.shared.committed()))
         {
             // The copies of a batch that grew end in the same two places, so a mark at its end would not tell an
@@ -128,7 +129,7 @@ impl Writer {
             let limit = self.shared.segments_end.load(SeqCst).saturating_sub(SPARED_BY_VOTES);
             _ = self.waiting.with_room(self.shared.layout, self.shared.committed(), limit, 0);
         }
-        for mut batch in std::mem::take(&mut self.waiting.0) {
+        for mut batch in std::mem::take(&mut self.waiting.all) {
             let at = batch.at;
             let end = self.write(&mut batch, at)?;
             // Without a ring, a tear that is not just past the mark would pass for damage.

@@ -7,7 +7,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
+
+use super::sectors::Payloads;
 
 const HEAD_BYTES: usize = 16;
 
@@ -34,7 +36,7 @@ struct Queue {
 #[derive(Default)]
 pub(super) struct Queues(VecDeque<Queue>);
 
-/// What one write has taken.
+/// What one write has taken. Its writer keeps it for the next.
 #[derive(Default)]
 pub(super) struct Taken {
     entries: Vec<(u32, u64, Bytes)>,
@@ -61,6 +63,7 @@ impl Queues {
         });
         let Queue { items, bytes, .. } = &mut self.0[at];
         *bytes += records.iter().map(|it| bytes_for(it)).sum::<usize>();
+        items.reserve(records.len() + 1);
         items.extend((first..).zip(records).map(|(number, it)| Item::Record(number, it.clone())));
         items.push_back(Item::End(done));
     }
@@ -69,9 +72,9 @@ impl Queues {
         self.0.retain(|it| it.lane != lane);
     }
 
-    /// Begins no record once a lane has `turn_bytes`, or all have `write_bytes`. Also returns the appends that end here.
-    pub fn take(&mut self, turn_bytes: usize, write_bytes: usize) -> (Taken, Vec<Done>) {
-        let (mut taken, mut ended) = (Taken::default(), Vec::new());
+    /// Begins no record once a lane has `turn_bytes`, or all have `write_bytes`. Returns the appends that end here.
+    pub fn take(&mut self, taken: &mut Taken, turn_bytes: usize, write_bytes: usize) -> Vec<Done> {
+        let mut ended = Vec::new();
         for _ in 0..self.0.len() {
             let limit = write_bytes.min(taken.bytes + turn_bytes);
             if taken.bytes >= limit {
@@ -94,20 +97,23 @@ impl Queues {
                 }
             }
         }
-        (taken, ended)
+        ended
     }
 }
 
 impl Taken {
-    pub fn to_batch(&self) -> Vec<u8> {
-        let mut batch = Vec::with_capacity(self.bytes);
-        for (lane, number, record) in &self.entries {
-            batch.extend(lane.to_le_bytes());
-            batch.extend(number.to_le_bytes());
-            batch.extend((record.len() as u32).to_le_bytes());
-            batch.extend_from_slice(record);
+    /// Leaves it empty.
+    pub fn move_to(&mut self, batch: &mut Payloads) {
+        for (lane, number, record) in self.entries.drain(..) {
+            let mut head = [0; HEAD_BYTES];
+            let mut fields = &mut head[..];
+            fields.put_u32_le(lane);
+            fields.put_u64_le(number);
+            fields.put_u32_le(record.len() as u32);
+            batch.put(&head);
+            batch.put(&record);
         }
-        batch
+        self.bytes = 0;
     }
 }
 

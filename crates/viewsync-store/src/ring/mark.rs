@@ -7,6 +7,7 @@
 //! As with a log's, no write counts until the mark has followed it. So a process that is killed leaves proof of all
 //! that it confirmed. But the name is seldom synced, so after a power cut the last writes must speak for themselves.
 
+use std::fmt::Write;
 use std::io;
 
 use crate::copies;
@@ -29,24 +30,30 @@ pub(super) struct Extent {
 pub(super) struct Mark {
     pub extent: Extent,
     stamp: String,
-    kind: String,
+    /// Its whole name, and the last, whose room the next one takes.
+    name: String,
+    last_name: String,
 }
 
 impl Mark {
     /// The caller syncs the directory.
     pub fn create(files: &Files, extent: Extent) -> io::Result<Mark> {
-        let stamp = copies::stamp_in_words(&*files.dir.create(&files.name(PREFIX))?)?;
-        let mut mark = Mark { extent, stamp, kind: PREFIX.to_owned() };
+        let name = files.name(PREFIX);
+        let stamp = copies::stamp_in_words(&*files.dir.create(&name)?)?;
+        let mut mark = Mark { extent, stamp, name, last_name: String::new() };
         mark.set(files, extent).map(|()| mark)
     }
 
     pub fn set(&mut self, files: &Files, extent: Extent) -> io::Result<()> {
-        let Extent { pages, tail, end } = extent;
-        let kind = format!("{PREFIX}{pages:x}-{tail:012x}-{end:012x}-{}", self.stamp);
-        if kind != self.kind {
-            files.dir.rename(&files.name(&self.kind), &files.name(&kind))?;
+        let (Extent { pages, tail, end }, Mark { stamp, name, last_name: next, .. }) =
+            (extent, &mut *self);
+        next.clear();
+        _ = write!(next, "{}.{PREFIX}{pages:x}-{tail:012x}-{end:012x}-{stamp}", files.group);
+        if next != name {
+            files.dir.rename(name, next)?;
+            std::mem::swap(name, next);
         }
-        (self.extent, self.kind) = (extent, kind);
+        self.extent = extent;
         Ok(())
     }
 

@@ -90,6 +90,7 @@ struct Flight {
 /// Each writer has its own, so that each is told of a failed sync.
 struct Handle {
     file: Box<dyn File>,
+    taken: Taken,
     buffer: Vec<u8>,
 }
 
@@ -97,7 +98,6 @@ struct Handle {
 pub struct Write<'a> {
     ring: &'a Ring,
     handle: Option<Handle>,
-    taken: Taken,
     at: u64,
     synced: u64,
     has_succeeded: bool,
@@ -129,7 +129,7 @@ impl Ring {
         let open = |_| {
             let mut file = files.dir.edit(&name)?;
             file.bypass_cache();
-            Ok(Handle { file, buffer: Vec::new() })
+            Ok(Handle { file, taken: Taken::default(), buffer: Vec::new() })
         };
         let now = Instant::now();
         let state = State {
@@ -214,13 +214,13 @@ impl Ring {
         if state.queues.is_empty() || !self.can_write_at(at, free) {
             return None;
         }
-        let handle = Some(state.idle_writers.pop()?);
-        let (taken, appends) =
-            state.queues.take(self.at_most(TURN_BYTES), self.at_most(WRITE_BYTES));
-        let end = at + pages_for(taken.bytes);
+        let mut handle = state.idle_writers.pop()?;
+        let (turn_bytes, write_bytes) = (self.at_most(TURN_BYTES), self.at_most(WRITE_BYTES));
+        let appends = state.queues.take(&mut handle.taken, turn_bytes, write_bytes);
+        let end = at + pages_for(handle.taken.bytes);
         state.flights.push_back(Flight { end, is_synced: false, appends });
         (state.head, state.busy_writers) = (end, state.busy_writers + 1);
-        Some(Write { ring: self, handle, taken, at, synced, has_succeeded: false })
+        Some(Write { ring: self, handle: Some(handle), at, synced, has_succeeded: false })
     }
 
     /// Answers the appends of each synced write that no unsynced one precedes.
@@ -328,10 +328,11 @@ impl Write<'_> {
     /// If a power cut would take the mark back by `oldest_mark` or more, as after a rest, it syncs that first. Otherwise
     /// a copy of that age could be put back unnoticed.
     pub fn finish(mut self, oldest_mark: Duration) -> io::Result<()> {
-        let (shape, count) = (self.ring.shape, pages_for(self.taken.bytes));
-        let Handle { file, buffer } = self.handle.as_mut().expect("it is taken only by the drop");
+        let Handle { file, taken, buffer } =
+            self.handle.as_mut().expect("it is taken only by the drop");
+        let (shape, count) = (self.ring.shape, pages_for(taken.bytes));
         let pages = aligned(buffer, count);
-        shape.encode(self.at, self.synced, &self.taken.to_batch(), pages);
+        shape.encode(self.at, self.synced, taken.bytes, pages, |it| taken.move_to(it));
         let first = self.at % shape.pages;
         let (before_end, wrapped) =
             pages.split_at(count.min(shape.pages - first) as usize * PAGE_BYTES);

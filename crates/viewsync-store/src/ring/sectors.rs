@@ -55,6 +55,26 @@ pub(super) struct Scan {
     pub may_lack_a_commit: bool,
 }
 
+/// Takes a batch's bytes straight to their places between the sectors' heads.
+pub(super) struct Payloads<'a> {
+    sectors: &'a mut [u8],
+    at: usize,
+}
+
+impl Payloads<'_> {
+    pub fn put(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            if self.at.is_multiple_of(SECTOR_BYTES) {
+                self.at += HEAD_BYTES;
+            }
+            let part;
+            (part, bytes) = bytes.split_at(bytes.len().min(SECTOR_BYTES - self.at % SECTOR_BYTES));
+            self.sectors[self.at..][..part.len()].copy_from_slice(part);
+            self.at += part.len();
+        }
+    }
+}
+
 fn xor(into: &mut [u8], from: &[u8]) {
     into.iter_mut().zip(from).for_each(|(into, from)| *into ^= from);
 }
@@ -86,16 +106,24 @@ impl Shape {
         }
     }
 
-    /// Makes the pages of a batch, of which there must be [`pages_for`] its bytes.
-    pub fn encode(self, at: u64, synced: u64, bytes: &[u8], pages: &mut [u8]) {
-        let head = Head { at, pages: pages_for(bytes.len()), synced, bytes: bytes.len() };
-        pages.fill(0);
+    /// Makes the pages of a batch, of which there must be [`pages_for`] its `bytes`. `fill` gives just so many.
+    pub fn encode(
+        self,
+        at: u64,
+        synced: u64,
+        bytes: usize,
+        pages: &mut [u8],
+        fill: impl FnOnce(&mut Payloads),
+    ) {
+        let head = Head { at, pages: pages_for(bytes), synced, bytes };
         let (data, parity) = pages.split_at_mut(pages.len() - PAGE_BYTES);
-        let parts = data.chunks_mut(SECTOR_BYTES).zip(bytes.chunks(PAYLOAD_BYTES));
-        for (index, (sector, part)) in parts.enumerate() {
-            sector[HEAD_BYTES..][..part.len()].copy_from_slice(part);
-            xor(&mut parity[index % SECTORS_PER_PAGE * SECTOR_BYTES + HEAD_BYTES..], part);
-        }
+        let mut payloads = Payloads { sectors: data, at: 0 };
+        fill(&mut payloads);
+        let end = payloads.at;
+        data[end..].fill(0);
+        // The heads are summed too, and then written over.
+        parity.copy_from_slice(&data[..PAGE_BYTES]);
+        data.chunks(PAGE_BYTES).skip(1).for_each(|page| xor(parity, page));
         for (position, sector) in
             (at * SECTORS_PER_PAGE as u64..).zip(pages.chunks_mut(SECTOR_BYTES))
         {

@@ -105,7 +105,10 @@ impl HeldDir {
     /// The outcome is not believed if the directory was replaced during the call.
     fn call<T>(&self, call: impl FnOnce(&Arc<Lock>) -> io::Result<T>) -> io::Result<T> {
         let held = self.hold()?;
-        let outcome = call(&held);
+        self.believe(&held, call(&held))
+    }
+
+    fn believe<T>(&self, held: &Lock, outcome: io::Result<T>) -> io::Result<T> {
         if held.is_at(&self.path)? { outcome } else { Err(self.replaced()) }
     }
 
@@ -174,12 +177,18 @@ impl Dir for HeldDir {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let renamed = self.call(|_| self.real.rename(from, to));
-        self.names.add(to);
-        if renamed.is_ok() {
-            _ = self.names.forget(from);
-        }
-        renamed
+        // Each commit has one. It cannot touch another directory, so it needs no look at the path beforehand.
+        let held = self.taken()?.map_or_else(|| self.hold(), Ok)?;
+        let rename = || {
+            let renamed = held.rename(from, to);
+            self.names.add(to);
+            self.believe(&held, renamed).map(|()| true)
+        };
+        self.names.forget_if(from, rename).map(drop)
+    }
+
+    fn exchange(&self, from: &str, to: &str) -> io::Result<bool> {
+        self.call(|_| self.real.exchange(from, to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{FlockOperation, flock, renameat};
 use viewsync_store::RealDir;
 
 /// It is on the directory itself, so it needs no room, and no deletion of a file undoes it.
@@ -26,6 +26,11 @@ impl Lock {
 
     pub fn is_at(&self, path: &Path) -> io::Result<bool> {
         Ok(Inode::at(path)? == Some(self.inode))
+    }
+
+    /// In this directory, wherever it now is.
+    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        Ok(renameat(&self.dir, from, &self.dir, to)?)
     }
 
     pub fn is_deleted(&self) -> io::Result<bool> {

@@ -3,11 +3,11 @@
 //! It has every name that a listing has shown or this server has given. The disk is asked whether each still
 //! exists, so a file that somebody deletes is missed at once.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Bound::{Included, Unbounded};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use super::lock;
@@ -15,13 +15,15 @@ use super::lock;
 #[derive(Debug)]
 pub(super) struct Names {
     dir: Arc<Path>,
-    known: Mutex<BTreeSet<String>>,
+    /// Each with the number of its latest addition.
+    known: Mutex<BTreeMap<String, u64>>,
+    additions: AtomicU64,
     has_had_listing: AtomicBool,
 }
 
 impl Names {
     pub fn new(dir: Arc<Path>) -> Names {
-        Names { dir, known: Mutex::default(), has_had_listing: false.into() }
+        Names { dir, known: Mutex::default(), additions: 0.into(), has_had_listing: false.into() }
     }
 
     /// They are in order.
@@ -29,7 +31,7 @@ impl Names {
         names.iter().for_each(|it| self.add(it));
         let mut listed = names.iter().peekable();
         let is_unlisted = |name: &&String| listed.next_if_eq(name).is_none();
-        let unlisted = Vec::from_iter(lock(&self.known).iter().filter(is_unlisted).cloned());
+        let unlisted = Vec::from_iter(lock(&self.known).keys().filter(is_unlisted).cloned());
         unlisted.iter().for_each(|it| _ = self.check(it));
         self.has_had_listing.store(true, SeqCst);
     }
@@ -40,31 +42,40 @@ impl Names {
 
     /// Call it after any attempt to give a file this name, even one that failed.
     pub fn add(&self, name: &str) {
+        let (mut known, number) = (lock(&self.known), self.additions.fetch_add(1, SeqCst));
+        match known.get_mut(name) {
+            Some(latest) => *latest = number,
+            None => _ = known.insert(name.to_owned(), number),
+        }
+    }
+
+    /// Forgets the name, unless a file has it.
+    fn check(&self, name: &str) -> io::Result<bool> {
+        self.forget_if(name, || self.exists(name).map(|it| !it)).map(|is_free| !is_free)
+    }
+
+    /// Asks the disk whether the name is free, but not under the lock, since it may hang. So another thread may make
+    /// the file meanwhile, and the name then stays. Returns whether it has gone.
+    pub fn forget_if(
+        &self,
+        name: &str,
+        is_free: impl FnOnce() -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        let additions = self.additions.load(SeqCst);
+        if !is_free()? {
+            return Ok(false);
+        }
         let mut known = lock(&self.known);
-        if !known.contains(name) {
-            known.insert(name.to_owned());
+        let has_gone = known.get(name).is_none_or(|&latest| latest < additions);
+        if has_gone {
+            known.remove(name);
         }
-    }
-
-    /// Forgets the name, unless a file has it. The disk is not asked under the lock, since it may hang.
-    pub fn check(&self, name: &str) -> io::Result<bool> {
-        Ok(self.exists(name)? || self.forget(name)?)
-    }
-
-    /// Call it when the name has just been found free. Returns whether a file has it again.
-    pub fn forget(&self, name: &str) -> io::Result<bool> {
-        lock(&self.known).remove(name);
-        // Another thread may have made the file, and found its name still here.
-        let exists = self.exists(name);
-        if !matches!(exists, Ok(false)) {
-            self.add(name);
-        }
-        exists
+        Ok(has_gone)
     }
 
     pub fn starting_with(&self, prefix: &str) -> io::Result<Vec<String>> {
         let known = lock(&self.known);
-        let later = known.range::<str, _>((Included(prefix), Unbounded));
+        let later = known.range::<str, _>((Included(prefix), Unbounded)).map(|(name, _)| name);
         let names = Vec::from_iter(later.take_while(|it| it.starts_with(prefix)).cloned());
         drop(known);
         let checked = names.into_iter().map(|name| Ok(self.check(&name)?.then_some(name)));
@@ -110,6 +121,18 @@ mod tests {
         std::fs::write(temporary.path().join("c.since"), "").unwrap();
         ["a.gone", "c.since"].iter().for_each(|it| names.add(it));
         names.add_listing(&["b.listed".into()]);
-        assert!(super::lock(&names.known).iter().eq(["b.listed", "c.since"]));
+        assert!(super::lock(&names.known).keys().eq(["b.listed", "c.since"]));
+    }
+
+    #[test]
+    fn a_name_that_is_given_again_just_as_it_is_found_free_stays() {
+        let names = super::Names::new(std::path::Path::new("").into());
+        names.add("a");
+        let is_free_and_then_made = || {
+            names.add("a");
+            Ok(true)
+        };
+        assert!(!names.forget_if("a", is_free_and_then_made).unwrap());
+        assert!(super::lock(&names.known).keys().eq(["a"]));
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use super::record::Record;
+use crate::chunk::cost_of;
 use crate::storage::Append;
 use crate::time::Time;
 use crate::timing::FILE_RETRY_INTERVAL;
@@ -127,7 +128,8 @@ impl Log {
         if overlaps && !may_overlap {
             return None;
         }
-        let (mut records, mut is_marked, before) = (Vec::new(), false, self.unsent_bytes);
+        let (mut is_marked, before) = (false, self.unsent_bytes);
+        let mut records = Vec::with_capacity(self.unsent.len().min(limit_bytes / cost_of(0)));
         let rest_bytes = self.unsent_bytes.checked_sub(limit_bytes);
         while !is_marked
             && Some(self.unsent_bytes) >= rest_bytes

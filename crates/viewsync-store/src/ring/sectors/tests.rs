@@ -46,7 +46,7 @@ fn stories(rng: &mut Rng) -> Vec<Story> {
             let batch = Vec::from_iter((0..bytes).map(|_| rng.u8(..)));
             let [from, to] =
                 [at, at + pages_for(bytes)].map(|it| (it - SHAPE.pages) as usize * PAGE_BYTES);
-            SHAPE.encode(at, synced, &batch, &mut story.new[from..to]);
+            SHAPE.encode(at, synced, batch.len(), &mut story.new[from..to], |it| it.put(&batch));
             story.batches.push(batch);
             story.spans.push(from..to);
             at += pages_for(bytes);

@@ -89,6 +89,10 @@ impl Dir for Faulty<MemoryDir> {
         self.change().and_then(|()| self.inner.rename(from, to))
     }
 
+    fn exchange(&self, from: &str, to: &str) -> io::Result<bool> {
+        self.change().and_then(|()| self.inner.exchange(from, to))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.change().and_then(|()| self.inner.remove(name))
     }

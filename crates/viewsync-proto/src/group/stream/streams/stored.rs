@@ -83,7 +83,9 @@ impl Logged {
             let marks = streams.marks(sender, streams.progress[sender].delivered);
             (std::mem::replace(logged, marks) != marks).then_some((sender, marks))
         });
-        append(Record::Marks(news.collect()));
+        let mut marks = Vec::with_capacity(streams.len());
+        marks.extend(news);
+        append(Record::Marks(marks));
         for (sender, (held, _)) in self.0.iter_mut().enumerate() {
             for number in std::mem::replace(held, streams.held(sender))..*held {
                 let chunk = streams.get(sender, number + 1);
