@@ -11,6 +11,8 @@ use crate::timing::{
     BORNE_LATENESS, LATENESS_HALVES_IN, PAUSE_REMEMBERED_FOR, TIMER_PERIOD, USUAL_LATENESS,
 };
 
+/// A peer that says that it is this late is starved of CPU, and no other way to it would be quicker.
+pub(crate) const STARVED_LATENESS: Duration = Duration::from_millis(20);
 /// No timeout grows beyond what this much earns, and more would only take longer to forget.
 const MOST_LATENESS: Duration = Duration::from_millis(500);
 /// A mean up to this is no sign of load. Most of 600 servers that fill 32 cores have more.

@@ -16,7 +16,7 @@ use crate::timing::{
 };
 
 /// How many times the lateness a peer may be silent before its connection is doubted.
-const LATENESSES_BORNE: u32 = 16;
+pub(super) const LATENESSES_BORNE: u32 = 16;
 const MOST_HANDSHAKES_UNDER_LOAD: usize = 40;
 
 impl Links {
@@ -51,6 +51,11 @@ impl Links {
         let to_reconnect = 5 * peer.connected_in.unwrap_or_default().min(LONGEST_ROUND_TRIP);
         let for_relay = if is_relayed { RELAYED_TIMEOUT.max(to_reconnect) } else { Duration::ZERO };
         timing.timeout(peer.lateness, Duration::ZERO).max(for_relay)
+    }
+
+    /// As a peer has last said it, or this server's own.
+    pub fn lateness_of(&self, now: Uptime, server: &Name) -> Duration {
+        self.peers.get(server).map_or_else(|| self.slowness.lateness(now), |peer| peer.lateness)
     }
 
     /// Whether that server says that it is stalled for about a tick or more, and this one is little better off.
@@ -89,7 +94,7 @@ impl Links {
     }
 
     /// Whether it is a processor that is short. No other path would then be any quicker.
-    pub(super) fn is_starved(&self, now: Uptime) -> bool {
+    pub fn is_starved(&self, now: Uptime) -> bool {
         let time = self.clock.time_of(now);
         self.clock.has_stalled_since(time, time - SETTLES_IN)
             && self.slowness.lateness(now) > BORNE_LATENESS

@@ -71,3 +71,33 @@ fn a_slow_path_is_gone_around_though_every_server_is_starved() {
         assert_eq!(stage.views().len(), 1);
     }
 }
+
+/// Three members of sixteen share a busy host, while everyone sends.
+#[test]
+fn a_few_starved_members_are_neither_gone_around_nor_sent_anything_twice() {
+    let (mut stage, members) = Stage::of::<16>();
+    // The last in rank would be relays.
+    let starved = [members[5], members[14], members[15]];
+    let starve = |stage: &mut Stage| {
+        for stall in [30, 90, 60, 140, 40].repeat(10) {
+            starved.into_iter().for_each(|server| stage.pause(server, false));
+            stage.wait(stall * MS);
+            starved.into_iter().for_each(|server| stage.resume(server));
+            stage.wait(10 * MS);
+        }
+    };
+    let repairs = |stage: &Stage| {
+        [
+            "tried another relay to a silent member",
+            "sent a member the chunks that it had missed",
+            "was offered a relay",
+            "turned to another root, since none of its chunks was committed",
+        ]
+        .map(|mark| stage.count(mark))
+    };
+    stage.set_load(Some(Load { gap: MS / 2, burst: 1, bytes: 16 }));
+    starve(&mut stage);
+    let at_first = repairs(&stage);
+    starve(&mut stage);
+    assert_eq!((repairs(&stage), stage.views().len()), (at_first, 1));
+}

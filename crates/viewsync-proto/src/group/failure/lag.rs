@@ -94,8 +94,9 @@ impl LagMeter {
         self.lag = lag;
         self.behind_since = (lag > timing.behind_lag()).then(|| self.behind_since.unwrap_or(now));
         self.stuck_since = self.behind_since.map(|_| stuck_since);
-        let has_lasted =
-            self.behind_since.is_some_and(|since| now - since >= timing.behind_borne());
+        // A starved server often catches up, and to rejoin would cost it more than its backlog does.
+        let borne = timing.behind_borne() + timing.streak_borne() * cx.is_starved().into();
+        let has_lasted = self.behind_since.is_some_and(|since| now - since >= borne);
         let is_at_limit = lag >= timing.lag_limit() || progress.is_window_full && excused.is_zero();
         if is_at_limit {
             self.at_limit_at = now;

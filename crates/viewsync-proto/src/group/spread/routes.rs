@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::starved::Starved;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::timing::{DETOUR_LASTS, LONGEST_RETRY, SHORTEST_RETRY};
@@ -50,6 +51,8 @@ pub(super) struct Routes {
     /// The members, zone by zone.
     zones: Vec<Ranks>,
     late: Ranks,
+    /// These stay late even while they answer in time.
+    pub starved: Starved,
     /// The latest wave, and those who have yet to answer it.
     stamp: u64,
     owing: Ranks,
@@ -65,8 +68,8 @@ impl Routes {
             detours: 0,
             detour_until: None,
         };
-        let (late, stamp, owing) = Default::default();
-        Routes { me, routes: vec![route; size], zones, late, stamp, owing }
+        let (late, starved, stamp, owing) = Default::default();
+        Routes { me, routes: vec![route; size], zones, late, starved, stamp, owing }
     }
 
     fn others(&self) -> Ranks {
@@ -128,7 +131,8 @@ impl Routes {
                 self.owing.remove(member);
             }
             route.took = took;
-            if took < timeout && route.detour_until.is_none() {
+            let is_starved = self.starved.members.contains(member);
+            if took < timeout && route.detour_until.is_none() && !is_starved {
                 self.late.remove(member);
             }
             route.detour_until.take_if(|until| *until <= now);
@@ -144,7 +148,9 @@ impl Routes {
         if !self.late.contains(member) {
             return owed_since + timeout;
         }
-        let wait = timeout.max(SHORTEST_RETRY) * (1 << (failures / 2).min(8));
+        let is_starved = self.starved.members.contains(member);
+        let least = if is_starved { LONGEST_RETRY } else { SHORTEST_RETRY };
+        let wait = timeout.max(least) * (1 << (failures / 2).min(8));
         owed_since + wait.min(LONGEST_RETRY).max(timeout).max(3 * took)
     }
 
@@ -183,6 +189,7 @@ impl Routes {
         shape: Shape,
     ) -> Vec<(Rank, Branch)> {
         (self.stamp, self.owing) = (stamp, self.others());
+        self.mark_late(self.starved.members & self.owing);
         for member in self.owing.iter() {
             self.routes[member].owed_since = now.min(self.routes[member].owed_since);
         }
