@@ -7,6 +7,7 @@ use viewsync::Name;
 use viewsync_ops::prometheus_client::collector::Collector;
 use viewsync_ops::prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use viewsync_ops::prometheus_client::metrics::MetricType;
+use viewsync_ops::prometheus_client::metrics::counter::Counter;
 use viewsync_ops::prometheus_client::metrics::family::Family;
 use viewsync_ops::prometheus_client::metrics::gauge::Gauge;
 use viewsync_ops::prometheus_client::registry::Registry;
@@ -23,6 +24,7 @@ pub struct Metrics {
     keys: Family<Label, Gauge>,
     memory: Family<Label, Gauge>,
     memory_limit: Family<Label, Gauge>,
+    evicted_keys: Family<Label, Counter>,
     clock_skew: Family<Label, Gauge<f64, AtomicU64>>,
 }
 
@@ -52,6 +54,11 @@ impl Metrics {
             it.memory_limit.clone(),
         );
         registry.register(
+            "evicted_keys",
+            "Keys deleted to make room, in a group that evicts",
+            it.evicted_keys.clone(),
+        );
+        registry.register(
             "clock_skew_seconds",
             "How far this server's clock is ahead of the time that the group's keys expire by",
             it.clock_skew.clone(),
@@ -79,12 +86,19 @@ impl GroupGauges {
         self.metrics.memory_limit.get_or_create(&self.label).set(limit);
         self.metrics.keys.get_or_create(&self.label).set(summary.keys as i64);
         self.metrics.memory.get_or_create(&self.label).set(summary.memory_bytes as i64);
+        if summary.evicts {
+            let counter = self.metrics.evicted_keys.get_or_create(&self.label);
+            counter.inc_by(summary.evicted_keys.saturating_sub(counter.get()));
+        } else {
+            self.metrics.evicted_keys.remove(&self.label);
+        }
     }
 
     fn remove_sizes(&self) {
         for family in [&self.metrics.keys, &self.metrics.memory, &self.metrics.memory_limit] {
             family.remove(&self.label);
         }
+        self.metrics.evicted_keys.remove(&self.label);
     }
 
     pub fn set_clock_skew(&self, seconds: f64) {

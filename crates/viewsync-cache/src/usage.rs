@@ -51,6 +51,7 @@ impl Published {
                     keys: summary.keys as u64,
                     bytes: summary.memory_bytes as u64,
                     limit_bytes: summary.max_memory_bytes as u64,
+                    evicts: summary.evicts,
                     requests: by_latency(answered),
                 };
                 (name.clone(), usage)

@@ -1,5 +1,7 @@
 //! What a command works with. It reads the keyspace, writes a reply, and changes things only by making edits.
 
+mod eviction;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -108,6 +110,9 @@ impl Call {
         self.cause = Cause { edits: next..next, event: "", author: context.author };
 
         let mut outcome = work(self);
+        if self.keys.bytes() > self.allowed_bytes(bytes) {
+            outcome = outcome.and_then(|()| self.evict(version, bytes));
+        }
         if self.keys.bytes() > self.allowed_bytes(bytes) {
             outcome = outcome.and(Err(OUT_OF_MEMORY));
         }

@@ -22,6 +22,8 @@ pub struct Context {
     pub protocol: Protocol,
     /// A request that would grow the data beyond this is refused.
     pub max_memory_bytes: usize,
+    /// Whether it may first make room.
+    pub eviction: Eviction,
     /// How long the request may run, by [`Host::stopwatch`]. Undoing it can take as long again, so keep this
     /// below half of the time after which a silent member is evicted.
     pub time_limit: Duration,
@@ -35,6 +37,17 @@ pub struct Context {
     pub allows_streams: bool,
 }
 
+/// Whether a request that does not fit deletes keys that have deadlines.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Eviction {
+    /// It does not.
+    Never,
+    /// It does, the nearest deadline first.
+    Now,
+    /// Some keys may not change just now, so it does nothing, and [is to be sent again](crate::Engine::take_need_of_owner).
+    Later,
+}
+
 impl Context {
     /// At this time, which is also the seed, in RESP2, with 1 GiB of memory and 80 ms to run.
     pub fn at(now_ms: u64) -> Context {
@@ -44,6 +57,7 @@ impl Context {
             seed: now_ms,
             protocol: Protocol::Resp2,
             max_memory_bytes: 1 << 30,
+            eviction: Eviction::Never,
             author: None,
             is_owner: true,
             allows_streams: true,

@@ -26,6 +26,9 @@ pub struct GroupUsage {
     pub bytes: u64,
     /// The most that they may take.
     pub limit_bytes: u64,
+    /// Whether it makes room by itself, so that being full is no concern.
+    #[serde(default)]
+    pub evicts: bool,
     /// What it has carried out here, for any server's clients.
     pub requests: Requests,
 }

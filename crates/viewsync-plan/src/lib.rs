@@ -327,6 +327,27 @@ mod tests {
     }
 
     #[test]
+    fn only_a_group_that_carries_on_in_format_8_may_evict() {
+        let prepare = |top: &str, app: &str| {
+            let rest = "cluster = 't'\nservers.a.address = '127.0.0.1:1'\ngroups.g.roster = ['a']";
+            let file =
+                Fleet::from_toml(&format!("{top}\n{rest}\ngroups.g.app = {{ {app} }}")).unwrap();
+            Planner.prepare(&file, &Census::default()).map(drop)
+        };
+        let evicts = "when_full = 'evict_expiring', on_loss = 'carry_on'";
+        assert_eq!(prepare("format = 8", evicts), Ok(()));
+        assert_eq!(prepare("format = 8", "when_full = 'refuse'"), Ok(()));
+        for app in
+            ["when_full = 'evict_expiring'", "when_full = 'evict_expiring', on_loss = 'halt'"]
+        {
+            assert!(prepare("format = 8", app).unwrap_err().contains("a hold must never vanish"));
+        }
+        for (top, app) in [("", evicts), ("format = 7", evicts), ("", "when_full = 'refuse'")] {
+            assert!(prepare(top, app).unwrap_err().contains("`format = 8`"));
+        }
+    }
+
+    #[test]
     fn a_reload_may_not_put_a_groups_setting_at_the_top_of_the_file() {
         let [plain, misplaced] = ["", "app.max_memory_mib = 1"].map(|top| {
             let rest = "cluster = 't'\nservers.a.address = '127.0.0.1:1'\ngroups.g.roster = ['a']";

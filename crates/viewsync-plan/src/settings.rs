@@ -1,11 +1,12 @@
 //! Reading a group's `app` table.
 
-use anyhow::{Context, anyhow};
-use viewsync::{Configuration, Fleet, GroupSpec};
-use viewsync_replica::GroupSettings;
+use anyhow::{Context, anyhow, ensure};
+use viewsync::{Configuration, Fleet, Format, GroupSpec};
+use viewsync_replica::{GroupSettings, WhenFull};
 
 /// The keys that an operator may set.
-pub const KEYS: [&str; 5] = ["prefix", "max_memory_mib", "on_loss", "answer_at", "deadline_ms"];
+pub const KEYS: [&str; 6] =
+    ["prefix", "max_memory_mib", "when_full", "on_loss", "answer_at", "deadline_ms"];
 
 /// What to say of a group's setting in the fleet's own `app` table.
 pub fn misplaced(key: &str) -> String {
@@ -17,7 +18,25 @@ pub fn wanted(fleet: &Fleet, group: &GroupSpec) -> anyhow::Result<GroupSettings>
     let app = fleet.configuration(&group.name).expect("the group is this fleet's").app;
     // The server fills that one in.
     let unoffered = |error: anyhow::Error| anyhow!(format!("{error:#}").replace(", `share`", ""));
-    from_agreed(&app).map_err(unoffered).with_context(|| format!("in [groups.{}.app]", group.name))
+    let settings = from_agreed(&app).map_err(unoffered);
+    let names_it = viewsync::app_table(&app).is_ok_and(|it| it.contains_key("when_full"));
+    settings
+        .and_then(|it| if names_it { check_when_full(it, fleet) } else { Ok(it) })
+        .with_context(|| format!("in [groups.{}.app]", group.name))
+}
+
+/// Format 7 cannot read the key, whatever its value. A group agrees on its format and its table together.
+fn check_when_full(settings: GroupSettings, fleet: &Fleet) -> anyhow::Result<GroupSettings> {
+    ensure!(
+        settings.when_full == WhenFull::Refuse || settings.evicts(),
+        "a group that halts after a loss cannot evict, since a hold must never vanish: keep sessions \
+         in a group of their own, with on_loss = \"carry_on\""
+    );
+    ensure!(
+        fleet.format() >= Format::V8,
+        "when_full needs `format = 8` at the top of the fleet file, once no server runs 0.3"
+    );
+    Ok(settings)
 }
 
 /// What a group's members have agreed on.

@@ -105,6 +105,10 @@ pub struct Summary {
     pub memory_bytes: usize,
     /// That limit.
     pub max_memory_bytes: usize,
+    /// Whether the group makes room by evicting keys.
+    pub evicts: bool,
+    /// How many this replica has seen evicted.
+    pub evicted_keys: u64,
     /// The end of the last [`Changes`].
     pub position: Position,
     /// At the owner, no batch is answered any sooner for being submitted before this.

@@ -61,7 +61,7 @@ pub use moves::{Assignment, Instruction, Move, MoveRecord, Progress, Report, Rol
 pub use replica::Replica;
 pub use request::Watch;
 pub use route::{Placement, Route};
-pub use settings::{GroupSettings, OnLoss};
+pub use settings::{GroupSettings, OnLoss, WhenFull};
 pub use share::Share;
 pub use touched::Touched;
 pub use viewsync_engine::Piece;

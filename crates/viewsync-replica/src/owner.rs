@@ -570,6 +570,7 @@ impl Turn<'_> {
             seed: self.seed,
             allows_streams: self.state.allows_streams,
             max_memory_bytes: self.state.max_memory_bytes.unwrap_or_default(),
+            eviction: self.state.eviction(),
             ..Context::at(time.latest_ms.max(0) as u64)
         }
     }

@@ -49,6 +49,7 @@ pub struct Replica {
     is_in_minority: bool,
     has_caught_up: bool,
     is_loaded: bool,
+    evicted_keys: u64,
     polled_at: Time,
     suspected: Option<Term>,
     /// Why the snapshot that the state came from was given up on, if it was.
@@ -84,6 +85,7 @@ impl Replica {
             is_in_minority: false,
             has_caught_up: false,
             is_loaded: false,
+            evicted_keys: 0,
             polled_at: now.steady(),
             suspected: None,
             unreadable_snapshot: None,
@@ -269,6 +271,8 @@ impl Replica {
             keys: self.state.engine.key_count(),
             memory_bytes: self.state.engine.memory_bytes(),
             max_memory_bytes: self.settings.max_memory_bytes(),
+            evicts: self.settings.evicts(),
+            evicted_keys: self.evicted_keys,
             position: self.state.position(),
             next_round_at: self.owner.as_ref().map(Owner::next_round_at).unwrap_or_default(),
         }
@@ -277,6 +281,7 @@ impl Replica {
     /// The worst that operators should be told of, apart from clocks.
     pub fn trouble(&self) -> Option<Trouble> {
         let (state, limit) = (&self.state, self.settings.max_memory_bytes());
+        let can_evict = self.settings.evicts() && state.engine.next_deadline_ms().is_some();
         Some(match (self.ownership.assignment(), &self.unreadable_snapshot) {
             (None, Some(why)) => Trouble::UnreadableSnapshot(why.clone()),
             (None, None) if state.is_halted => Trouble::JoiningHalted,
@@ -289,7 +294,9 @@ impl Replica {
                 Trouble::HaltedByOrder
             }
             _ if state.is_halted => Trouble::Halted(state.epoch_of_halt()?),
-            _ if state.engine.memory_bytes() + LEAST_ROOM_BYTES > limit => Trouble::Full,
+            _ if state.engine.memory_bytes() + LEAST_ROOM_BYTES > limit && !can_evict => {
+                Trouble::Full
+            }
             _ if *state.host.share.get()? != self.settings.share => Trouble::OtherShare,
             _ => return None,
         })
@@ -388,7 +395,12 @@ impl Replica {
             self.stand_down(now);
         }
         match self.state.apply(view, decision, own, now) {
-            Ok(changes) => self.outputs.extend(changes.map(Output::Changed)),
+            Ok(changes) => {
+                if let Some(changes) = changes.as_ref().filter(|_| self.settings.evicts()) {
+                    self.evicted_keys += viewsync_engine::evictions(&changes.edits) as u64;
+                }
+                self.outputs.extend(changes.map(Output::Changed));
+            }
             Err(why) => self.skip(decision, why),
         }
         if let Some(stamp) = self.state.stamp {

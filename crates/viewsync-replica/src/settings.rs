@@ -11,8 +11,10 @@ use crate::share::Share;
 pub struct GroupSettings {
     /// A key goes to one of the groups with the longest prefix that it starts with.
     pub prefix: String,
-    /// A request that would grow the data beyond this is refused.
+    /// No request may grow the data beyond this.
     pub max_memory_mib: usize,
+    /// What to do with such a request.
+    pub when_full: WhenFull,
     /// What to do when data may have been lost.
     pub on_loss: OnLoss,
     // `"committed"` gains: no write waits for a stalled member. Beside one that pauses for 120 ms
@@ -34,6 +36,19 @@ pub struct GroupSettings {
     pub is_managed: bool,
 }
 
+/// What a group does with a write that does not fit.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WhenFull {
+    /// It answers `OOM`.
+    Refuse,
+    // Gains: a full group takes new sessions. Off because a hold or a lock is also a key with a
+    // deadline, and would vanish early. Turn it on for a group that has only keys which may be
+    // lost. See journal/2027-01-10-evicting-sessions.md.
+    /// It first deletes the keys whose deadlines are nearest.
+    EvictExpiring,
+}
+
 /// What a group does when it is recovered and may have lost data.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,6 +68,7 @@ impl Default for GroupSettings {
         GroupSettings {
             prefix,
             max_memory_mib: 1024,
+            when_full: WhenFull::Refuse,
             on_loss: OnLoss::Halt,
             answer_at,
             deadline_ms,
@@ -63,6 +79,11 @@ impl Default for GroupSettings {
 }
 
 impl GroupSettings {
+    /// A group that halts after a loss never does, whatever else it says.
+    pub fn evicts(&self) -> bool {
+        self.when_full == WhenFull::EvictExpiring && self.on_loss == OnLoss::CarryOn
+    }
+
     pub(crate) fn max_memory_bytes(&self) -> usize {
         self.max_memory_mib.saturating_mul(1 << 20)
     }

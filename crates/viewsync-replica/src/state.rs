@@ -5,7 +5,7 @@ use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use viewsync_engine::{Engine, HeldPiece, Loader, Piece, Version};
+use viewsync_engine::{Engine, Eviction, HeldPiece, Loader, Piece, Version};
 use viewsync_proto::{Epoch, Format, Name, Origin, Time, View, ViewId};
 
 use crate::era::Era;
@@ -52,6 +52,8 @@ pub struct State {
     applied: Version,
     /// That of the present view. A learner is not told which view, and so which limit, a decision belongs to.
     pub max_memory_bytes: Option<usize>,
+    /// Whether the settings of the latest view say so.
+    evicts: bool,
     /// A decision has outgrown that limit, so its owner is faulty.
     is_overrun: bool,
     /// Of a snapshot that is arriving: the start of its next part, and the engine's data.
@@ -82,6 +84,7 @@ impl State {
             epoch: None,
             applied: Version(0),
             max_memory_bytes: None,
+            evicts: false,
             is_overrun: false,
             arriving: Vec::new(),
             loader: Loader::default(),
@@ -90,6 +93,15 @@ impl State {
 
     pub fn position(&self) -> Position {
         Position { epoch: self.epoch.unwrap_or_default(), edits: self.applied.0 }
+    }
+
+    pub fn eviction(&self) -> Eviction {
+        match self.paused_piece {
+            // A refill or a restore must not push out its own earlier keys.
+            _ if !self.evicts || self.is_halted => Eviction::Never,
+            Some(_) => Eviction::Later,
+            None => Eviction::Now,
+        }
     }
 
     pub fn move_record(&mut self) -> &MoveRecord {
@@ -139,6 +151,7 @@ impl State {
             self.host.share.get_or_init(|| settings.share.clone());
         }
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
+        self.evicts = settings.is_some_and(GroupSettings::evicts);
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);
         self.allows_streams = view.configuration.format >= Format::V8;

@@ -64,13 +64,25 @@ impl Contents {
         let mut due = Vec::from_iter(earliest.take_while(|(at, _)| *at < now_ms));
         due.dedup();
         self.prefetch(due.iter().map(|(_, order)| *order));
-        let entries_of = |&(at, order): &(u64, u64)| {
-            let alike = self.entries.rank(order, |_| false)..self.entries.len();
-            let alike =
-                self.entries.range(alike).take_while(move |it| it.0 == order).map(|it| &it.1);
-            alike.filter(move |entry| entry.deadline_ms() == Some(at)).cloned()
-        };
-        due.into_iter().flat_map(entries_of).take(PREFETCH_BATCH).collect()
+        due.into_iter()
+            .flat_map(|&(at, order)| self.entries_at(at, order))
+            .take(PREFETCH_BATCH)
+            .cloned()
+            .collect()
+    }
+
+    /// The entry with this rank among those that have deadlines, of which the nearest is first.
+    pub fn by_deadline(&self, rank: usize) -> Option<&Entry> {
+        let ranks = rank.min(self.deadlines.len())..self.deadlines.len();
+        let (at, order) = *self.deadlines.range(ranks).next()?;
+        self.entries_at(at, order).nth(rank - self.deadlines.rank(at, |it| *it < order))
+    }
+
+    /// Those that one item of the index of deadlines stands for.
+    fn entries_at(&self, at: u64, order: u64) -> impl Iterator<Item = &Entry> {
+        let alike = self.entries.rank(order, |_| false)..self.entries.len();
+        let alike = self.entries.range(alike).take_while(move |it| it.0 == order).map(|it| &it.1);
+        alike.filter(move |entry| entry.deadline_ms() == Some(at))
     }
 
     pub fn insert(&mut self, place: Place, new: Entry) {

@@ -47,11 +47,20 @@ pub enum Effect<'a> {
 
 /// The event of a change for which Redis has none, such as the delivery of a stream's entry.
 pub const NO_EVENT: &str = "-";
+/// The event of a key that was deleted to make room.
+pub const EVICTED: &str = "evicted";
+
+/// How many keys a decision evicts.
+pub fn evictions(decision: &[u8]) -> usize {
+    let mut causes = Decoder::new(decision::causes(decision).unwrap_or_default());
+    std::iter::from_fn(|| causes.decode::<Cause>().ok()).filter(|it| it.event == EVICTED).count()
+}
 
 /// The letter that stands for a keyspace event in `notify-keyspace-events`.
 pub fn event_class(event: &[u8]) -> u8 {
     match event {
         b"expired" => b'x',
+        b"evicted" => b'e',
         b"set" | b"setrange" | b"setbit" | b"append" | b"incrby" | b"incrbyfloat" => b'$',
         b"rpush" | b"rpop" => b'l',
         [b'x', ..] => b't',
@@ -87,7 +96,8 @@ pub fn effects<'a>(
                     if !std::mem::replace(&mut is_told, true) {
                         tell(Effect::Changed { key, event, author });
                     }
-                    if number + 1 == latest.edits.end && matches!(edit, Edit::Delete { .. }) {
+                    let is_last = number + 1 == latest.edits.end;
+                    if is_last && matches!(edit, Edit::Delete { .. }) && event != EVICTED {
                         own_effects(edit, author, &mut tell);
                     }
                 }

@@ -2,6 +2,7 @@
 
 mod beside_redis;
 mod dumps;
+mod eviction;
 mod expiry;
 mod formats;
 mod limits;

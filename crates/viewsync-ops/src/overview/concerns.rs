@@ -219,7 +219,7 @@ fn disk_nearly_full(status: &ServerStatus, _: &Vitals) -> Option<String> {
 
 fn nearly_full(group: &GroupOverview, _: &Fleet) -> Option<String> {
     let (bytes, limit) = (group.figures.bytes?, group.figures.limit_bytes?);
-    (bytes as f64 >= NEARLY_FULL * limit as f64)
+    (bytes as f64 >= NEARLY_FULL * limit as f64 && !group.figures.evicts)
         .then(|| format!("holds {} of {}", size(bytes), size(limit)))
 }
 

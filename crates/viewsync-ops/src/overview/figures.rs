@@ -61,6 +61,9 @@ pub struct GroupFigures {
     pub bytes: Option<u64>,
     /// The most that they may take.
     pub limit_bytes: Option<u64>,
+    /// Whether it makes room by itself.
+    #[serde(default)]
+    pub evicts: bool,
 }
 
 impl Vitals {
@@ -124,6 +127,7 @@ impl GroupFigures {
             keys: best.map(|it| it.keys),
             bytes: best.map(|it| it.bytes),
             limit_bytes: best.map(|it| it.limit_bytes),
+            evicts: best.is_some_and(|it| it.evicts),
         }
     }
 }

@@ -45,13 +45,8 @@ const OWN: &[(&str, i64, &str, &str)] = &[
 ];
 
 /// What `CONFIG GET` says. Libraries and `redis-benchmark` ask for these.
-const SETTINGS: [(&str, &str); 5] = [
-    ("save", ""),
-    ("appendonly", "no"),
-    ("databases", "1"),
-    ("maxmemory-policy", "noeviction"),
-    ("timeout", "0"),
-];
+const SETTINGS: [(&str, &str); 4] =
+    [("save", ""), ("appendonly", "no"), ("databases", "1"), ("timeout", "0")];
 
 const EVENTS_SETTING: &str = "notify-keyspace-events";
 
@@ -115,7 +110,7 @@ impl Connection {
             "pubsub" => self.describe_topics(cx, args[0], &args[1..])?,
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
             "info" => Value::bulk(info(cx, &self.handshake)),
-            "config" => config(cx.feeds, args[0], &args[1..])?,
+            "config" => config(cx.feeds, memory_policy(cx.net), args[0], &args[1..])?,
             "acl" => self.acl(args)?,
             "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
             "cluster" => self.cluster(cx, args[0], &args[1..])?,
@@ -196,7 +191,13 @@ fn copies_in(net: &Net, id: GroupId) -> Option<i64> {
     })
 }
 
-fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {
+/// Redis's name for it. This server may have groups of both kinds, and then says that keys may be evicted.
+fn memory_policy(net: &Net) -> &'static str {
+    let mut memberships = net.groups.all().filter_map(|it| it.membership.as_ref());
+    if memberships.any(|it| it.summary.evicts) { "volatile-ttl" } else { "noeviction" }
+}
+
+fn config(feeds: &mut Feeds, policy: &'static str, verb: &[u8], args: &Words) -> Outcome<Value> {
     match (&verb.to_ascii_lowercase()[..], args) {
         (b"get", [_, ..]) => {
             if args.iter().map(|it| it.len() + 1).sum::<usize>() > MODEST_BYTES {
@@ -207,7 +208,10 @@ fn config(feeds: &mut Feeds, verb: &[u8], args: &Words) -> Outcome<Value> {
                 args.iter()
                     .any(|it| work.matches(&it.to_ascii_lowercase(), name.as_bytes()) == Some(true))
             };
-            let fixed = SETTINGS.into_iter().map(|(name, value)| (name, Value::bulk(value)));
+            let fixed = SETTINGS
+                .into_iter()
+                .chain([("maxmemory-policy", policy)])
+                .map(|(name, value)| (name, Value::bulk(value)));
             let all =
                 fixed.chain([(EVENTS_SETTING, Value::bulk(feeds.topics.event_filter.letters()))]);
             Ok(Value::map(all.filter(|(name, _)| is_asked(name))))
@@ -228,6 +232,7 @@ fn info(cx: &Context, handshake: &Handshake) -> String {
         (&cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown);
     let (mode, is_cluster) = (handshake.mode(), u8::from(handshake.is_cluster));
     let (mut groups, mut loading, mut used, mut limit) = (String::new(), 0, 0, 0_usize);
+    let (policy, mut evicted) = (memory_policy(net), 0);
     for group in net.groups.all() {
         let Some(membership) = &group.membership else { continue };
         let summary = membership.summary;
@@ -242,6 +247,7 @@ fn info(cx: &Context, handshake: &Handshake) -> String {
         let (keys, bytes, owns) = (summary.keys, summary.memory_bytes, u8::from(summary.is_owner));
         loading += usize::from(state == "loading");
         used += bytes;
+        evicted += summary.evicted_keys;
         limit = limit.saturating_add(summary.max_memory_bytes);
         let _ = write!(
             groups,
@@ -255,7 +261,7 @@ fn info(cx: &Context, handshake: &Handshake) -> String {
         "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:{mode}\r\nviewsync_version:{}\r\n\
          server_name:{}\r\nprocess_id:{}\r\n\r\n# Clients\r\nconnected_clients:{clients}\r\n\r\n\
          # Persistence\r\nloading:{}\r\n\r\n# Memory\r\nused_memory:{used}\r\nused_memory_rss:{}\r\n\
-         maxmemory:{limit}\r\nmaxmemory_policy:noeviction\r\n\r\n\
+         maxmemory:{limit}\r\nmaxmemory_policy:{policy}\r\n\r\n# Stats\r\nevicted_keys:{evicted}\r\n\r\n\
          # Replication\r\nrole:master\r\nconnected_slaves:0\r\n\r\n\
          # Cluster\r\ncluster_enabled:{is_cluster}\r\nlast_clusterdown:{last_clusterdown}\r\n\r\n\
          # Groups\r\n{groups}",
