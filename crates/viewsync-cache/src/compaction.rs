@@ -4,6 +4,7 @@
 //! counts the data in each page. If enough is wasted, a second sweep moves it, and the empty pages go to the kernel.
 
 mod occupancy;
+mod purging;
 
 use std::ops::Bound;
 use std::task::Context;
@@ -110,12 +111,16 @@ impl Compactor {
 
     fn measure(&mut self, now: Instant, groups: &mut impl Groups) {
         (self.measured_at, self.resident_bytes) = (Some(now), viewsync_ops::resident_bytes());
+        let (mut counted_bytes, mut limit_bytes) = (0, 0_usize);
+        for summary in groups.replicas_from(Bound::Unbounded).map(|(_, it)| it.summary()) {
+            counted_bytes += summary.memory_bytes;
+            limit_bytes = limit_bytes.saturating_add(summary.max_memory_bytes);
+        }
+        let excess_bytes = self.resident_bytes.saturating_sub(counted_bytes);
+        purging::adjust(excess_bytes, limit_bytes);
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
-        let replicas = groups.replicas_from(Bound::Unbounded);
-        let counted_bytes: usize = replicas.map(|(_, it)| it.summary().memory_bytes).sum();
-        let excess_bytes = self.resident_bytes.saturating_sub(counted_bytes);
         self.step_bytes = LEAST_STEP_BYTES.max(counted_bytes / STEPS_IN_DATA);
         self.usual_excess_bytes = self.usual_excess_bytes.min(excess_bytes);
         if excess_bytes > self.usual_excess_bytes + self.step_bytes {
