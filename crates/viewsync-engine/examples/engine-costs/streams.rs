@@ -15,8 +15,8 @@ const FIELDS: &str = "basket|4f0c2a6e-#|seats|A1,A2|price|9000";
 struct Pair {
     owner: Engine,
     redis: Option<Redis>,
-    /// Each command's label, count, and times at the owner and in Redis.
-    rows: Vec<(String, usize, [Duration; 2])>,
+    /// Each command's label, and its time in each round at the owner and in Redis.
+    rows: Vec<(String, [Vec<Duration>; 2])>,
 }
 
 impl Pair {
@@ -46,11 +46,12 @@ impl Pair {
         let in_redis = self.redis.as_mut().map_or(Duration::ZERO, |it| it.time_in(&commands[0][0]));
         let label = format!("`{:.50}` | {width}", template.replace('|', " "));
         let at = self.rows.iter().position(|it| it.0 == label).unwrap_or_else(|| {
-            self.rows.push((label, 0, Default::default()));
+            self.rows.push((label, Default::default()));
             self.rows.len() - 1
         });
-        let (_, count, times) = &mut self.rows[at];
-        (*count, *times) = (*count + commands.len(), [times[0] + at_owner, times[1] + in_redis]);
+        for (times, took) in self.rows[at].1.iter_mut().zip([at_owner, in_redis]) {
+            times.push(took / commands.len() as u32);
+        }
     }
 
     /// The stream has `among` entries before `new`, from `old` on.
@@ -95,6 +96,11 @@ impl Pair {
     }
 }
 
+fn median_ns(mut times: Vec<Duration>) -> u128 {
+    times.sort_unstable();
+    times[times.len() / 2].as_nanos()
+}
+
 pub fn measure(socket: Option<String>) {
     let mut redis = socket.map(Redis::at);
     println!("| ns for | at once | among | owner | Redis |\n| --- | --- | --- | --- | --- |");
@@ -108,10 +114,10 @@ pub fn measure(socket: Option<String>) {
         }
         pair.run(&[words("XGROUP|CREATE|s|g|$", 0)]);
         (0..ROUNDS).map(|it| 1 + it * ROUND).for_each(|old| pair.round(old, old + among, width));
-        for (label, count, times) in
-            pair.rows.iter().filter(|it| it.0.ends_with(&format!("| {width}")))
+        for (label, times) in
+            pair.rows.into_iter().filter(|it| it.0.ends_with(&format!("| {width}")))
         {
-            let [at_owner, in_redis] = times.map(|it| it.as_nanos() / *count as u128);
+            let [at_owner, in_redis] = times.map(median_ns);
             println!("| {label} | {among} | {at_owner} | {in_redis} |");
         }
         redis = pair.redis;

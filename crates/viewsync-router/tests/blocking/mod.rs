@@ -156,3 +156,14 @@ fn what_waits_at_a_server_has_a_limit() {
     it.end(Reply::Answer(Answer::Replies(replies.unwrap(), EraAge::default())));
     assert!(it.heard().starts_with("-ERR the commands that wait at this server"));
 }
+
+#[test]
+fn a_long_wait_does_not_count_against_a_deadline() {
+    let mut it = Outsider::waiting(1, "CLIENT DEADLINE 200\nBLPOP jobs 0\n");
+    // More than a modest connection has.
+    it.say(&format!("SET seat {}\n", "a".repeat(10_000)).repeat(2));
+    it.wait(900);
+    it.tell_of_jobs();
+    it.play(1);
+    assert_eq!(it.heard(), ["+OK\r\n", JOB, "+OK\r\n+OK\r\n"].concat());
+}
