@@ -129,8 +129,20 @@ impl Thread<'_> {
         let step = STEP * self.connections.len().div_ceil(2000) as u32;
         while stepped_at < length {
             let wait = if self.listed.is_empty() { STEP } else { Duration::ZERO };
-            self.poll.poll(&mut events, Some(wait))?;
+            if let Buyers::Paced { .. } = self.buyers {
+                // Over loopback a server pays for waking a thread that waits on its sockets.
+                if events.is_empty() {
+                    std::thread::sleep(wait / 2);
+                }
+                self.poll.poll(&mut events, Some(Duration::ZERO))?;
+            } else {
+                self.poll.poll(&mut events, Some(wait))?;
+            }
             for event in &events {
+                self.connections[event.token().0]
+                    .wire
+                    .iter_mut()
+                    .for_each(|it| it.note_event(event));
                 if event.is_writable() {
                     self.note_writable(event.token().0);
                 }

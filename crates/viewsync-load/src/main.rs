@@ -62,9 +62,12 @@ struct Args {
     /// Each member's cores, as in 0-3/4-7/8-11
     #[arg(long, global = true, value_delimiter = '/')]
     cores: Vec<String>,
-    /// Start no group, and load these servers instead. The first must also take plain text, and its keys are overwritten
+    /// Start no group, and load these servers instead. Their keys are overwritten
     #[arg(long, global = true, value_delimiter = ',', conflicts_with_all = ["programs", "members", "cores", "spread"])]
     at: Vec<SocketAddr>,
+    /// With --at: a port that takes plain text, if the first server's does not
+    #[arg(long, global = true, requires = "at")]
+    plain_at: Option<SocketAddr>,
     /// With --at and --tls: the folder of their ca.pem
     #[arg(long, global = true, requires = "at")]
     certificates: Option<PathBuf>,
@@ -149,7 +152,7 @@ fn main() -> anyhow::Result<()> {
 fn play(args: &Args, crowd: &Crowd) -> anyhow::Result<(Tally, String)> {
     let run = |buyers: Buyers<'_>, warm_up: usize, seconds: usize| {
         let ledger = Ledger::new();
-        ledger.fill(&mut group::connect(crowd.addresses[0])?)?;
+        ledger.fill(&mut group::connect(args.plain_at.unwrap_or(crowd.addresses[0]))?)?;
         let [warm_up, length] =
             [warm_up, warm_up + seconds].map(|it| Duration::from_secs(it as u64));
         crowd.run(&ledger, buyers, warm_up, length)
