@@ -1,11 +1,11 @@
 //! Connects the client port's sockets to the router.
 
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use viewsync::Name;
 use viewsync_resp::{Conversation, Flow, Handshake};
 use viewsync_router::{ClientId, Router};
@@ -26,6 +26,7 @@ pub struct Driven {
 pub struct Client {
     shared: SharedRouter,
     id: ClientId,
+    has_left_its_waker: bool,
 }
 
 impl SharedRouter {
@@ -47,7 +48,8 @@ impl SharedRouter {
     pub fn open(&self, handshake: Handshake) -> Client {
         let connected_at =
             clock::now() - handshake.connected_at.map(|it| it.elapsed()).unwrap_or_default();
-        Client { id: self.lock().router.open(connected_at, handshake), shared: self.clone() }
+        let id = self.lock().router.open(connected_at, handshake);
+        Client { id, shared: self.clone(), has_left_its_waker: false }
     }
 }
 
@@ -86,7 +88,9 @@ impl Conversation for Client {
 
     fn poll_flow(&mut self, cx: &mut Context<'_>, written: usize, output: &mut Bytes) -> Flow {
         let Driven { router, poller, connections, .. } = &mut *self.shared.lock();
-        connections.entry(self.id).or_insert_with(|| cx.waker().clone());
+        if !std::mem::replace(&mut self.has_left_its_waker, true) {
+            connections.insert(self.id, cx.waker().clone());
+        }
         if written > 0 {
             router.handle_written(self.id, written);
         }

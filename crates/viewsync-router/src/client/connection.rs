@@ -2,6 +2,7 @@
 
 mod backlog;
 mod blocking;
+mod by_group;
 mod cluster;
 mod dispatch;
 mod habits;
@@ -18,14 +19,16 @@ mod topology;
 mod transaction;
 pub mod turns;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::HashMap;
 
 use bytes::{Buf, Bytes, BytesMut};
+use foldhash::fast::FixedState;
 use viewsync_proto::Time;
 use viewsync_resp::{CUT_SHORT, Handshake, Request as Parsed, RequestParser, Value, split_command};
 
 use self::backlog::{Backlog, Kind, Request};
 use self::blocking::Waiting;
+use self::by_group::ByGroup;
 use self::cluster::Redirects;
 use self::habits::Habits;
 use self::listening::Listening;
@@ -40,6 +43,9 @@ use crate::limits::{REQUEST_BYTES, SPARE_BYTES, WINDOW_BYTES};
 use crate::net::{GroupId, Net};
 use crate::{ClientId, Stats};
 
+/// A request looks its connection up some twenty times. The server chooses the ids, and the order is the same in every run.
+pub type Connections = HashMap<ClientId, Box<Connection>, FixedState>;
+
 /// All that a command can use outside its connection.
 pub struct Context<'a> {
     pub net: &'a mut Net,
@@ -48,7 +54,7 @@ pub struct Context<'a> {
     /// Connections that have begun to have requests for a group.
     pub ready: &'a mut Vec<(GroupId, ClientId)>,
     /// All but the present one.
-    pub others: &'a BTreeMap<ClientId, Box<Connection>>,
+    pub others: &'a Connections,
 }
 
 /// Why a command did not start.
@@ -102,7 +108,7 @@ pub struct Connection {
     pub slow_lookup_at: Option<Time>,
     pub deadline_ms: Option<u64>,
 
-    pub backlogs: BTreeMap<GroupId, Backlog>,
+    pub backlogs: ByGroup<Backlog>,
     pub outbox: Outbox,
     /// The memory that the backlogs take, and what the client sent for them.
     pub queued_bytes: usize,
@@ -112,7 +118,7 @@ pub struct Connection {
     pub last_group: Option<GroupId>,
     /// How many moves had been heard of when it last chose a group.
     moves: u64,
-    pub written_groups: BTreeSet<GroupId>,
+    pub written_groups: ByGroup<()>,
 
     pub transaction: Transaction,
     /// The present command or transaction must take its user's rules to the owner.
@@ -160,7 +166,7 @@ impl Connection {
             last_slot,
             last_group,
             moves: 0,
-            written_groups: BTreeSet::new(),
+            written_groups: ByGroup::default(),
             transaction,
             sends_rules: false,
             orders: Orders::new(now),
@@ -367,7 +373,7 @@ impl Connection {
     ) {
         let client = self.id();
         self.listening.begin_reads(cx, client, id, request.slot);
-        let backlog = self.backlogs.entry(id).or_insert_with(|| {
+        let backlog = self.backlogs.get_or_insert_with(id, || {
             cx.ready.push((id, client));
             Backlog::default()
         });
@@ -383,6 +389,8 @@ impl Connection {
         self.unanswered_bytes += request.sent_bytes as usize;
         self.unanswered_writes += usize::from(request.writes);
         self.last_group = Some(id);
-        self.written_groups.extend(request.writes.then_some(id));
+        if request.writes {
+            self.written_groups.insert(id, ());
+        }
     }
 }

@@ -2,14 +2,14 @@
 
 mod connection;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use connection::memory::{Memory, Usage};
 pub use connection::own::specs;
 pub use connection::sentinel::switch_master;
 use connection::turns::Turns;
-use connection::{Connection, Context, Stage};
+use connection::{Connection, Connections, Context, Stage};
 use viewsync_proto::Time;
 use viewsync_replica::{Run, RunReplies};
 use viewsync_resp::{Flow, Handshake};
@@ -22,7 +22,7 @@ use crate::{Action, ClientId, Stats};
 
 #[derive(Default)]
 pub struct Clients {
-    connections: BTreeMap<ClientId, Box<Connection>>,
+    connections: Connections,
     memory: Memory,
     pub turns: Turns,
     pub stats: Stats,

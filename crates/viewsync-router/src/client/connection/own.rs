@@ -163,7 +163,7 @@ impl Connection {
 
     /// A write is answered only once they have it, so there is nothing to wait for.
     fn copies_elsewhere(&self, net: &Net) -> Option<i64> {
-        let written = self.written_groups.iter().filter(|id| net.groups[**id].may_hold_keys());
+        let written = self.written_groups.keys().filter(|id| net.groups[**id].may_hold_keys());
         let fewest = written.map(|id| copies_in(net, *id)).min();
         fewest.unwrap_or_else(|| copies_in(net, self.last_group?))
     }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use viewsync_proto::Time;
 
-use super::{Connection, Stage};
+use super::{Connection, Connections, Stage};
 use crate::limits::{
     BATCH_BYTES, BATCHES_ADMITTED, LEAST_SHARE_BYTES, READ_BYTES, TOLERATED_BACKLOGS,
     TOLERATED_WHEN_SLOW, TURN_BYTES,
@@ -318,7 +318,7 @@ impl Turns {
     /// Gives turns while there is room. At a tick there is always one, so that shares alone cannot fill a line.
     pub fn give(
         &mut self,
-        connections: &mut BTreeMap<ClientId, Box<Connection>>,
+        connections: &mut Connections,
         is_tick: bool,
         mut wake: impl FnMut(&mut Connection),
     ) {
@@ -344,7 +344,7 @@ impl Turns {
         &mut self,
         net: &Net,
         stats: &mut Stats,
-        connections: &mut BTreeMap<ClientId, Box<Connection>>,
+        connections: &mut Connections,
     ) -> Vec<ClientId> {
         let (now, mut behind) = (net.clock.running, BTreeMap::<GroupId, Vec<_>>::new());
         for connection in connections.values_mut() {
