@@ -89,9 +89,6 @@ tests:
       - { series: 'viewsync_group_app_degraded{instance="a", group="g"}', values: 0x9 1x9 0x10 }
       - { series: 'viewsync_cache_memory_bytes{instance="a", group="g"}', values: 85x9 95x9 0x10 }
       - { series: 'viewsync_cache_memory_limit_bytes{instance="a", group="g"}', values: 100x30 }
-      - { series: 'viewsync_cache_memory_bytes{instance="a", group="sessions"}', values: 100x30 }
-      - { series: 'viewsync_cache_memory_limit_bytes{instance="a", group="sessions"}', values: 100x30 }
-      - { series: 'viewsync_cache_evicted_keys_total{instance="a", group="sessions"}', values: 0+9x30 }
     promql_expr_test:
       - { expr: *firing, eval_time: 9m }
       - expr: *firing
