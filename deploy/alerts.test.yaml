@@ -89,6 +89,10 @@ tests:
       - { series: 'viewsync_group_app_degraded{instance="a", group="g"}', values: 0x9 1x9 0x10 }
       - { series: 'viewsync_cache_memory_bytes{instance="a", group="g"}', values: 85x9 95x9 0x10 }
       - { series: 'viewsync_cache_memory_limit_bytes{instance="a", group="g"}', values: 100x30 }
+      - { series: 'viewsync_cache_evicts{instance="a", group="g"}', values: 0x30 }
+      - { series: 'viewsync_cache_memory_bytes{instance="a", group="sessions"}', values: 100x30 }
+      - { series: 'viewsync_cache_memory_limit_bytes{instance="a", group="sessions"}', values: 100x30 }
+      - { series: 'viewsync_cache_evicts{instance="a", group="sessions"}', values: 1x30 }
     promql_expr_test:
       - { expr: *firing, eval_time: 9m }
       - expr: *firing

@@ -194,7 +194,7 @@ groups:
           summary: "{{ $labels.instance }} reports trouble. Run: viewsync status {{ $labels.group }}"
 
       - alert: ViewsyncCacheNearlyFull
-        expr: max by (group) (viewsync_cache_memory_bytes / viewsync_cache_memory_limit_bytes) > 0.9
+        expr: max by (group) (viewsync_cache_memory_bytes / viewsync_cache_memory_limit_bytes) > 0.9 unless on (group) viewsync_cache_evicts == 1
         for: 5m
         labels: { severity: ticket }
         annotations:

@@ -24,6 +24,7 @@ pub struct Metrics {
     keys: Family<Label, Gauge>,
     memory: Family<Label, Gauge>,
     memory_limit: Family<Label, Gauge>,
+    evicts: Family<Label, Gauge>,
     evicted_keys: Family<Label, Counter>,
     clock_skew: Family<Label, Gauge<f64, AtomicU64>>,
 }
@@ -53,6 +54,7 @@ impl Metrics {
             "The group's max_memory_mib",
             it.memory_limit.clone(),
         );
+        registry.register("evicts", "1 if the group makes room by itself", it.evicts.clone());
         registry.register(
             "evicted_keys",
             "Keys deleted to make room, in a group that evicts",
@@ -86,6 +88,7 @@ impl GroupGauges {
         self.metrics.memory_limit.get_or_create(&self.label).set(limit);
         self.metrics.keys.get_or_create(&self.label).set(summary.keys as i64);
         self.metrics.memory.get_or_create(&self.label).set(summary.memory_bytes as i64);
+        self.metrics.evicts.get_or_create(&self.label).set(summary.evicts.into());
         if summary.evicts {
             let counter = self.metrics.evicted_keys.get_or_create(&self.label);
             counter.inc_by(summary.evicted_keys.saturating_sub(counter.get()));
@@ -98,6 +101,7 @@ impl GroupGauges {
         for family in [&self.metrics.keys, &self.metrics.memory, &self.metrics.memory_limit] {
             family.remove(&self.label);
         }
+        self.metrics.evicts.remove(&self.label);
         self.metrics.evicted_keys.remove(&self.label);
     }
 
