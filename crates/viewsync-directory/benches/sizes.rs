@@ -80,6 +80,18 @@ fn measure(size: usize) {
     time("look for the next step", || controller.poll_entry(now, &directory));
     time("see what is published", || controller.published(&directory));
 
+    let mut crowded = files.clone();
+    let mut half = Placement::of(&Description { groups: [].into(), ..files.clone() }, |it| {
+        it.ends_with(['0', '2', '4', '6', '8'])
+    });
+    crowded.groups.iter_mut().for_each(|(name, it)| it.roster = half.place(name, 5));
+    time("plan a rebalancing after the fleet has doubled", || {
+        Placement::of(&crowded, |_| true).rebalancing(&crowded)
+    });
+    let mut rebalancing = directory.clone();
+    rebalancing.handle_entry(controller.rebalance(now, &directory).unwrap().unwrap());
+    time("look for the next step of a rebalancing", || controller.poll_entry(now, &rebalancing));
+
     let mut edit = Edit { based_on: None, items: files.clone() };
     edit.items.groups.values_mut().next().unwrap().roster.pop();
     let entry = time("check a whole file with one change", || {

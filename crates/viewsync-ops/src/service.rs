@@ -55,7 +55,7 @@ struct Start {
     /// Its fleet file or, in a managed fleet, the record in that form.
     file: Fleet,
     copy: Option<LocalCopy>,
-    /// A copy from a seed, which it has yet to sync.
+    /// A copy from a seed or a peer, which it has yet to sync.
     next: Option<Unsynced>,
 }
 
@@ -93,9 +93,11 @@ impl ServeArgs {
         }
         let server = server.start().await?;
         let copy = match next {
-            Some(next) => {
-                Some(server.sync_copy(next).await.map_err(Error::io("keep the fleet's record"))?)
-            }
+            Some(next) => match server.sync_copy(next).await {
+                // A full disk keeps no server from starting.
+                Err(_) if copy.as_ref().is_some_and(|it| it.record().is_some()) => copy,
+                synced => Some(synced.map_err(Error::io("keep the fleet's record"))?),
+            },
             None => copy,
         };
         let mut operations =
@@ -133,12 +135,14 @@ impl ServeArgs {
             .as_ref()
             .ok_or_else(|| wrong(&"a server of a managed fleet needs a --data-dir"))?;
         let me: Name = self.name.parse().map_err(|it| wrong(&it))?;
-        let lent = self.joining.record(&file, &me, own.as_deref()).await?;
-        let next = lent.clone().map(|it| held.take(&Offer::lending(it), 0)).transpose();
-        let next = next
-            .map_err(|it| wrong(&format_args!("cannot take the seed's record: {it}")))?
-            .flatten();
-        let record = lent.or(own).expect("a server with neither has failed to join");
+        let lent = self.joining.record(&file, &me, own.as_ref()).await?;
+        let (next, record) = match lent.map(|it| (held.take(&Offer::lending(it.clone()), 0), it)) {
+            Some((Ok(next), lent)) => (next, lent),
+            Some((Err(why), _)) if own.is_none() => {
+                return Err(wrong(&format_args!("cannot take the seed's record: {why}")));
+            }
+            _ => (None, own.expect("a server with neither has failed to join")),
+        };
         if record.is_retired(&me) {
             return Err(wrong(&format_args!("{me} has been retired: join under another name")));
         }

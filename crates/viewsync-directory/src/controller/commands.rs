@@ -187,6 +187,29 @@ impl Controller {
         Ok(is_news.then(|| record.entry(vec![Change::Remove { group: group.clone(), identities }])))
     }
 
+    /// A running server stays at its old `http` address, where nobody would look for it any more.
+    pub(super) fn check_port(
+        &self,
+        now: Time,
+        record: &Record,
+        name: &Name,
+        new: &ServerEntry,
+    ) -> Result<(), Refusal> {
+        let servers = &record.description().servers;
+        if servers.len() == 1 || servers.get(name).is_none_or(|it| it.http == new.http) {
+            Ok(())
+        } else if self.may_yet_report(now, name) {
+            Err(Refusal::NotYet(format!("{name} may still be running")))
+        } else if self.fresh(now, name).is_some_and(|it| !it.is_stopping) {
+            Err(bad_server(
+                name,
+                "it has just reported, and `http` cannot change while it runs: stop it, apply this, and start it",
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Adds a server under a name that nobody has listed. A parked one may come back at other addresses.
     pub fn join(
         &self,

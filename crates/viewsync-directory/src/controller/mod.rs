@@ -201,7 +201,13 @@ impl Controller {
         edit: &Edit,
         check: impl FnOnce(&Description) -> Result<(), String>,
     ) -> Result<Option<Entry>, Refusal> {
-        self.editable(now, directory)?.prepare(edit, check)
+        let record = self.editable(now, directory)?;
+        let entry = record.prepare(edit, check)?;
+        edit.items
+            .servers
+            .iter()
+            .try_for_each(|(name, it)| self.check_port(now, record, name, it))?;
+        Ok(entry)
     }
 }
 

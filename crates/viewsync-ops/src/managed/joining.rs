@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use viewsync::directory::{Record, ServerEntry};
 use viewsync::tls::Credentials;
 use viewsync::{Fleet, Name};
@@ -15,6 +15,8 @@ use crate::error::Error;
 use crate::files::{self, Secrets};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// What a start gives its peers to answer. Its own copy may have an address that has since been corrected.
+const GLANCE: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// The flags with which a server joins a managed fleet that does not list it yet.
@@ -51,14 +53,14 @@ impl JoinArgs {
         Some(ServerEntry { address: address?, http, client, cluster, rack })
     }
 
-    /// A record to start from in place of its own, if it needs one or a seed has a newer.
+    /// A record to start from in place of its own, if it needs one or a seed or a peer has a newer.
     ///
     /// A server that the record lists never needs the directory, and needs no seed if it has a copy.
     pub(crate) async fn record(
         &self,
         local: &Fleet,
         me: &Name,
-        own: Option<&Record>,
+        own: Option<&Arc<Record>>,
     ) -> Result<Option<Arc<Record>>, Error> {
         let entry = self.entry();
         // The rack is the operator's to change afterwards.
@@ -70,10 +72,8 @@ impl JoinArgs {
                     .is_none_or(|ours| *it == ServerEntry { rack: it.rack.clone(), ..ours.clone() })
             })
         };
-        let can_start = own.is_some_and(lists_me);
-        if !self.has_seeds() || can_start && entry.is_some() {
-            return Ok(None);
-        }
+        let can_start = own.is_some_and(|it| lists_me(it));
+        let asks_peers = !self.has_seeds() || can_start && entry.is_some();
         let (local, name) = (local.clone(), me.clone());
         let client = files::read(Secrets::FILES, move || {
             // A server that could never talk to its peers must not be added.
@@ -81,9 +81,13 @@ impl JoinArgs {
                 .tls_dir()
                 .map(|dir| Credentials::load(dir, local.cluster(), &name))
                 .transpose()?;
-            Client::new(local, REQUEST_TIMEOUT)
+            Client::new(local, if asks_peers { GLANCE } else { REQUEST_TIMEOUT })
         });
         let (client, deadline) = (client.await?, Instant::now() + PATIENCE);
+        if let Some(own) = own.filter(|_| asks_peers) {
+            let newest = timeout(3 * GLANCE, ManagedFleet::newest_copy(client, own.clone())).await;
+            return Ok(newest.ok().filter(|it| it.version() != own.version()));
+        }
         let mut fleet = loop {
             match ManagedFleet::copied(&client, &self.seeds).await {
                 Some(fleet) => break fleet,

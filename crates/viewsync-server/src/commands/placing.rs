@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use viewsync::Name;
 use viewsync::directory::{Placement, Record, Summary, Swap};
@@ -13,6 +13,8 @@ use super::text::{confirm_by, count, few, say, say_problems};
 
 /// The rest of a plan is only counted.
 const MOST_SHOWN: usize = 20;
+/// An obstacle may be only a server that is restarting.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Servers {
@@ -59,9 +61,14 @@ impl Patience {
 pub async fn drain(DrainArgs { named, patience }: DrainArgs) -> anyhow::Result<ExitCode> {
     let (mut fleet, servers) = (named.target.directory().await?, &named.servers);
     let version = fleet.change(Command::Drain(servers.clone(), true)).await?;
+    let mut moved_at = Instant::now();
     let has_ended = |it: &ManagedFleet, summary: &Summary| {
         let is_stuck = |group: &Name| obstacle(it.record(), summary, group).is_some();
-        groups_at(it.record(), servers).into_iter().all(is_stuck) && summary.have_followed(version)
+        let left = groups_at(it.record(), servers);
+        if !left.iter().copied().all(is_stuck) {
+            moved_at = Instant::now();
+        }
+        (left.is_empty() || moved_at.elapsed() >= STUCK_AFTER) && summary.have_followed(version)
     };
     fleet.wait_until(patience.duration(), has_ended).await;
     let left = groups_at(fleet.record(), servers);
