@@ -56,6 +56,8 @@ Caches on three cores of a busy machine, with data in memory. Each is the median
 
 ## What is left
 
+[A later entry](2027-01-10-placement.md) has placement, `init`, `recover`, `rebalance`, and the model of D4 to D6.
+
 **Stage 3**
 
 - Placement (`replicas = N`), replacement with its brakes, `drain` and `hold`. `Controller::retire` already replaces a server on the directory's own roster, and is the pattern. Nothing else moves the directory, so it stays at the size of its adoption.

@@ -1,3 +1,50 @@
 # Placement, replacement and recovery
 
-This is the third stage of [a managed fleet](2027-01-10-a-managed-fleet.md).
+## The problem
+
+[A managed fleet](2027-01-10-a-managed-fleet.md) needed no file copied, but its operator still chose every roster. To replace a machine took a join, an `apply` and a `retire`, and new machines got no work. Starting took one step more than a fixed fleet, and a recovery took `status`, `force`, a look at the plan, and `RESUME` by hand.
+This entry is the design's third stage, and `rebalance` from its fourth. [The manual](../docs/managed.md) says what users get.
+
+## Decisions
+
+| Question | Options | Choice, and why |
+| --- | --- | --- |
+| How does `init` start a managed fleet? | Start the directory, and have it order the groups (D4). Start the groups as today, and adopt. | The latter. Under D4 a server that restarts before its application has joined spoils the group for good, which is worse than today on the first day. Either half can be repeated. |
+| Who gives `replicas` a roster before there is a directory? | `init` sends one. Every reader of the file works it out. | The latter, with the controller's own function. No message is added, and `check` can judge the result. It needs `managed = true`, since in a fixed fleet a new server would shuffle the groups. |
+| Zones and racks | Two keys, as designed. One. | One, the `rack` that broadcasts and warnings already use. Racks within a zone are not told apart. |
+| Does a move make an operator's file stale? | Yes, like any edit. No. | No, unless the file has the roster. `show` prints that as a comment. Otherwise `apply` would fail at random, and `--overwrite` would move a group back onto a dead machine. |
+| When does a wait begin? | At the server's last report. When the group is first seen running without it. | The latter, and again at a new controller, after a gap in its steps, and when a brake lifts. So a power cut or a zone that returns unevenly replaces nobody. It costs ten seconds, and covers a server that answers with a failed disk. |
+| What if no spare is in the dead server's zone? | Wait. Use another zone. | Another. Three copies in two zones are better than two. `status` warns, and `rebalance` repairs it. |
+| Does `drain` move a group that has a `roster`? | Yes. No. | No. Its servers may be where its application runs. The command exits with 3, and names it. |
+| Where is a drain or a rebalancing kept? | In the command. In the record. | The record, so that each outlives its terminal and a power cut. The printed plan comes from the same function, but the controller chooses each move afresh. |
+| A directory of four | As adoption had it. Three. | Three. With three zones, one would have had half. |
+| When does `recover` resume a cache? | Never. When only an old disk or an unseen order could have lost anything. | The latter, as the manual already advised, and the one question says so. It resumes only the epoch that its own order began, whose nonce is the order's mark. |
+| Who is gone? | The operator lists them. The command proposes the silent. | It proposes them at a terminal. With `--yes` it proposes nobody, or a script would force through a partition. |
+| `dev` | Both programs managed. Only the cache. | The cache. The sidecar's groups start when a client joins, and restart by `auto_init`, which a managed fleet lacks. |
+
+## What went wrong on the way
+
+- **A directory that grows undid the review's sixth mend.** It took idle servers, which then could not be parked as they stopped, so a power cut after a scale-in waited for them. This was found by reading. Such a server now hands the directory over as it stops.
+- **Parking wore a dead zone down.** Its idle servers were parked, and the one busy server left was then no "rack of several". No server of a rack that is down is parked.
+- **`drain` gave up too soon**, in 1 of 58 power cuts in mid-move. The only spare was rejoining another group at that moment. An obstacle must now stand for five seconds.
+- **The first plan for a rebalancing looked at every rack for every choice.** It took 2.2 s at 6,000 servers and 42 s at 20,000. Keeping each rack's lightest server in one ordered set made that 0.17 s and 0.64 s (`cargo bench -p viewsync-directory`, on a busy machine). A controller's whole step takes 4 ms at 600 servers, and 70 ms at 6,000.
+
+## Two known issues
+
+- **A wrong address outlived its correction**, since a server starts from its own copy. Asking peers only after a failed bind would have missed the client port, which the application binds later. So every start asks a few peers for a newer copy. One that hangs costs half a second, and all together at most 1.5 s.
+- **An edit of `http` hid a running server.** The port could move at run time, or the record could keep both addresses. It is simpler to refuse the edit while the server runs, and the first cure then gives it the address as it starts.
+
+## The checks
+
+- **The model** (`spec/restarts/src/lives`) has D4 to D7 and `retire`, and catches ten planted mistakes. An eleventh, forcing a group that nobody has seen start, broke nothing there, because the forced server's copy has then gone forward and a start needs its whole roster. The rule stays. The model's controller suspects anybody at any time, so the brakes are not needed for safety.
+- **Seeds** run the controller among crashes, deaths, failed disks, cut zones, new controllers and commands. An oracle judges each roster by what really happened, and every group must then heal with no operator. The older seeds accepted any refusal once a server was retired. They now demand exactly the refusal of a roster that names one.
+- **Real caches.** `a-fleet-heals-under-an-on-sale` plays the four steps, with a power cut in mid-sale after each.
+
+## What is left
+
+- A power cut between a death and its replacement leaves two disks of three, which needs `recover`. Five replicas avoid that.
+- Load is a count of groups. Memory, traffic and owners are not weighed.
+- A dead server is parked, and stays in the record until `retire`.
+- The sidecar's `dev` and its Kubernetes manifest are still fixed fleets. A StatefulSet's new pods need `--seed` and their addresses, which the manifest does not give.
+- In a fixed fleet, `force` still asks for servers that earlier files had. Beside a catch-all, a removed group's keys still get `CLUSTERDOWN`.
+- `status` asks every server, and no fleet of 6,000 processes has been run. The directory and the protocol have still not run together under seeds.

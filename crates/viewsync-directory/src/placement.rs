@@ -32,6 +32,8 @@ pub struct Placement {
     loads: BTreeMap<Name, usize>,
     /// The servers that may take a group, by rack, with the least loaded first.
     takers: BTreeMap<Option<usize>, BTreeSet<(usize, Name)>>,
+    /// The first of each of those, with its rack.
+    lightest: BTreeSet<((usize, Name), Option<usize>)>,
 }
 
 impl Placement {
@@ -54,6 +56,9 @@ impl Placement {
                 placement.takers.entry(rack).or_default().insert(taker);
             }
         }
+        let firsts =
+            placement.takers.iter().filter_map(|(rack, it)| Some((it.first()?.clone(), *rack)));
+        placement.lightest = firsts.collect();
         placement
     }
 
@@ -81,10 +86,13 @@ impl Placement {
 
     /// The best server to add to a roster, in the place of the one that is `leaving`, if any.
     pub(crate) fn newcomer(&self, roster: &[Name], leaving: Option<&Name>) -> Option<&Name> {
-        let lightest =
-            self.takers.values().filter_map(|it| it.iter().find(|it| !roster.contains(&it.1)));
+        let used = BTreeSet::from_iter(roster.iter().map(|it| self.racks.get(it).copied()));
+        let beside = used
+            .iter()
+            .filter_map(|it| self.takers.get(it)?.iter().find(|it| !roster.contains(&it.1)));
+        let apart = self.lightest.iter().find(|it| !used.contains(&it.1)).map(|it| &it.0);
         let staying = || roster.iter().filter(|it| Some(*it) != leaving);
-        lightest.map(|it| &it.1).min_by_key(|it| (self.cost(it, staying()), *it))
+        beside.chain(apart).map(|it| &it.1).min_by_key(|it| (self.cost(it, staying()), *it))
     }
 
     /// The roster's servers, beginning with the one that it can best do without.
@@ -120,8 +128,11 @@ impl Placement {
             let (new, takers) =
                 (old.saturating_add_signed(change), self.takers.entry(rack).or_default());
             self.loads.insert(server.clone(), new);
-            if takers.remove(&(old, server.clone())) {
+            let first = takers.first().cloned();
+            if let Some(first) = first.filter(|_| takers.remove(&(old, server.clone()))) {
                 takers.insert((new, server.clone()));
+                self.lightest.remove(&(first, rack));
+                self.lightest.extend(takers.first().map(|it| (it.clone(), rack)));
             }
         }
     }

@@ -9,7 +9,7 @@ use viewsync_proto::Name;
 use crate::description::{Description, Item, Key};
 use crate::entry::{Change, Entry};
 use crate::life::{Life, Stage};
-use crate::version::{History, Version};
+use crate::version::{History, Version, is_directory_group};
 use crate::voters::Voters;
 
 /// A server that has been on a group's roster. It ceases to be one only by being retired (D6).
@@ -241,6 +241,13 @@ impl Record {
     /// Whether a server is on some wanted roster, or may be on an agreed one.
     pub fn is_on_a_roster(&self, server: &Name) -> bool {
         self.groups_at(server).next().is_some()
+    }
+
+    /// Whether a server can be parked as it stops: it has no group, or only a directory that the controller can move.
+    pub fn can_park(&self, server: &Name) -> bool {
+        let is_placed =
+            |it: &Name| self.description.groups.get(it).is_some_and(|it| it.replicas.is_some());
+        self.groups_at(server).all(|it| is_directory_group(it) && is_placed(it))
     }
 
     /// The groups whose wanted roster has this server, or whose agreed one may.

@@ -24,10 +24,10 @@ impl Brakes {
     pub fn of(record: &Record, is_absent: impl Fn(&Name) -> bool) -> Brakes {
         let (fleet, mut brakes) = (record.description(), Brakes::default());
         let busy =
-            fleet.groups.values().flat_map(|it| &it.roster).filter(|it| !record.is_drained(it));
-        let busy = BTreeSet::from_iter(busy);
-        let absent = Vec::from_iter(busy.iter().copied().filter(|it| is_absent(it)).cloned());
-        if absent.len() > FEW && 10 * absent.len() > busy.len() {
+            || fleet.groups.values().flat_map(|it| &it.roster).filter(|it| !record.is_drained(it));
+        let absent =
+            Vec::from_iter(BTreeSet::from_iter(busy().filter(|it| is_absent(it)).cloned()));
+        if absent.len() > FEW && 10 * absent.len() > BTreeSet::from_iter(busy()).len() {
             brakes.reason = Some(format!(
                 "over a tenth of the servers on rosters are absent ({})",
                 some_of(&absent)

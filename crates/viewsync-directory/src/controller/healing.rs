@@ -76,7 +76,7 @@ enum Need<'a> {
     Shrink,
     ReplaceAbsent(&'a Name),
     Grow,
-    ReplaceDrained(&'a Name),
+    ReplaceLeaving(&'a Name),
     Rebalance,
 }
 
@@ -147,6 +147,10 @@ impl Healing {
         }
     }
 
+    pub fn cannot_move_the_directory(&self, record: &Record) -> bool {
+        record.is_held() || self.unplaced.contains(&record.directory_group())
+    }
+
     pub fn is_shunned(&self, server: &Name, process: u64) -> bool {
         self.shunned.get(server).is_some_and(|it| it.0 == process)
     }
@@ -175,9 +179,15 @@ impl Healing {
 
     fn need<'a>(&self, look: &Look, group: &Running<'a>) -> Option<Need<'a>> {
         let record = look.record;
-        let is_lost = |it: &&Name| {
-            record.is_drained(it) || self.is_overdue(look, group.name, it, self.braked_at)
+        // Or a server that is scaled in would count towards restarts for as long as a dead one does.
+        let is_scaled_in = |it: &Name| {
+            is_directory_group(group.name)
+                && look.heard.fresh(look.now, it).is_some_and(|it| it.is_stopping)
+                && record.can_park(it)
         };
+        let is_leaving = |it: &&Name| record.is_drained(it) || is_scaled_in(it);
+        let is_lost =
+            |it: &&Name| is_leaving(it) || self.is_overdue(look, group.name, it, self.braked_at);
         let is_usable = |it: &&Name| !record.is_parked(it) && !is_lost(it);
         let lacks_servers = || {
             record.description().servers.keys().filter(is_usable).nth(group.replicas - 1).is_none()
@@ -190,8 +200,8 @@ impl Healing {
             Some(Need::ReplaceAbsent(server))
         } else if group.wanted.len() < size {
             Some(Need::Grow)
-        } else if let Some(server) = group.wanted.iter().find(|it| record.is_drained(it)) {
-            Some(Need::ReplaceDrained(server))
+        } else if let Some(server) = group.wanted.iter().find(is_leaving) {
+            Some(Need::ReplaceLeaving(server))
         } else {
             let is_calm = self.brakes.reason.is_none() && group.absentees().next().is_none();
             (record.is_rebalancing() && is_calm).then_some(Need::Rebalance)
@@ -218,11 +228,12 @@ impl Healing {
         for (need, group) in needs {
             let from = match need {
                 Need::Shrink => {
-                    let is_kept = |it: &&Name| (group.members.contains(it), !record.is_drained(it));
+                    let may_stay = |it: &Name| look.heard.may_take(look.now, record, self, it);
+                    let is_kept = |it: &&Name| (group.members.contains(it), may_stay(it));
                     placement.worst_first(group.wanted).into_iter().min_by_key(is_kept).cloned()
                 }
                 _ if arriving.len() >= most => break,
-                Need::ReplaceAbsent(server) | Need::ReplaceDrained(server) => Some(server.clone()),
+                Need::ReplaceAbsent(server) | Need::ReplaceLeaving(server) => Some(server.clone()),
                 Need::Grow => None,
                 Need::Rebalance => match placement.improvement(group.name, group.wanted) {
                     Some(swap) => Some(swap.from),

@@ -88,9 +88,13 @@ impl Controller {
             return Offer { may_stop: true, ..Offer::default() };
         }
         let is_parked = record.is_parked(to) && !record.is_voter(to);
+        let is_needed = || {
+            !record.can_park(to)
+                || self.healing.cannot_move_the_directory(record) && record.is_on_a_roster(to)
+        };
         Offer {
             given_to: (heard.is_behind_barrier && disk.vote().is_none()).then_some(*process),
-            may_stop: *is_stopping && (is_parked || record.is_on_a_roster(to)),
+            may_stop: *is_stopping && (is_parked || is_needed()),
             published: self.published.and_then(|it| record.history.at(it)),
             ..directory.offer(disk.version)
         }

@@ -176,6 +176,16 @@ fn a_server_that_answers_from_outside_the_view_is_replaced_and_so_is_a_newcomer_
 }
 
 #[test]
+fn servers_that_have_only_the_directory_hand_it_over_as_they_stop_unless_nobody_can_take_it() {
+    let mut world = World::placed(5, 3, 0);
+    world.hosts[2..].iter_mut().for_each(|it| it.process.as_mut().unwrap().is_stopping = true);
+    world.settle();
+    assert_eq!(world.running(), [0, 1]);
+    assert_eq!(world.roster(&world.record().directory_group()).len(), 3);
+    assert_eq!(world.fleet_at(0).len(), 3);
+}
+
+#[test]
 fn a_drain_waits_for_a_server_that_can_take_the_group() {
     let mut world = World::placed(4, 3, 1);
     world.crash(&[3]);

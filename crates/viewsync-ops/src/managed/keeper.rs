@@ -112,12 +112,12 @@ impl Keeper {
         Client::of_server(&self.server, &self.reloader, REQUEST_TIMEOUT)
     }
 
-    /// A server on a roster is not parked, and so never waits for the directory.
+    /// A server with a group is not parked, and so never waits for the directory.
     pub async fn wait_until_parked(&self) {
         let Some(record) = self.record() else { return };
         let mut progress = self.progress.subscribe();
         self.progress.send_modify(|it| it.stopping = Stopping::Waiting);
-        if !record.is_on_a_roster(self.server.name()) {
+        if record.can_park(self.server.name()) {
             let allowed = progress.wait_for(|it| it.stopping == Stopping::Allowed);
             let _ = tokio::time::timeout(LONGEST_PARKING, allowed).await;
         }

@@ -20,12 +20,15 @@ use crate::survey::in_primary;
 const SHORTEST_REST: Duration = Duration::from_millis(5);
 /// While there is no controller, every server calls the same few, so those of a large fleet call less often.
 const REST_PER_SERVER: Duration = Duration::from_millis(2);
+/// A stop waits this long for the next controller, since the last may have been moved to make way for it.
+const HANDOVER: Duration = Duration::from_secs(1);
 const LONGEST_SEARCH_REST: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(keeper: Arc<Keeper>) {
     let keeper = &keeper;
     let (mut copies, mut progress) = (keeper.copy.subscribe(), keeper.progress.subscribe());
     let (mut rest, mut told) = (SHORTEST_REST, String::new());
+    let mut heard_at = None;
     while let Some(record) = keeper.record() {
         let (client, began) = (keeper.client(), Instant::now());
         for port in Port::of_directory(&record) {
@@ -37,6 +40,7 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
                         _ = tell(keeper, output) => {}
                         () = until_revoked(keeper, port.server.as_ref()) => {}
                     }
+                    heard_at = Some(Instant::now());
                     break;
                 }
                 Err(RequestError::Refused(why)) if why != NOT_CONTROLLER && why != told => {
@@ -48,7 +52,9 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
         }
         keeper.unheard.notify_one();
         // With no controller, there is nothing for a stop to wait for.
-        allow_stop(keeper);
+        if heard_at.is_none_or(|it| it.elapsed() >= HANDOVER) {
+            allow_stop(keeper);
+        }
         rest = if began.elapsed() > 5 * REPORT_EVERY {
             SHORTEST_REST
         } else {
@@ -58,7 +64,10 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
         tokio::select! {
             () = sleep(rest + spread.mul_f64(fastrand::f64())) => {}
             _ = copies.changed() => rest = SHORTEST_REST,
-            _ = progress.wait_for(|it| it.stopping == Stopping::Waiting) => {}
+            () = async {
+                drop(progress.wait_for(|it| it.stopping == Stopping::Waiting).await);
+                sleep(SHORTEST_REST).await;
+            } => {}
         }
     }
 }
