@@ -26,6 +26,7 @@ This entry is the design's third stage, and `rebalance` from its fourth. [The ma
 
 - **A directory that grows undid the review's sixth mend.** It took idle servers, which then could not be parked as they stopped, so a power cut after a scale-in waited for them. This was found by reading. Such a server now hands the directory over as it stops.
 - **Parking wore a dead zone down.** Its idle servers were parked, and the one busy server left was then no "rack of several". No server of a rack that is down is parked.
+- **An erased server held up `recover`.** With the directory down it ran its original file, and so waited for a server that had long been replaced. A server whose file says `managed` now asks its peers for a copy until it has one. Asking once as it started was not enough, since after a power cut they start together.
 - **`drain` gave up too soon**, in 1 of 58 power cuts in mid-move. The only spare was rejoining another group at that moment. An obstacle must now stand for five seconds.
 - **The first plan for a rebalancing looked at every rack for every choice.** It took 2.2 s at 6,000 servers and 42 s at 20,000. Keeping each rack's lightest server in one ordered set made that 0.17 s and 0.64 s (`cargo bench -p viewsync-directory`, on a busy machine). A controller's whole step takes 4 ms at 600 servers, and 70 ms at 6,000.
 

@@ -28,6 +28,7 @@ pub use crate::record_files::{describe, edit_of, fleet_of, group_table, local_se
 
 /// Does a server's part, from the moment that it has a copy.
 pub(crate) async fn run(keeper: Arc<Keeper>) {
+    tokio::spawn(stray::borrow_a_copy(keeper.clone()));
     let mut copies = keeper.copy.subscribe();
     let _ = copies.wait_for(|it| it.as_ref().is_some_and(|it| it.record().is_some())).await;
     tokio::spawn(follower::run(keeper.clone()));

@@ -7,6 +7,21 @@ use viewsync::directory::{Offer, REPORT_EVERY};
 use super::keeper::Keeper;
 use super::remote::ManagedFleet;
 
+/// An empty disk's fleet file may be from long ago, and a directory that is down cannot tell it so.
+pub(super) async fn borrow_a_copy(keeper: Arc<Keeper>) {
+    let me = keeper.server.name();
+    while keeper.record().is_none() {
+        if keeper.server.fleet().is_managed()
+            && let Some(found) = ManagedFleet::copied(&keeper.client(), &[]).await
+            && let record = found.record()
+            && (record.description().servers.contains_key(me) || record.is_retired(me))
+        {
+            let _ = keeper.take(&Offer::lending(record.clone())).await;
+        }
+        tokio::time::sleep(REPORT_EVERY).await;
+    }
+}
+
 pub(super) async fn run(keeper: Arc<Keeper>) {
     let me = keeper.server.name();
     loop {
