@@ -10,6 +10,7 @@ use super::buyers::{Answer, Record, Seat};
 use super::machine::Usage;
 use super::outages::{self, Start};
 use super::plan::{OVERLOAD, Plan};
+use super::tail::{self, quantile, quantiles_ms};
 use crate::front_end::FrontEnd;
 use crate::sale::{Buyer, GIVE_UP_AFTER, RETRY_AFTER, Told, Verdict};
 
@@ -19,7 +20,9 @@ const READS_AT_ONCE: usize = 64;
 /// Prints a report, and fails if any buyer was misled or left without an answer.
 pub async fn run(plan: &Plan, dir: &Path, reader: &FrontEnd) -> anyhow::Result<()> {
     let (mut record, usages, starts) = gather(plan, dir)?;
-    print_phases(plan, &mut record, usages);
+    print_phases(plan, &record, usages);
+    tail::print_by_size(plan, &record);
+    tail::write_slowest(&record, &dir.join("slowest.csv"))?;
     let mut sales_s = vec![Vec::new(); plan.rosters[0].len()];
     record.sales.sort_by(|one, other| one.1.total_cmp(&other.1));
     record.sales.iter().for_each(|&(event, at_s)| sales_s[event].push(at_s));
@@ -72,15 +75,15 @@ fn told(answers: &[Answer]) -> Told {
     told
 }
 
-fn print_phases(plan: &Plan, record: &mut Record, usages: Vec<Usage>) {
+fn print_phases(plan: &Plan, record: &Record, usages: Vec<Usage>) {
     println!(
         "\n{:8}{:>8}{:>9}{:>9}{:>9}{:>9}{:>12}{:>7}  {USAGE_HEADINGS}",
         "phase", "rate", "p50 ms", "p99", "p99.9", "max", "p99 of all", "late"
     );
-    for ((phase, waits), usage) in plan.phases.iter().zip(&mut record.phases).zip(usages) {
-        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|it| ms(&mut waits.micros, it));
-        waits.micros.append(&mut waits.at_harmed_micros);
-        let (name, rate, all) = (phase.name, phase.rate, ms(&mut waits.micros, 0.99));
+    for ((phase, waits), usage) in plan.phases.iter().zip(&record.phases).zip(usages) {
+        let [p50, p99, p999, max] = quantiles_ms(&waits.each);
+        let [_, all, ..] = quantiles_ms(waits.each.iter().chain(&waits.at_harmed));
+        let (name, rate) = (phase.name, phase.rate);
         let (late, usage) = (waits.most_late_s * 1e3, describe(usage));
         println!(
             "{name:8}{rate:8}{p50:9.1}{p99:9.1}{p999:9.1}{max:9.1}{all:12.1}{late:7.1}  {usage}"
@@ -147,14 +150,4 @@ fn describe(Usage { cores, own_cores, mut open_files, mut resident_mib }: Usage)
     let [files, most_files] = [0.5, 1.0].map(|it| quantile(&mut open_files, it));
     let [mib, most_mib] = [0.5, 1.0].map(|it| quantile(&mut resident_mib, it));
     format!("{cores:6.2}{own_cores:6.2}{files:20}{most_files:6}{mib:13}{most_mib:6}")
-}
-
-fn ms(micros: &mut [u32], share: f64) -> f64 {
-    f64::from(quantile(micros, share)) / 1e3
-}
-
-fn quantile<T: Ord + Copy + Default>(values: &mut [T], share: f64) -> T {
-    values.sort_unstable();
-    let rank = (values.len() as f64 * share).ceil() as usize;
-    values.get(rank.saturating_sub(1)).copied().unwrap_or_default()
 }

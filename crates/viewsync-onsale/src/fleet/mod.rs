@@ -11,6 +11,7 @@ mod judge;
 mod machine;
 mod outages;
 mod plan;
+mod tail;
 
 use std::fs;
 use std::path::{Path, PathBuf};

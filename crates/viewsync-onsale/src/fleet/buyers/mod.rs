@@ -20,7 +20,7 @@ use self::arrivals::{Request, arrivals};
 use self::line::{Attempt, Line, Outcome};
 use self::owner::Owner;
 use self::record::Sold;
-pub use self::record::{Answer, Record};
+pub use self::record::{Answer, Record, Wait};
 use super::clock::Clock;
 use super::plan::{Buyers, OVERLOAD, Plan};
 use crate::front_end::{Failure, FrontEnd};
@@ -187,9 +187,9 @@ impl Crowd<'_> {
         let Request { seat, buyer, phase, due_s, .. } = waiting.request;
         self.waiting -= 1;
         let waits = &mut self.record.phases[phase];
-        let all =
-            if waiting.began_at_harmed { &mut waits.at_harmed_micros } else { &mut waits.micros };
-        all.push(micros(at_s - due_s) as u32);
+        let all = if waiting.began_at_harmed { &mut waits.at_harmed } else { &mut waits.each };
+        let (due_ms, event) = ((due_s * 1e3) as u32, seat.event as u32);
+        all.push(Wait { micros: micros(at_s - due_s) as u32, due_ms, event });
         if let Some(phase) = self.plan.phases.iter().position(|it| it.span.contains(&at_s)) {
             self.record.phases[phase].answered_in_time += 1;
         }

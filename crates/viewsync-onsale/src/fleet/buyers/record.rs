@@ -29,13 +29,20 @@ pub struct Answer {
     pub holder: Buyer,
 }
 
+/// From when a request was due until its final answer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Wait {
+    pub micros: u32,
+    pub due_ms: u32,
+    pub event: u32,
+}
+
 /// For the requests that were due in one phase.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Waits {
-    /// From when each was due until its final answer.
-    pub micros: Vec<u32>,
-    /// The same, for those that began at a server which was being harmed.
-    pub at_harmed_micros: Vec<u32>,
+    pub each: Vec<Wait>,
+    /// Those that began at a server which was being harmed are kept apart.
+    pub at_harmed: Vec<Wait>,
     /// Failed attempts at servers that were not being harmed, by kind.
     pub failures: BTreeMap<String, u64>,
     /// The longest that one waited for its first attempt to begin, which is no fault of a server's.
@@ -56,8 +63,8 @@ impl Record {
         self.stale_reads += other.stale_reads;
         self.unanswered += other.unanswered;
         for (all, waits) in self.phases.iter_mut().zip(other.phases) {
-            all.micros.extend(waits.micros);
-            all.at_harmed_micros.extend(waits.at_harmed_micros);
+            all.each.extend(waits.each);
+            all.at_harmed.extend(waits.at_harmed);
             all.most_late_s = all.most_late_s.max(waits.most_late_s);
             all.answered_in_time += waits.answered_in_time;
             for (kind, count) in waits.failures {
