@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Drives Member.java. Members listen on 127.0.0.1, on ports from 10000 up; see bench/README.md."""
+"""Drives Member.java. Members listen on loopback, on ports from 10000 up; see bench/README.md."""
 import argparse, json, os, random, signal, sys, time
 from phases import Member, await_size, bounded, drain, now, run_phase, sleep_until
 

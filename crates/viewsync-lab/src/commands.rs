@@ -1,14 +1,17 @@
 //! The commands: their arguments, and the folders that they work in.
 
+use std::ffi::OsString;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf, absolute};
+use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rustix::fs::statvfs;
 use tempfile::TempDir;
-use viewsync_conditions::Rig;
+use viewsync_conditions::{Addressing, Rig};
 
 use crate::account::Timings;
 use crate::clock::{Clock, MILLISECOND, Micros, from_seconds, to_millis};
@@ -179,6 +182,32 @@ impl Floor {
         Network::isolated()?;
         let report = floor::run(&layout, self.beat, &data_folder(&layout.scenario)?)?;
         say(&serde_json::to_string_pretty(&report)?);
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Emulate {
+    #[command(flatten)]
+    source: Source,
+    /// Its server N must listen at 127.1.0.(N + 1), and dial from there
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+impl Emulate {
+    pub fn execute(self) -> Result<()> {
+        let scenario = self.source.load()?;
+        ensure!(scenario.conditions().network.is_some(), "the scenario has no [network]");
+        Network::isolated()?;
+        let rig = Rig::start(scenario.conditions(), Addressing::ByAddress)?;
+        let [warm_up, length] = [scenario.warmup_s, scenario.duration_s];
+        rig.measure(Duration::from_secs_f64(warm_up), Duration::from_secs_f64(length))?;
+        let (program, arguments) = self.command.split_first().expect("clap requires one");
+        let status = Command::new(program).args(arguments).status();
+        let status = status.with_context(|| format!("cannot run {}", program.display()))?;
+        rig.figures()?.iter().for_each(|figures| say(&format!("network: {figures}")));
+        ensure!(status.success(), "{} failed ({status})", program.display());
         Ok(())
     }
 }

@@ -33,6 +33,8 @@ enum Command {
     Run(commands::Run),
     /// Runs a bare program with no fault tolerance under a scenario's load and conditions, and prints its figures as JSON
     Floor(commands::Floor),
+    /// Runs another system on a scenario's emulated network, to compare it
+    Emulate(commands::Emulate),
     /// Tries the paths that this machine's share will need. Exits with 1 if any is dead
     Paths(commands::Paths),
     /// Runs this machine's share of a scenario that is spread over many, and writes its part
@@ -53,6 +55,7 @@ fn main() -> ExitCode {
     let all_held = match Command::parse() {
         Command::Run(run) => run.execute(),
         Command::Floor(floor) => floor.execute().map(|()| true),
+        Command::Emulate(emulate) => emulate.execute().map(|()| true),
         Command::ServeFloor { brief } => floor::server::main(&brief).map(|()| true),
         Command::Paths(paths) => paths.execute(),
         Command::Share(share) => share.execute().map(|()| true),
