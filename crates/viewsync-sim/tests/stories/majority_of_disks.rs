@@ -156,3 +156,18 @@ fn a_member_that_may_have_forgotten_a_promise_takes_no_part_in_the_first_round()
     stage.wait(4 * SECOND);
     stage.until_view_of(&[a, b, c, d]);
 }
+
+#[test]
+fn one_slow_disk_costs_the_other_members_no_second_wave() {
+    let (mut stage, all) = Stage::from::<20>(layout(20, Delivery::OnReceipt));
+    let [quick, slow] = [0, 12 * MS].map(|sync_time| {
+        stage.set_sync_time(all[5], sync_time);
+        let before = stage.steps();
+        for _ in 0..20 {
+            stage.send_until_stable(all[0]);
+            stage.wait(15 * MS);
+        }
+        stage.steps() - before
+    });
+    assert!(4 * slow < 5 * quick, "{slow} steps with a slow disk, and {quick} without");
+}

@@ -165,17 +165,43 @@ impl Root {
     }
 
     /// A member whose disk is slow delivers a chunk once it hears that it is committed. Most need no such word, and
-    /// the next wave has it anyway, so it gets a wave of its own only if the chunk stays unstable for a round.
-    pub fn press_for_slow_disks(&mut self, cx: &mut Context, streams: &Streams, round: Duration) {
-        let is_awaited = |it: Rank| {
-            let Agreed { committed, stable, .. } = streams.agreed(it);
-            committed.min(self.tree.last[it]) > self.announced[it].max(stable)
+    /// the next wave has it anyway. So only those who have not delivered it within a round are told.
+    pub fn tell_slow_disks(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        streams: &Streams,
+        round: Duration,
+    ) {
+        let committed = |it: Rank| streams.agreed(it).committed.min(self.tree.last[it]);
+        let is_awaited =
+            |&it: &Rank| committed(it) > self.announced[it].max(streams.agreed(it).stable);
+        let awaited = match self.tree.header.is_followed {
+            true => Ranks::NONE,
+            false => self.tree.senders.iter().filter(is_awaited).collect(),
         };
-        if self.tree.header.is_followed || !self.tree.senders.iter().any(is_awaited) {
+        if awaited.is_empty() {
             self.unannounced_since = Time::NEVER;
-        } else {
-            self.unannounced_since = self.unannounced_since.min(cx.now);
-            self.is_pressed |= cx.has_come(self.unannounced_since + round);
+            return;
+        }
+        self.unannounced_since = self.unannounced_since.min(cx.now);
+        if !cx.has_come(self.unannounced_since + round) {
+            return;
+        }
+        let lags = |&member: &Rank| {
+            awaited.iter().any(|it| self.tally.progress(it, member).delivered < committed(it))
+        };
+        let others = Ranks::all(streams.len()) - Ranks::only(self.tree.root);
+        let laggards: Ranks = others.iter().filter(lags).collect();
+        // One wave tells of many senders.
+        self.is_pressed |=
+            awaited.len() > 1 || laggards.iter().any(|it| !cursor::has_room(cx, view, it));
+        if let Some(sender) = awaited.first().filter(|_| !self.is_pressed) {
+            let news = self.tree.news(streams, sender, self.tree.last[sender]);
+            for member in laggards.iter() {
+                cursor::write(cx, view, streams, member, Data::Outcome(news), Load::default());
+            }
+            (self.announced[sender], self.unannounced_since) = (committed(sender), Time::NEVER);
         }
     }
 
