@@ -100,7 +100,7 @@ pub(crate) enum InView {
     /// "My disk is full."
     #[n(18)]
     DiskFull,
-    /// A coordinator's request for these members. The recipient passes it on to its part of them. An `Accept`
+    /// A coordinator's request, which the recipient passes on to these members. An `Accept`
     /// may have chunks of the cut as its pieces.
     #[n(19)]
     Relay(#[n(0)] Ranks, #[n(1)] Request),

@@ -4,74 +4,89 @@
 
 use super::repair::{OFFER_BYTES, fill};
 use crate::group::context::Context;
+use crate::group::relays::Relays;
 use crate::group::stream::Streams;
+use crate::link::Lane;
 use crate::ranks::{Rank, Ranks};
 use crate::view::View;
-use crate::wire::{InView, Message, Pieces, Request, Want};
+use crate::wire::{Frame, InView, Message, Pieces, Request, Want};
 
 /// To fewer, the writes take less time than a second hop.
 const FEWEST_RELAYED: usize = 16;
 
-/// The members that get a request by way of relays. The last √n in rank are those relays.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Branches(pub Ranks);
+/// Each relay, with the members to whom it passes a request on.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Branches(Vec<(Rank, Ranks)>);
 
 impl Branches {
     /// The first of the `members` is left out. If the coordinator is leaving, the others will greet that one.
-    pub fn among(members: Ranks) -> Branches {
+    pub fn among(relays: &Relays, members: Ranks) -> Branches {
         let rest: Ranks = members.iter().skip(1).collect();
-        Branches(if rest.len() < FEWEST_RELAYED { Ranks::NONE } else { rest })
+        match rest.len() < FEWEST_RELAYED {
+            true => Branches::default(),
+            false => Branches(relays.among(rest, members.len().isqrt())),
+        }
     }
 
-    fn relays(self) -> Ranks {
-        self.0.iter().skip(self.0.len() - self.0.len().isqrt()).collect()
+    pub fn members(&self) -> Ranks {
+        self.0.iter().fold(Ranks::NONE, |all, &(relay, leaves)| all | leaves | Ranks::only(relay))
     }
 
-    /// Those to whom this member passes a request on.
-    fn leaves_of(self, member: Rank) -> Ranks {
-        let relays = self.relays();
-        let Some(index) = relays.iter().position(|it| it == member) else { return Ranks::NONE };
-        (self.0 - relays).iter().skip(index).step_by(relays.len()).collect()
+    /// Those whose relays are `fit`.
+    pub fn of(mut self, fit: Ranks) -> Branches {
+        self.0.retain(|&(relay, _)| fit.contains(relay));
+        self
     }
 
-    /// Those whom a request reaches if it is sent to such of the relays as are `fit`.
-    pub fn reached_by(self, fit: Ranks) -> Ranks {
-        let relays = self.relays() & fit;
-        relays.iter().fold(relays, |all, relay| all | self.leaves_of(relay))
+    pub fn send(&self, cx: &mut Context, view: &View, request: &Request) {
+        for &(relay, leaves) in &self.0 {
+            cx.send_to_rank(view, relay, InView::Relay(leaves, request.clone()));
+        }
     }
 
-    pub fn send(self, cx: &mut Context, view: &View, fit: Ranks, request: Request) {
-        cx.send_to_ranks(view, self.relays() & fit, InView::Relay(self.0, request));
-    }
-
-    /// The chunks that any of them lacks share the proposal's frame, so that none asks for what is on its way.
+    /// The chunks that any of a branch lacks share the proposal's frame, so that none asks for what is on its way.
     pub fn propose(
-        self,
+        &self,
         cx: &mut Context,
         view: &View,
         streams: &Streams,
-        request: Request,
-        mut wants: Vec<Want>,
-    ) {
-        wants.sort_unstable_by_key(|want| (want.sender, want.first));
-        wants.dedup_by_key(|want| want.sender);
-        let mut frame = cx.frame(&Message::InView(view.id, InView::Relay(self.0, request)));
-        fill(&mut frame, streams, &mut wants, 2 * OFFER_BYTES);
-        cx.send_frame(self.relays().iter().map(|it| &view.members[it].server), frame);
-    }
-
-    pub fn pass_on(
-        self,
-        cx: &mut Context,
-        view: &View,
-        me: Rank,
         request: &Request,
-        pieces: &Pieces,
+        shortfalls: &[(Rank, Vec<Want>)],
     ) {
-        let mut frame = cx.frame(&Message::InView(view.id, request.clone().into()));
-        frame.extend(pieces);
-        let leaves = self.leaves_of(me) & Ranks::all(view.members.len());
-        cx.send_frame(leaves.iter().map(|it| &view.members[it].server), frame);
+        for &(relay, leaves) in &self.0 {
+            let of_branch =
+                shortfalls.iter().filter(|(it, _)| *it == relay || leaves.contains(*it));
+            let mut wants = Vec::from_iter(of_branch.flat_map(|(_, wants)| wants.iter().cloned()));
+            wants.sort_unstable_by_key(|want| (want.sender, want.first));
+            wants.dedup_by_key(|want| want.sender);
+            let body = InView::Relay(leaves, request.clone());
+            let mut frame = cx.frame(&Message::InView(view.id, body));
+            fill(&mut frame, streams, &mut wants, 2 * OFFER_BYTES);
+            send_as_a_wave(cx, view, relay, frame);
+        }
+    }
+}
+
+/// A relay's part.
+pub(crate) fn pass_on(
+    cx: &mut Context,
+    view: &View,
+    leaves: Ranks,
+    request: &Request,
+    pieces: &Pieces,
+) {
+    let mut frame = cx.frame(&Message::InView(view.id, request.clone().into()));
+    frame.extend(pieces);
+    let leaves = leaves & Ranks::all(view.members.len());
+    cx.send_frame(leaves.iter().map(|it| &view.members[it].server), frame);
+}
+
+/// Where waves go as datagrams, TCP has been idle, and would need several round trips for so much.
+fn send_as_a_wave(cx: &mut Context, view: &View, to: Rank, frame: Frame) {
+    let server = &view.members[to].server;
+    match cx.has_room(server, Lane::Data) {
+        true => cx.send_bulk(server, Lane::Data, frame),
+        false => cx.send_frame([server], frame),
     }
 }
 
@@ -82,14 +97,15 @@ mod tests {
 
     #[test]
     fn each_member_gets_a_request_once_and_no_one_branch_is_needed_for_a_majority() {
-        for size in 1..=MAX_MEMBERS {
-            let branches = Branches::among(Ranks::all(size) - Ranks::only(0));
-            let mut reached = Ranks::NONE;
-            for branch in branches.relays().iter().map(|it| branches.reached_by(Ranks::only(it))) {
+        for size in FEWEST_RELAYED + 2..=MAX_MEMBERS {
+            let relays = Relays::new(0, vec![Ranks::all(size)]);
+            let mut reached = Ranks::all(2);
+            for (relay, leaves) in Branches::among(&relays, Ranks::all(size) - Ranks::only(0)).0 {
+                let branch = leaves | Ranks::only(relay);
                 assert!((reached & branch).is_empty() && size - branch.len() > size / 2);
                 reached = reached | branch;
             }
-            assert_eq!(reached, branches.0);
+            assert_eq!(reached, Ranks::all(size));
         }
     }
 }

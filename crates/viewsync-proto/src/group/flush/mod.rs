@@ -13,7 +13,7 @@ mod repair;
 mod tests;
 
 pub(crate) use acceptor::Acceptor;
-pub(crate) use branches::Branches;
+pub(crate) use branches::pass_on;
 pub(crate) use closed::ClosedView;
 pub(crate) use coordinator::{Coordinator, Step};
 pub(crate) use long_fetches::LongFetches;

@@ -30,6 +30,8 @@ const INTERVAL_PER_LATENESS: u32 = 32;
 pub(super) struct Batching {
     size: usize,
     is_prompt: bool,
+    /// How many are under way at a time. In a large durable view a third would cost a core, and only wait for the disks.
+    most_waves: u32,
     /// How long a majority takes to answer a wave, smoothed.
     pub round: Duration,
     pub batch_interval: Duration,
@@ -49,6 +51,11 @@ impl Batching {
         Batching {
             size,
             is_prompt: view.configuration.durable && size <= super::DIRECT_UP_TO,
+            most_waves: if view.configuration.durable && size > super::DIRECT_UP_TO {
+                2
+            } else {
+                3
+            },
             round,
             batch_interval: Duration::ZERO,
             fits_one_writer: false,
@@ -117,18 +124,23 @@ impl Batching {
     pub fn timeout(&self, cx: &Context) -> Duration {
         wave_timeout(cx, self.round)
     }
-}
 
-/// How long after a wave the next begins although answers are missing, if a majority takes a `round`.
-///
-/// Up to three waves are then under way, so neither distance, a sync nor a lost packet makes sends queue. They divide a
-/// little more than a round evenly. Otherwise each would just miss the answers to an earlier one, with their sends and
-/// their outcome. As a round grows through overload, waves become fewer, down to a rate that even a small machine can take.
-pub(super) fn overlap_after(cx: &Context, batch_interval: Duration, round: Duration) -> Duration {
-    let (span, least) = (round * 6 / 5, batch_interval.max(SHORTEST_OVERLAP));
-    let shortest = [span / 3, span / 2].into_iter().find(|&it| it >= least);
-    let pace = shortest.unwrap_or(span.max(least * 3 / 2)).min(LONG_BATCH_INTERVAL);
-    batch_interval.max(pace) + cx.steady_lateness().min(2 * LONG_BATCH_INTERVAL)
+    /// How long after a wave the next begins although answers are missing, if a majority takes a `round`.
+    ///
+    /// A few waves are then under way, so neither distance, a sync nor a lost packet makes sends queue. They divide a
+    /// little more than a round evenly. Otherwise each would just miss the answers to an earlier one, with their sends and
+    /// their outcome. As a round grows through overload, waves become fewer, down to a rate that even a small machine can take.
+    pub fn overlap_after(
+        &self,
+        cx: &Context,
+        batch_interval: Duration,
+        round: Duration,
+    ) -> Duration {
+        let (span, least) = (round * 6 / 5, batch_interval.max(SHORTEST_OVERLAP));
+        let shortest = (2..=self.most_waves).rev().map(|it| span / it).find(|&it| it >= least);
+        let pace = shortest.unwrap_or(span.max(least * 3 / 2)).min(LONG_BATCH_INTERVAL);
+        batch_interval.max(pace) + cx.steady_lateness().min(2 * LONG_BATCH_INTERVAL)
+    }
 }
 
 /// How long a member may take to answer a wave, if a majority takes a `round`. Lateness outlasts its cause, so it

@@ -151,7 +151,16 @@ impl Follower {
         }
         let answered = self.tree.answered_by(self.awaited);
         let is_first = answered > self.answered;
-        let has_progressed = || !self.progress(streams).eq(self.told.progress.iter().copied());
+        let has_progressed_in = |senders: Ranks| {
+            let pairs = self.progress(streams).zip(&self.told.progress);
+            self.tree.senders != self.told.senders
+                || self
+                    .tree
+                    .senders
+                    .iter()
+                    .zip(pairs)
+                    .any(|(it, (now, told))| senders.contains(it) && now != *told)
+        };
         let is_syncing =
             |it: Rank| streams.deliverable(it) < streams.held(it).min(self.tree.last[it]);
         let is_wanted = match is_first {
@@ -159,11 +168,12 @@ impl Follower {
             true => {
                 self.previous > self.answered
                     || !self.tree.senders.iter().any(is_syncing)
-                    || has_progressed()
+                    // Its own chunk is often synced before the wave comes, which is not worth an answer.
+                    || has_progressed_in(self.tree.senders - Ranks::only(self.me))
             }
             false => {
                 answered == self.tree.header.stamp
-                    && (!self.gathered.is_empty() || has_progressed())
+                    && (!self.gathered.is_empty() || has_progressed_in(self.tree.senders))
             }
         };
         if !is_wanted {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::batching::{Batching, delay_of_load, overlap_after};
+use super::batching::{Batching, delay_of_load};
 use super::cursor::{self, FRAME_BYTES, Load};
 use super::routes::{DIRECT_UP_TO, Routes, Shape};
 use super::tree::Tree;
@@ -21,6 +21,8 @@ pub(super) struct Root {
     tally: Tally,
     /// Whether there is a reason for a wave besides new chunks, and one that should wait for no batch interval.
     is_pressed: bool,
+    /// Whether the view began with more than a frame's worth of sends that had waited for it.
+    has_backlog: bool,
     /// The wave whose round is being timed, until a majority has answered it.
     timed: Option<u64>,
     /// The last of its own chunks that is committed, and since when the next has been in a wave.
@@ -47,6 +49,7 @@ impl Root {
             routes: Routes::new(size, me, zones),
             tally: Tally::new(size),
             is_pressed: false,
+            has_backlog: false,
             timed: None,
             uncommitted_since: None,
             shared_until: Time::default(),
@@ -235,14 +238,14 @@ impl Root {
             _ if is_full => Duration::ZERO,
             true if self.is_pressed => Duration::ZERO,
             true => batch_interval,
-            // Each of a view's first waves rests on the answers to the one before.
-            false if !self.is_settled(streams) => {
+            // Each of a view's first waves rests on the answers to the one before, unless it has a backlog to carry.
+            false if !self.is_settled(streams) && !self.has_backlog => {
                 LONG_BATCH_INTERVAL + cx.lateness().min(2 * LONG_BATCH_INTERVAL)
             }
             false => {
                 let unanswered_micros = header.stamp - self.timed.unwrap_or(header.stamp);
                 let round = batching.round.max(Duration::from_micros(unanswered_micros));
-                overlap_after(cx, batch_interval, round)
+                batching.overlap_after(cx, batch_interval, round)
             }
         };
         is_wanted && (wait.is_zero() || cx.has_come(Time::from_micros(header.stamp) + wait))
@@ -273,6 +276,7 @@ impl Root {
     pub fn begin_wave(
         &mut self,
         cx: &Context,
+        view: &View,
         streams: &Streams,
         batching: &Batching,
         absent: Ranks,
@@ -302,14 +306,16 @@ impl Root {
             && batching.carries_at(batch_interval);
         let shape = match batch_interval > LONGEST_CARRYING_INTERVAL
             && batching.fits_one_writer
-            && !self.routes.spans_zones()
+            && !self.routes.relays.spans_zones()
         {
             true => Shape::Star,
-            false if is_followed || !is_settled => Shape::Loop,
+            // A relay would wait for the slowest disk of its branch.
+            false if is_followed || !is_settled || view.outruns_disks() => Shape::Loop,
             false => Shape::Tree,
         };
         tree.pass_to(self.routes.begin_wave(now, stamp, absent, shape).into_iter());
         tree.senders = tree.senders | posters;
+        self.has_backlog |= !is_settled && streams.bytes() > FRAME_BYTES;
         for sender in posters.iter() {
             tree.last[sender] = tree.posted[sender];
             self.tally.record_one(sender, Ranks::only(me), streams.progress(sender));

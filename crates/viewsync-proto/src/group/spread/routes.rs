@@ -1,7 +1,6 @@
 //! A root's choice of the way to each member.
 //!
-//! Members that answer in time are split into branches, each with one of them as its relay. A branch lies within one
-//! zone, so a wave crosses to a zone only once for each relay there. Any other member is
+//! Members that answer in time are split into branches, each with one of them as its [relay](Relays). Any other member is
 //! *late*: nobody waits for it, and it relays for nobody. So when a relay stalls, its whole branch is late and is
 //! written to directly, and all but the relay come back with their next answer. A member that stays
 //! silent is tried through one relay after another, in case only a path is dead.
@@ -11,6 +10,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::starved::Starved;
+use crate::group::relays::Relays;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::timing::{DETOUR_LASTS, LONGEST_RETRY, SHORTEST_RETRY};
@@ -48,8 +48,7 @@ struct Route {
 pub(super) struct Routes {
     me: Rank,
     routes: Vec<Route>,
-    /// The members, zone by zone.
-    zones: Vec<Ranks>,
+    pub relays: Relays,
     late: Ranks,
     /// These stay late even while they answer in time.
     pub starved: Starved,
@@ -69,17 +68,12 @@ impl Routes {
             detour_until: None,
         };
         let (late, starved, stamp, owing) = Default::default();
-        Routes { me, routes: vec![route; size], zones, late, starved, stamp, owing }
+        let (routes, relays) = (vec![route; size], Relays::new(me, zones));
+        Routes { me, routes, relays, late, starved, stamp, owing }
     }
 
     fn others(&self) -> Ranks {
         Ranks::all(self.routes.len()) - Ranks::only(self.me)
-    }
-
-    /// Whether any zone has so many members that a relay there would save crossings.
-    pub fn spans_zones(&self) -> bool {
-        let is_far = |it: &Ranks| !it.contains(self.me) && it.len() > 2;
-        self.zones.iter().any(is_far)
     }
 
     fn is_minority(&self, members: Ranks) -> bool {
@@ -197,18 +191,9 @@ impl Routes {
         let branch = Branch { answers_root: shape == Shape::Loop, ..Branch::default() };
         let is_direct = self.routes.len() <= DIRECT_UP_TO || shape == Shape::Star;
         let width = if is_direct { prompt.len() } else { prompt.len().isqrt() };
-        let mut plan = Vec::with_capacity(width + 1);
-        for (district, relays) in districts(&self.zones, prompt, width) {
-            // Relays are counted down from the root, so that each root has others, and the first root's successors are none.
-            let below = district & Ranks::all(self.me);
-            let mut order: Vec<Rank> = (district - below).iter().chain(below.iter()).collect();
-            order.reverse();
-            let first = plan.len();
-            plan.extend(order[..relays].iter().map(|&it| (it, branch)));
-            for (index, &leaf) in order[relays..].iter().enumerate() {
-                plan[first + index % relays].1.awaited.insert(leaf);
-            }
-        }
+        let branches = self.relays.among(prompt, width).into_iter();
+        let mut plan =
+            Vec::from_iter(branches.map(|(it, awaited)| (it, Branch { awaited, ..branch })));
         let relays = plan.len();
         for member in (self.others() - prompt).iter() {
             let Route { detours, detour_until, .. } = self.routes[member];
@@ -218,71 +203,5 @@ impl Routes {
             }
         }
         plan
-    }
-}
-
-/// Divides these members into sets that share their relays, and gives each its part of about `width` relays.
-/// A zone is such a set, unless it is too small to be worth a relay. Those are pooled.
-fn districts(
-    zones: &[Ranks],
-    members: Ranks,
-    width: usize,
-) -> impl Iterator<Item = (Ranks, usize)> {
-    let share =
-        move |it: Ranks| (2 * it.len() * width + members.len()) / (2 * members.len()).max(1);
-    let large = zones.iter().map(move |&it| it & members).filter(move |&it| share(it) > 0);
-    let rest = large.clone().fold(members, |rest, it| rest - it);
-    large
-        .chain([rest])
-        .filter(|it| !it.is_empty())
-        .map(move |it| (it, share(it).clamp(1, it.len())))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::configuration::MAX_MEMBERS;
-
-    /// Members dealt among zones in turn, but for so many, which have one to themselves.
-    fn dealt(size: usize, count: usize, apart: usize) -> Vec<Ranks> {
-        let zones = (0..count).map(|zone| (apart + zone..size).step_by(count).collect());
-        zones.chain([Ranks::all(apart)]).collect()
-    }
-
-    /// Each relay, with its branch.
-    fn branches(size: usize, root: Rank, zones: Vec<Ranks>) -> Vec<Ranks> {
-        let mut routes = Routes::new(size, root, zones);
-        let plan = routes.begin_wave(Time::default(), 1, Ranks::NONE, Shape::Tree);
-        plan.iter().map(|(relay, it)| it.awaited | Ranks::only(*relay)).collect()
-    }
-
-    #[test]
-    fn a_wave_reaches_everyone_once_and_no_branch_stands_between_the_root_and_a_majority() {
-        for (size, root) in (3..=MAX_MEMBERS).flat_map(|size| [(size, 0), (size, size / 2)]) {
-            for (count, apart) in [1, 2, 3, 4, 7, 20, size]
-                .into_iter()
-                .flat_map(|it| [0, 1, 3].map(|apart| (it, apart)))
-            {
-                let branches = branches(size, root, dealt(size, count, apart));
-                assert!(size <= DIRECT_UP_TO || branches.len() <= 2 * size.isqrt());
-                let mut reached = Ranks::only(root);
-                for branch in branches {
-                    assert!((reached & branch).is_empty());
-                    assert!(size - branch.len() > size / 2, "{size} in {count} zones, and {apart}");
-                    reached = reached | branch;
-                }
-                assert_eq!(reached, Ranks::all(size));
-            }
-        }
-    }
-
-    #[test]
-    fn forty_members_in_three_zones_have_two_branches_in_each() {
-        let (zones, branches) = (dealt(40, 3, 0), branches(40, 0, dealt(40, 3, 0)));
-        let within = |&zone: &Ranks| branches.iter().filter(|&&it| (it - zone).is_empty()).count();
-        assert_eq!(
-            (Vec::from_iter(zones.iter().map(within)), branches.len()),
-            (vec![2, 2, 2, 0], 6)
-        );
     }
 }
