@@ -75,6 +75,8 @@ A group with no pieces pays a little too. In three alternate runs of `engine-cos
 
 ## What is left
 
+[A later entry](2027-01-10-keys-move.md) builds most of this.
+
 **Stage 3. No command may move keys before the first four.**
 
 1. **Listings and flushes must name pieces.** `KEYS`, `DBSIZE` and `FLUSHDB` still go by groups, so between the gift and the opening they miss a piece. `SCRIPT FLUSH` can race with the copy of scripts.

@@ -1,4 +1,4 @@
-"""The stock cluster client that CLIENT runs reaches every owner directly, after one dies and after it is back.
+"""The stock cluster client that CLIENT runs reaches every owner directly, after one dies, after it is back, and after keys move.
 
 For each line that it reads, the client sets `seat:0` to `seat:99` to that line and reads them back. It then prints
 `ok` or an error. With ONCE set, it is a program that only has to succeed.
@@ -10,7 +10,7 @@ import subprocess
 from collections import Counter
 
 from clustered import SLOTS, Clustered, slot
-from rig import main, now, sleep
+from rig import main, need, now, sleep
 
 
 def test():
@@ -20,14 +20,14 @@ def test():
         return status, f"it ended with {status}"
     client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
-    def settle(may_fail, wanted=None):
+    def settle(may_fail, wanted=None, groups=range(10)):
         end = now() + 75
         while now() < end:
             owners, before = cache.owners(), {it: cache.commands_taken(it, "set") for it in cache.procs}
             print(now(), file=client.stdin, flush=True)
             said = client.stdout.readline().strip()
             taken = Counter({it: cache.commands_taken(it, "set") - count for it, count in before.items()})
-            is_direct = taken == Counter(owners[slot(f"seat:{it}") * 10 // SLOTS] for it in range(100))
+            is_direct = taken == Counter(owners[groups[slot(f"seat:{it}") * 10 // SLOTS]] for it in range(100))
             if said == "ok" and is_direct and wanted in (None, owners):
                 return owners
             print(f"{said[:200]}; servers took {dict(taken)}")
@@ -40,7 +40,12 @@ def test():
     second = settle(may_fail=True)
     cache.start(first[0])
     settle(may_fail=False, wanted=first)
-    return False, f"it followed the owners from {''.join(first)} to {''.join(second)} and back"
+    need(cache.tool("adopt", "--yes").code == 0, "adopt fails")
+    heir = next(at for at, it in enumerate(first) if it != first[0])
+    move = cache.popen("viewsync", "move-keys", "--from", "g0", "--to", f"g{heir}")
+    settle(may_fail=False, groups=[heir, *range(1, 10)])
+    need(move.wait() == 0, "the move fails")
+    return False, f"it followed the owners from {''.join(first)} to {''.join(second)} and back, and then a move"
 
 
 main(test, 170)

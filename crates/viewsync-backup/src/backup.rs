@@ -4,22 +4,40 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use viewsync::directory::is_directory_group;
+use viewsync::directory::{self, is_directory_group};
 use viewsync::{Epoch, Name, Origin};
+use viewsync_engine::Piece;
 use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
+use viewsync_plan::pieces;
 
 use crate::coverage::Entries;
 use crate::draft::{self, Draft};
 use crate::fetch::Fetch;
-use crate::file::{Header, Held, Lineage, Reader, Record, Writer};
+use crate::file::{Copies, Header, Held, Lineage, Reader, Record, Writer};
+use crate::layout::{are_within, overlap};
 use crate::source::LastLoss;
 use crate::target::Target;
 
 /// How far this machine's clock may be ahead of a server's.
 const CLOCKS_DIFFER_MS: u64 = 3_600_000;
+/// It begins again so often if keys move meanwhile, each time after a rest that is longer by this much.
+const MOST_ATTEMPTS: u32 = 20;
+const REST: Duration = Duration::from_millis(50);
+
+/// Keys have changed groups between two groups' copies.
+#[derive(Debug)]
+struct KeysMoved;
+
+impl std::fmt::Display for KeysMoved {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(
+            "nothing was written, since some keys were between two groups: see `viewsync moves`",
+        )
+    }
+}
 
 /// The arguments of `backup`.
 #[derive(Debug, clap::Args)]
@@ -35,22 +53,53 @@ pub struct Backup {
 impl Backup {
     /// After an error, any earlier file is as it was.
     pub async fn run(self) -> anyhow::Result<()> {
-        let (client, shown) = (self.target.client().await?, self.file.display());
-        let mut survey = client.survey().await;
-        let (groups, lacks) = self.choose(&client, &mut survey).await?;
+        let (mut client, mut record) = self.target.reach().await?;
+        let mut attempts = 0;
+        loop {
+            let Err(error) = self.attempt(&client, record.as_deref()).await else { return Ok(()) };
+            attempts += 1;
+            let has_moved = error.is::<KeysMoved>();
+            let Some(before) = record.filter(|_| attempts < MOST_ATTEMPTS) else {
+                return Err(error);
+            };
+            tokio::time::sleep(REST * attempts).await;
+            (client, record) = self.target.reach().await?;
+            // A move may create or remove a group too.
+            if !has_moved && record.as_ref().is_none_or(|it| it.custody() == before.custody()) {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn attempt(
+        &self,
+        client: &Client,
+        record: Option<&directory::Record>,
+    ) -> anyhow::Result<()> {
+        let (shown, mut survey) = (self.file.display(), client.survey().await);
+        let (groups, lacks) = self.choose(client, &mut survey).await?;
+        let mut recorded = record.map(pieces::of_record).transpose()?.unwrap_or_default();
+        recorded.retain(|name, _| !lacks.contains(name));
+        let recorded = Vec::from_iter(recorded.into_values().flatten());
         let will_not_replace = || format!("will not replace {shown}");
-        let earlier = self.check_earlier(&client, &groups).with_context(will_not_replace)?;
+        let earlier =
+            self.check_earlier(client, &groups, &recorded).with_context(will_not_replace)?;
         let cannot_write = || format!("cannot write {shown}");
         let path = draft::follow_links(&self.file).with_context(cannot_write)?;
         let dir = path.parent().context("that is not a file's name")?;
         let (draft, file) = Draft::begin(dir, &path).with_context(cannot_write)?;
 
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let header = Header::new(client.fleet().cluster().clone(), now_ms, lacks.clone());
+        let header = Header::new(
+            client.fleet().cluster().clone(),
+            now_ms,
+            lacks.clone(),
+            record.is_some_and(|it| !it.custody().is_empty()),
+        );
         let mut writer = Writer::new(BufWriter::new(&file), &header)?;
         let mut epochs = BTreeMap::new();
         for group in &groups {
-            let (name, copied) = (&group.group, copy(&client, &survey, group, &mut writer).await);
+            let (name, copied) = (&group.group, copy(client, &survey, group, &mut writer).await);
             let (is_halted, epoch) =
                 copied.with_context(|| format!("cannot copy {name}, so nothing was written"))?;
             epochs.insert(name, epoch);
@@ -64,14 +113,12 @@ impl Backup {
         let bytes = file.metadata()?.len();
         drop(file);
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
-        let (earlier, held_before) = earlier.unzip();
-        for (name, before) in held_before.iter().flatten() {
-            // An epoch's round is no lower than the time at which it began.
-            let began_ms = epochs[name].round.saturating_add(CLOCKS_DIFFER_MS);
-            let may_be_newer = earlier.as_ref().is_some_and(|it| it.taken_at_ms < began_ms);
-            self.check_lineage(name, before, &held[name], may_be_newer, draft.path())
+        ensure!(has_each_key_once(&header, &held, &recorded), KeysMoved);
+        if let Some(earlier) = &earlier {
+            self.check_lineages(earlier, &held, &epochs, draft.path())
                 .with_context(will_not_replace)?;
         }
+        let earlier = earlier.map(|it| it.0);
         ensure!(
             self.earlier().with_context(will_not_replace)?.map(|it| it.header) == earlier,
             "will not replace {shown}, since it has changed while this backup was taken"
@@ -102,6 +149,7 @@ impl Backup {
         &self,
         client: &Client,
         groups: &[GroupOverview],
+        pieces: &[Piece],
     ) -> anyhow::Result<Option<(Header, BTreeMap<Name, Held>)>> {
         let Some(earlier) = self.earlier()? else { return Ok(None) };
         let (header, held) =
@@ -111,7 +159,12 @@ impl Backup {
             cluster == client.fleet().cluster(),
             "it is of cluster {cluster}: give another name"
         );
-        let dropped = few(held.keys().filter(|name| groups.iter().all(|it| it.group != **name)), 8);
+        let is_dropped =
+            |(name, copy): &(&Name, &Held)| match groups.iter().any(|it| it.group == **name) {
+                true => copy.share.is_none() && !are_within(&copy.pieces, pieces.iter()),
+                false => copy.pieces.iter().any(|it| !it.without(pieces).is_empty()),
+            };
+        let dropped = few(held.iter().filter(is_dropped).map(|it| it.0), 8);
         ensure!(
             dropped.is_empty(),
             "it has {dropped}, which the new backup would lack: give another name"
@@ -120,25 +173,47 @@ impl Backup {
     }
 
     /// Only where no loss has come between is a missing key known to have been deleted.
-    fn check_lineage(
+    fn check_lineages(
         &self,
-        name: &Name,
-        before: &Held,
-        now: &Held,
-        epoch_may_be_newer: bool,
+        (earlier, before): &(Header, BTreeMap<Name, Held>),
+        now: &BTreeMap<Name, Held>,
+        epochs: &BTreeMap<&Name, Epoch>,
         draft: &Path,
     ) -> anyhow::Result<()> {
-        let may_have_lost = match before.lineage.zip(now.lineage) {
-            Some((before, now)) => before != now,
-            // A file of release 0.2.0 does not say.
-            None => now.keys == 0 || epoch_may_be_newer,
+        let may_have_lost = |name: &Name| {
+            let Some(now) = now.get(name) else { return false };
+            match (before.get(name).map(|it| it.lineage), now.lineage) {
+                (None, lineage) => lineage.is_none_or(|it| it.last_loss.0.is_some()),
+                (Some(Some(before)), Some(now)) => before != now,
+                // A file of release 0.2.0 does not say. An epoch's round is no lower than the time at which it began.
+                _ => {
+                    now.keys == 0
+                        || earlier.taken_at_ms < epochs[name].round.saturating_add(CLOCKS_DIFFER_MS)
+                }
+            }
         };
-        if may_have_lost {
+        let mut files = None;
+        for ((giver, old), (name, new)) in
+            before.iter().flat_map(|it| now.iter().map(move |new| (it, new)))
+        {
+            let has_same_keys =
+                giver == name || new.share.is_none() && overlap(&old.pieces, &new.pieces);
+            let Some(lost) =
+                [name, giver].into_iter().find(|it| has_same_keys && may_have_lost(it))
+            else {
+                continue;
+            };
+            let (draft, file) = match &mut files {
+                Some(files) => files,
+                none => none.insert((Copies::open(draft)?, Copies::open(&self.file)?)),
+            };
             // Keys with a deadline are meant to go.
-            let missed = Entries::in_file(draft, name)?.keys_missed(&self.file, name, u64::MAX)?;
+            let pieces = if new.share.is_none() { &new.pieces } else { &old.pieces };
+            let missed =
+                Entries::in_file(draft, name)?.keys_missed(file, giver, pieces, u64::MAX)?;
             ensure!(
                 missed == 0,
-                "{name} may have lost data since, and {missed} keys of that file are missing or \
+                "{lost} may have lost data since, and {missed} keys of that file are missing or \
                  changed: restore from it, move it away, or give another name"
             );
         }
@@ -196,6 +271,18 @@ impl Backup {
     }
 }
 
+/// Each piece's copy is then from one moment, whichever group had it.
+fn has_each_key_once(header: &Header, held: &BTreeMap<Name, Held>, recorded: &[Piece]) -> bool {
+    if held.values().all(|it| it.share.is_some()) {
+        return true;
+    }
+    let mut copied = Vec::from_iter(held.values().flat_map(|it| &it.pieces));
+    copied.sort_by_key(|it| it.order());
+    header.may_have_pieces()
+        && copied.windows(2).all(|it| it[0].origin != it[1].origin || !it[0].overlaps(it[1]))
+        && recorded.iter().all(|it| it.without(copied.iter().copied()).is_empty())
+}
+
 /// Returns whether the group was halted, and its epoch.
 async fn copy(
     client: &Client,
@@ -210,8 +297,8 @@ async fn copy(
     let at_the_latest = LastLoss(Some(view.id.epoch).filter(|_| view.origin != Origin::FirstStart));
     let last_loss = fetch.first.last_loss.unwrap_or(at_the_latest);
     let lineage = Some(Lineage { identity: view.identity, last_loss });
-    let was_halted = Some(is_halted);
-    to.write(Record::Group { name: name.clone(), app, was_halted, lineage, format })?;
+    let (was_halted, pieces) = (Some(is_halted), fetch.first.pieces.clone());
+    to.write(Record::Group { name: name.clone(), app, was_halted, lineage, format, pieces })?;
     fetch.read(&format!("copying {name}"), |part| Ok(to.write(Record::Part(part))?)).await?;
     Ok((is_halted, view.id.epoch))
 }

@@ -1,22 +1,22 @@
 //! Whether a group still has all that a backup has of it.
 
 use std::collections::HashSet;
-use std::path::Path;
 
 use viewsync::Name;
-use viewsync_engine::{Edit, Loader};
+use viewsync_engine::{Edit, Piece};
 
-use crate::file::{Reader, Record};
+use crate::file::Copies;
 use crate::inventory::digest_of;
+use crate::layout::contains;
 
 /// A digest of each string, and of each member of a collection.
 #[derive(Default)]
 pub struct Entries(HashSet<u128>);
 
 impl Entries {
-    pub fn in_file(path: &Path, group: &Name) -> anyhow::Result<Entries> {
+    pub fn in_file(file: &mut Copies, group: &Name) -> anyhow::Result<Entries> {
         let mut all = Entries::default();
-        scan(path, group, |edit| all.add(edit))?;
+        file.scan(group, |edit| all.add(edit))?;
         Ok(all)
     }
 
@@ -28,11 +28,17 @@ impl Entries {
         self.0.is_empty()
     }
 
-    /// How many of a backup's keys have an entry that is not here. Those that expire by `at_ms` do not count.
-    pub fn keys_missed(&self, backup: &Path, group: &Name, at_ms: u64) -> anyhow::Result<u64> {
+    /// How many of a copy's keys in these pieces have an entry that is not here. Those that expire by `at_ms` do not count.
+    pub fn keys_missed(
+        &self,
+        backup: &mut Copies,
+        group: &Name,
+        pieces: &[Piece],
+        at_ms: u64,
+    ) -> anyhow::Result<u64> {
         let (mut missed, mut last_missed) = (0, None);
-        scan(backup, group, |edit| {
-            let Some(key) = edit.key() else { return };
+        backup.scan(group, |edit| {
+            let Some(key) = edit.key().filter(|it| contains(pieces, it)) else { return };
             let is_counted = last_missed.as_deref() == Some(key);
             match edit {
                 Edit::Set { deadline_ms: Some(ms), .. } if ms <= at_ms => {}
@@ -46,17 +52,4 @@ impl Entries {
         })?;
         Ok(missed)
     }
-}
-
-fn scan(path: &Path, group: &Name, mut visit: impl FnMut(Edit)) -> anyhow::Result<()> {
-    let (mut file, mut loader, mut is_there) = (Reader::open(path)?, Loader::default(), false);
-    while !loader.is_whole() {
-        match file.next()? {
-            Some(Record::Group { name, .. }) => is_there = name == *group,
-            Some(Record::Part(part)) if is_there => loader.scan(&part, &mut visit)?,
-            Some(Record::Part(_)) => {}
-            None => anyhow::bail!("the file has changed"),
-        }
-    }
-    Ok(())
 }

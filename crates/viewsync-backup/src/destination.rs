@@ -5,15 +5,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use viewsync::{Cause, Name, Order, Plan, app_table};
-use viewsync_engine::Loader;
+use viewsync_engine::{Loader, Piece};
 use viewsync_ops::{
     Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, print_error, start_vetoes,
 };
-use viewsync_replica::{GroupSettings, OnLoss, Share};
+use viewsync_replica::{GroupSettings, OnLoss};
 
 use crate::connection::Connection;
 use crate::fetch::Fetch;
-use crate::file::Held;
+use crate::file::share_in;
+use crate::layout::{Filling, are_within};
 
 const FORM_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -26,18 +27,15 @@ pub struct Destination {
     epoch: String,
     /// It served clients until this restore.
     was_open: bool,
+    pieces: Option<Vec<Piece>>,
 }
 
 pub type Destinations = BTreeMap<Name, Destination>;
 
-pub fn share_in(app: &[u8]) -> anyhow::Result<Share> {
-    Ok(app_table(app)?.remove("share").context("that is not a group of the cache")?.try_into()?)
-}
-
 /// Changes nothing. Returns the groups that are running, and the plans that would start the others.
 pub async fn check(
     client: &Client,
-    held: &BTreeMap<Name, Held>,
+    held: &BTreeMap<Name, Filling>,
 ) -> anyhow::Result<(Destinations, BTreeMap<Name, Plan>)> {
     let mut new = check_groups(client, &client.survey().await, held)?;
     if !new.is_empty() {
@@ -52,7 +50,16 @@ pub async fn check(
         }
     }
     let running = Vec::from_iter(held.keys().filter(|it| !new.contains_key(*it)).cloned());
-    Ok((reach(client, &running).await?, new))
+    let running = reach(client, &running).await?;
+    for (name, served) in running.iter().filter_map(|(name, it)| Some((name, it.pieces.as_ref()?)))
+    {
+        let wanted = &held[name].keys.pieces;
+        ensure!(
+            are_within(served, wanted.iter()) && are_within(wanted, served.iter()),
+            "{name} has other pieces than the record says: see `viewsync moves`, and run this again"
+        );
+    }
+    Ok((running, new))
 }
 
 /// Or buyers could claim seats that are yet to be restored. If that fails, the groups that were open are opened again.
@@ -91,11 +98,10 @@ async fn halt_each(groups: Destinations, halted: &mut Destinations) -> anyhow::R
 fn check_groups(
     client: &Client,
     survey: &Survey,
-    held: &BTreeMap<Name, Held>,
+    held: &BTreeMap<Name, Filling>,
 ) -> anyhow::Result<BTreeMap<Name, Plan>> {
     let (fleet, mut new) = (client.fleet(), BTreeMap::new());
-    for (name, Held { app, format, .. }) in held {
-        ensure!(fleet.group(name).is_some(), "the fleet file has no group {name}");
+    for (name, Filling { keys, format, .. }) in held {
         let configuration = match survey.primaries(name)[..] {
             [view] => view.configuration.clone(),
             _ => {
@@ -111,12 +117,10 @@ fn check_groups(
                 new.entry(name.clone()).or_insert(plan).configuration.clone()
             }
         };
-        let (then, now) = (share_in(app)?, share_in(&configuration.app)?);
+        let share = share_in(&configuration.app)?;
         ensure!(
-            now.includes(&then),
-            "{name} held other keys then ({}) than it does now ({})",
-            viewsync::toml::Value::try_from(&then)?,
-            viewsync::toml::Value::try_from(&now)?
+            keys.share.as_ref().is_none_or(|it| *it == share),
+            "the servers of {name} give it other keys than this fleet file does: use theirs"
         );
     }
     Ok(new)
@@ -168,7 +172,13 @@ impl Destination {
             page.is_halted || !has_keys,
             "{name} is not halted, and only a group with no keys can be"
         );
-        Ok(Some(Destination { group, connection, epoch, was_open: !page.is_halted }))
+        Ok(Some(Destination {
+            group,
+            connection,
+            epoch,
+            was_open: !page.is_halted,
+            pieces: page.pieces,
+        }))
     }
 
     pub async fn order(&mut self, verb: &str) -> anyhow::Result<()> {

@@ -6,21 +6,23 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use viewsync::{Format, Identity, Name};
-use viewsync_engine::Loader;
+use viewsync::{Format, Identity, Name, app_table};
+use viewsync_engine::{Edit, Loader, Piece};
+use viewsync_replica::Share;
 use viewsync_store::Run;
 
 use crate::progress::Progress;
 use crate::source::LastLoss;
 
 const LABEL: &[u8] = b"viewsync-cache backup\n";
-const VERSION: u32 = 2;
+/// Only a backup of movable groups has it. Any other has the one before, which release 0.3.0 reads.
+const VERSION: u32 = 3;
 const SALT: u32 = u32::from_le_bytes(*b"back");
 
 #[derive(Debug, Clone, PartialEq, Encode, Decode)]
@@ -39,8 +41,18 @@ pub struct Header {
 }
 
 impl Header {
-    pub fn new(cluster: Name, taken_at_ms: u64, lacks: Vec<Name>) -> Header {
-        Header { version: VERSION, cluster, taken_at_ms, lacks: Some(lacks) }
+    pub fn new(cluster: Name, taken_at_ms: u64, lacks: Vec<Name>, has_pieces: bool) -> Header {
+        let version = VERSION - u32::from(!has_pieces);
+        Header { version, cluster, taken_at_ms, lacks: Some(lacks) }
+    }
+
+    pub fn may_have_pieces(&self) -> bool {
+        self.version >= 3
+    }
+
+    /// Whether it has every key that its fleet had.
+    pub fn is_whole(&self) -> bool {
+        self.lacks.as_ref().is_some_and(Vec::is_empty)
     }
 }
 
@@ -63,6 +75,9 @@ pub enum Record {
         /// The one that the group ran in.
         #[n(4)]
         format: Option<Format>,
+        /// From format 3, for a movable group: the pieces that it served, in place of its share.
+        #[n(5)]
+        pieces: Option<Vec<Piece>>,
     },
     #[n(1)]
     Part(#[n(0)] ByteVec),
@@ -116,10 +131,52 @@ impl Reader<BufReader<File>> {
     }
 }
 
+/// A file whose copies can be read in any order.
+pub struct Copies {
+    file: Reader<BufReader<File>>,
+    starts: BTreeMap<Name, (u64, Run, u64)>,
+}
+
+impl Copies {
+    pub fn open(path: &Path) -> anyhow::Result<Copies> {
+        let (mut file, mut starts) = (Reader::open(path)?, BTreeMap::new());
+        while let Some(record) = file.next()? {
+            if let Record::Group { name, .. } = record {
+                starts.insert(name, (file.from.stream_position()?, file.run, file.read_bytes));
+            }
+        }
+        Ok(Copies { file, starts })
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.file.header
+    }
+
+    /// Its next records are the parts of this group's snapshot.
+    pub fn at(&mut self, group: &Name) -> anyhow::Result<&mut Reader<impl Read + use<>>> {
+        let (position, run, read_bytes) = self.starts.get(group).context("the file has changed")?;
+        self.file.from.seek(SeekFrom::Start(*position))?;
+        (self.file.run, self.file.read_bytes) = (*run, *read_bytes);
+        Ok(&mut self.file)
+    }
+
+    /// Shows each edit of one group's copy.
+    pub fn scan(&mut self, group: &Name, mut visit: impl FnMut(Edit)) -> anyhow::Result<()> {
+        let (file, mut loader) = (self.at(group)?, Loader::default());
+        while !loader.is_whole() {
+            let Some(Record::Part(part)) = file.next()? else { bail!("the file has changed") };
+            loader.scan(&part, &mut visit)?;
+        }
+        Ok(())
+    }
+}
+
 /// What a whole file has of one group.
 #[derive(Debug, PartialEq)]
 pub struct Held {
-    pub app: Vec<u8>,
+    /// Unless the group was movable.
+    pub share: Option<Share>,
+    pub pieces: Vec<Piece>,
     pub keys: u64,
     pub was_halted: bool,
     pub lineage: Option<Lineage>,
@@ -154,7 +211,7 @@ impl<R: Read> Reader<R> {
         let (mut groups, mut progress) = (BTreeMap::new(), Progress::new(Some(self.total_bytes)));
         let mut next = self.next()?;
         while let Some(record) = next {
-            let Record::Group { name, app, was_halted, lineage, format } = record else {
+            let Record::Group { name, app, was_halted, lineage, format, pieces } = record else {
                 bail!("it has data of no group")
             };
             let (mut loader, mut last_key, mut keys) = (Loader::default(), None, 0);
@@ -170,12 +227,19 @@ impl<R: Read> Reader<R> {
             }
             ensure!(loader.is_whole(), "its copy of {name} is not whole");
             let (was_halted, format) = (was_halted == Some(true), format.unwrap_or(Format::V6));
+            let share = pieces.is_none().then(|| share_in(&app)).transpose()?;
+            let pieces = pieces
+                .unwrap_or_else(|| share.iter().flat_map(|it| it.first_piece(&name)).collect());
             let earlier =
-                groups.insert(name, Held { app: app.into(), keys, was_halted, lineage, format });
+                groups.insert(name, Held { share, pieces, keys, was_halted, lineage, format });
             ensure!(earlier.is_none(), "it has one group twice");
         }
         Ok((self.header, groups))
     }
+}
+
+pub fn share_in(app: &[u8]) -> anyhow::Result<Share> {
+    Ok(app_table(app)?.remove("share").context("that is not a group of the cache")?.try_into()?)
 }
 
 #[cfg(test)]
@@ -229,7 +293,7 @@ mod tests {
     #[test]
     fn a_later_format_is_named() {
         let mut writer = Writer { to: LABEL.to_vec(), run: Run::new(SALT) };
-        writer.write(Header { version: 3, ..check(SAMPLE).unwrap().0 }).unwrap();
-        assert!(check(&writer.to).unwrap_err().to_string().contains("format 3"));
+        writer.write(Header { version: 4, ..check(SAMPLE).unwrap().0 }).unwrap();
+        assert!(check(&writer.to).unwrap_err().to_string().contains("format 4"));
     }
 }

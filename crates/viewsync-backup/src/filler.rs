@@ -5,8 +5,7 @@
 
 use std::collections::HashMap;
 
-use viewsync_engine::{Edit, SLOTS, slot};
-use viewsync_replica::Share;
+use viewsync_engine::{Edit, Piece, slot};
 
 use crate::connection::{Connection, Pipeline, check_replies};
 
@@ -14,7 +13,7 @@ use crate::connection::{Connection, Pipeline, check_replies};
 const MOST_WORDS: usize = 2000;
 const MOST_BYTES: usize = 256 << 10;
 
-/// What follows the group's prefix in every scratch key.
+/// What follows its piece's prefix in every scratch key.
 const SCRATCH: &str = "\0restoring:";
 
 /// To rename a key that has expired is an error, and after any error the group refuses this connection's `RESUME`.
@@ -23,13 +22,11 @@ const RENAME_UNLESS_EXPIRED: &[u8] =
 
 #[derive(Default)]
 pub struct Filler {
-    share: Share,
-    /// How the scratch keys of every restore of this group begin.
-    scratch_prefix: String,
-    /// Goes in their names too. So no key of the backup has such a name, even if it is of a half restored group.
+    pieces: Vec<Piece>,
+    /// Goes in scratch keys' names. So no key of the backup has such a name, even if it is of a half restored group.
     taken_at_ms: u64,
-    /// By slot. The count is how many names have been tried.
-    scratch_keys: (HashMap<u16, Vec<u8>>, u32),
+    /// By prefix, and then by slot. The count is how many names have been tried.
+    scratch_keys: HashMap<String, (HashMap<u16, Vec<u8>>, u32)>,
     collection: Option<Collection>,
     /// Each is sent only if all of the one before has succeeded.
     stages: Vec<Pipeline>,
@@ -50,17 +47,13 @@ struct Collection {
 }
 
 impl Filler {
-    pub fn new(share: Share, taken_at_ms: u64) -> Filler {
-        Filler {
-            scratch_prefix: format!("{}{SCRATCH}", share.prefix),
-            share,
-            taken_at_ms,
-            ..Filler::default()
-        }
+    pub fn new(pieces: Vec<Piece>, taken_at_ms: u64) -> Filler {
+        Filler { pieces, taken_at_ms, ..Filler::default() }
     }
 
     pub fn is_scratch(&self, key: &[u8]) -> bool {
-        key.starts_with(self.scratch_prefix.as_bytes())
+        let rests = self.pieces.iter().filter_map(|it| key.strip_prefix(it.prefix.as_bytes()));
+        rests.into_iter().any(|it| it.starts_with(SCRATCH.as_bytes()))
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -95,7 +88,7 @@ impl Filler {
     fn add_to(&mut self, key: &[u8], command: &'static [u8], words: &[&[u8]]) {
         let mut it = self.collection.take().unwrap_or_else(|| Collection {
             key: key.into(),
-            scratch: self.scratch_key(slot(key)),
+            scratch: self.scratch_for(key),
             command,
             words: Vec::new(),
             word_bytes: 0,
@@ -110,16 +103,24 @@ impl Filler {
         self.collection = Some(it);
     }
 
-    fn scratch_key(&mut self, wanted: u16) -> Vec<u8> {
-        let (keys, tried) = &mut self.scratch_keys;
+    fn scratch_for(&mut self, key: &[u8]) -> Vec<u8> {
+        let piece = self.pieces.iter().position(|it| it.contains(key));
+        let scratch = piece.and_then(|it| self.scratch_key(it, slot(key)));
+        self.has_stray |= scratch.is_none();
+        scratch.unwrap_or_default()
+    }
+
+    /// For the piece with this index.
+    fn scratch_key(&mut self, piece: usize, wanted: u16) -> Option<Vec<u8>> {
+        let prefix = &self.pieces[piece].prefix;
+        let (keys, tried) = self.scratch_keys.entry(prefix.clone()).or_default();
         // Every slot turns up long before this, unless the prefix has a tag.
         while !keys.contains_key(&wanted) && *tried < 1 << 20 {
-            let key = format!("{}{}:{tried}", self.scratch_prefix, self.taken_at_ms).into_bytes();
+            let key = format!("{prefix}{SCRATCH}{}:{tried}", self.taken_at_ms).into_bytes();
             keys.entry(slot(&key)).or_insert(key);
             *tried += 1;
         }
-        self.has_stray |= !keys.contains_key(&wanted);
-        keys.get(&wanted).cloned().unwrap_or_default()
+        keys.get(&wanted).cloned()
     }
 
     /// Call it after the last edit too.
@@ -146,9 +147,9 @@ impl Filler {
         deadline_ms: u64,
         connection: &mut Connection,
     ) -> anyhow::Result<bool> {
-        let share = self.share.clone();
-        let Some(key) = (0..SLOTS).map(|it| self.scratch_key(it)).find(|it| share.contains(it))
-        else {
+        let pieces = self.pieces.clone().into_iter().enumerate();
+        let mut slots = pieces.flat_map(|(at, piece)| piece.slots.map(move |slot| (at, slot)));
+        let Some(key) = slots.find_map(|(piece, slot)| self.scratch_key(piece, slot)) else {
             // The prefix has a tag, whose slot is another group's. So this one has no keys.
             return Ok(true);
         };

@@ -47,6 +47,8 @@ pub struct Comparison {
     pub wrong: u64,
     /// Keys of the backup that the group had already.
     pub kept: u64,
+    /// Its other keys.
+    pub restored: u64,
     /// Whether the group had a key that the backup lacks, or has with another value.
     pub is_mixed: bool,
     /// The latest deadline of the keys that are missing and have one. They are not counted as wrong.
@@ -80,6 +82,7 @@ impl Inventory {
         };
         for (key, saved) in &self.0 {
             found.kept += u64::from(before.0.contains_key(key));
+            found.restored += u64::from(!before.0.contains_key(key));
             let wanted = before.0.get(key).unwrap_or(saved);
             match (after.0.get(key), wanted.deadline_ms) {
                 (None, Some(at)) => found.must_have_passed_ms = found.must_have_passed_ms.max(at),

@@ -1,6 +1,6 @@
 //! Backups of the cache's groups.
 //!
-//! [`Backup`] fetches a snapshot of each group from the operator port of a member, where [`serve`] hands it
+//! [`Backup`] fetches a snapshot of each group from the operator port of a member, where [`answerer`] hands it
 //! out, and writes them all to one file. [`Restore`] checks such a file, and then refills each group as any
 //! operator could, through a client port. It then fetches a snapshot of its own, and compares that with the file.
 
@@ -13,6 +13,7 @@ mod fetch;
 mod file;
 mod filler;
 mod inventory;
+mod layout;
 mod progress;
 mod restore;
 mod source;
@@ -21,4 +22,4 @@ mod target;
 pub use backup::Backup;
 pub use connection::resume;
 pub use restore::Restore;
-pub use source::serve;
+pub use source::{Moment, answerer};

@@ -1,21 +1,21 @@
 //! `viewsync-cache restore`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Read;
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
-use viewsync::Name;
+use viewsync::{Name, directory};
 use viewsync_engine::{Edit, Loader};
 use viewsync_ops::{Client, GroupOverview, Health, Overview, duration, few, print_line};
 
 use crate::coverage::Entries;
-use crate::destination::{self, Destination, Destinations, share_in};
+use crate::destination::{self, Destination, Destinations};
 use crate::fetch::Fetch;
-use crate::file::{Header, Held, Reader, Record};
+use crate::file::{Copies, Header, Reader, Record};
 use crate::filler::Filler;
 use crate::inventory::{Comparison, Inventory};
+use crate::layout::{self, Filling, contains};
 use crate::progress::Progress;
 use crate::target::Target;
 
@@ -27,7 +27,7 @@ const PARTS_AT_ONCE: u64 = 8;
 pub struct Restore {
     /// A file that `backup` wrote
     file: PathBuf,
-    /// The groups to fill [default: all that the file has]
+    /// The groups to fill [default: all that hold keys of the file]
     groups: Vec<Name>,
     // Gains: buyers are served with no second command. Off because a seat that was sold after the backup,
     // and that no member has kept, would be sold again. Turn it on when there is no such sale to put
@@ -45,13 +45,15 @@ pub struct Restore {
 impl Restore {
     /// Nothing changes unless the whole file is sound and belongs to these groups.
     pub async fn run(self) -> anyhow::Result<()> {
-        let (client, shown) = (self.target.client().await?, self.file.display());
+        let ((client, record), shown) = (self.target.reach().await?, self.file.display());
         let unusable = || format!("cannot restore from {shown}, so nothing was changed");
-        let (header, mut held) = self.check_file(&client).with_context(unusable)?;
-        self.pass_over_open_groups(&client, &mut held).await.with_context(unusable)?;
+        let (mut file, mut held) =
+            self.check_file(&client, record.as_deref()).await.with_context(unusable)?;
+        let header = file.header().clone();
+        pass_over_open_groups(&client, &mut file, &mut held).await.with_context(unusable)?;
         let (running, new) = destination::check(&client, &held).await.with_context(unusable)?;
         let mut groups = destination::halt(&client, running, new).await?;
-        let mixed = self.fill(&client, &header, &mut groups, &held).await.context(
+        let mixed = fill(&client, &mut file, &mut groups, &held).await.context(
             "the restore was cut short, and has opened no group: run it again, unless another \
              restore or a refill has taken over",
         )?;
@@ -78,44 +80,6 @@ impl Restore {
         self.warn(&mixed, &doubtful)
     }
 
-    /// A restore that was cut short while it opened its groups has left some open, and the rest halted.
-    async fn pass_over_open_groups(
-        &self,
-        client: &Client,
-        held: &mut BTreeMap<Name, Held>,
-    ) -> anyhow::Result<()> {
-        let groups =
-            Overview::of_groups(client.fleet(), &client.survey().await, held.keys()).groups;
-        let (halted, open): (Vec<_>, Vec<_>) =
-            groups.iter().filter(|it| it.has_primary).partition(|it| it.health == Health::Halted);
-        if halted.is_empty() || open.is_empty() {
-            return Ok(());
-        }
-        let mut restored = Vec::new();
-        for group in &open {
-            let (name, mut entries) = (&group.group, Entries::default());
-            read_group(client, group, |edit| entries.add(edit)).await?;
-            if entries.is_empty() {
-                continue;
-            }
-            let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-            if entries.keys_missed(&self.file, name, now_ms)? > 0 {
-                let halted = few(halted.iter().map(|it| &it.group), usize::MAX);
-                print_line(format!(
-                    "{name} is open, and differs from the backup. You can name the halted groups alone: {halted}"
-                ));
-                return Ok(());
-            }
-            restored.push(name);
-        }
-        held.retain(|name, _| !restored.contains(&name));
-        if !restored.is_empty() {
-            let names = few(restored, 8);
-            print_line(format!("left open, with every unexpired key of the backup: {names}"));
-        }
-        Ok(())
-    }
-
     /// Of the groups that may lack sales from before the backup.
     fn warn(&self, mixed: &[Name], doubtful: &[&Name]) -> anyhow::Result<()> {
         const REFILL: &str = "Refill all sales, from before the backup too, and send RESUME, as \
@@ -139,52 +103,94 @@ impl Restore {
         Ok(())
     }
 
-    fn check_file(&self, client: &Client) -> anyhow::Result<(Header, BTreeMap<Name, Held>)> {
-        let (header, mut held) = Reader::open(&self.file)?.check()?;
-        let cluster = &header.cluster;
+    async fn check_file(
+        &self,
+        client: &Client,
+        record: Option<&directory::Record>,
+    ) -> anyhow::Result<(Copies, BTreeMap<Name, Filling>)> {
+        let (header, held) = Reader::open(&self.file)?.check()?;
+        let Header { cluster, .. } = &header;
         ensure!(
             cluster == self.from_cluster.as_ref().unwrap_or(client.fleet().cluster()),
             "it is of cluster {cluster}: if you mean that, add --from-cluster {cluster}"
         );
-        if let Some(name) = self.groups.iter().find(|it| !held.contains_key(*it)) {
-            bail!("it has no group {name}, but only {}", few(held.keys(), 8));
+        let mut file = Copies::open(&self.file)?;
+        ensure!(*file.header() == header, "the file has changed");
+        let groups = layout::present(client, record).await?;
+        let fillings = layout::fillings(&mut file, &held, groups, &self.groups)?;
+        let ledger = record.map(viewsync_plan::pieces::ledger).transpose()?.unwrap_or_default();
+        if let Some((from, plan)) = fillings.keys().find_map(|it| ledger.plan_of(it)) {
+            bail!("keys are moving from {from} to {}: see `viewsync moves`", plan.to);
         }
-        held.retain(|name, _| self.groups.is_empty() || self.groups.contains(name));
-        Ok((header, held))
-    }
-
-    /// Returns the groups that had keys which are not the backup's.
-    async fn fill(
-        &self,
-        client: &Client,
-        header: &Header,
-        groups: &mut Destinations,
-        held: &BTreeMap<Name, Held>,
-    ) -> anyhow::Result<Vec<Name>> {
-        let (mut file, mut mixed) = (Reader::open(&self.file)?, Vec::new());
-        ensure!(file.header == *header, "the file has changed");
-        while let Some(record) = file.next()? {
-            let Record::Group { name, app, .. } = record else { continue };
-            let Some(to) = groups.get_mut(&name) else { continue };
-            let filler = Filler::new(share_in(&app)?, header.taken_at_ms);
-            let filled = fill_group(client, &mut file, filler, to).await;
-            let Comparison { kept, is_mixed, .. } =
-                filled.with_context(|| format!("cannot fill {name}"))?;
-            let restored = held[&name].keys - kept;
-            print_line(format!("{name}: restored {restored} keys, and kept its own {kept}"));
-            mixed.extend(is_mixed.then_some(name));
-        }
-        Ok(mixed)
+        Ok((file, fillings))
     }
 }
 
-/// Adds the keys that the group lacks from the file's next snapshot, and checks what it then holds.
+/// A restore that was cut short while it opened its groups has left some open, and the rest halted.
+async fn pass_over_open_groups(
+    client: &Client,
+    file: &mut Copies,
+    held: &mut BTreeMap<Name, Filling>,
+) -> anyhow::Result<()> {
+    let groups = Overview::of_groups(client.fleet(), &client.survey().await, held.keys()).groups;
+    let (halted, open): (Vec<_>, Vec<_>) =
+        groups.iter().filter(|it| it.has_primary).partition(|it| it.health == Health::Halted);
+    if halted.is_empty() || open.is_empty() {
+        return Ok(());
+    }
+    let mut restored = Vec::new();
+    for group in &open {
+        let (name, mut entries) = (&group.group, Entries::default());
+        read_group(client, group, |edit| entries.add(edit)).await?;
+        if entries.is_empty() {
+            continue;
+        }
+        let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let Filling { copies, keys, .. } = &held[name];
+        let missed = copies.iter().map(|it| entries.keys_missed(file, it, &keys.pieces, now_ms));
+        if missed.sum::<anyhow::Result<u64>>()? > 0 {
+            let halted = few(halted.iter().map(|it| &it.group), usize::MAX);
+            print_line(format!(
+                "{name} is open, and differs from the backup. You can name the halted groups alone: {halted}"
+            ));
+            return Ok(());
+        }
+        restored.push(name);
+    }
+    held.retain(|name, _| !restored.contains(&name));
+    if !restored.is_empty() {
+        let names = few(restored, 8);
+        print_line(format!("left open, with every unexpired key of the backup: {names}"));
+    }
+    Ok(())
+}
+
+/// Returns the groups that had keys which are not the backup's.
+async fn fill(
+    client: &Client,
+    file: &mut Copies,
+    groups: &mut Destinations,
+    fillings: &BTreeMap<Name, Filling>,
+) -> anyhow::Result<Vec<Name>> {
+    let mut mixed = Vec::new();
+    for (name, to) in groups {
+        let filled = fill_group(client, file, &fillings[name], to).await;
+        let Comparison { kept, restored, is_mixed, .. } =
+            filled.with_context(|| format!("cannot fill {name}"))?;
+        print_line(format!("{name}: restored {restored} keys, and kept its own {kept}"));
+        mixed.extend(is_mixed.then(|| name.clone()));
+    }
+    Ok(mixed)
+}
+
+/// Adds the keys that the group lacks from its copies, and checks what it then holds.
 async fn fill_group(
     client: &Client,
-    file: &mut Reader<impl Read>,
-    mut filler: Filler,
+    file: &mut Copies,
+    Filling { keys, copies, .. }: &Filling,
     Destination { group, connection, .. }: &mut Destination,
 ) -> anyhow::Result<Comparison> {
+    let mut filler = Filler::new(keys.pieces.clone(), file.header().taken_at_ms);
     let [mut saved, mut before, mut after] = <[Inventory; 3]>::default();
     let mut leftovers = BTreeSet::new();
     read_group(client, group, |edit| match edit.key().filter(|it| filler.is_scratch(it)) {
@@ -195,24 +201,27 @@ async fn fill_group(
     leftovers.iter().for_each(|key| filler.delete(key));
     filler.send(connection).await?;
 
-    let (mut loader, mut parts) = (Loader::default(), 0);
-    let mut progress = Progress::new(Some(file.total_bytes));
-    while !loader.is_whole() {
-        let Some(Record::Part(part)) = file.next()? else { bail!("the file has changed") };
-        loader.scan(&part, |edit| {
-            saved.add(edit);
-            if edit.key().is_some_and(|key| !before.has(key)) {
-                filler.add(edit);
+    for copy in copies {
+        let (file, mut loader, mut parts) = (file.at(copy)?, Loader::default(), 0);
+        let mut progress = Progress::new(Some(file.total_bytes));
+        while !loader.is_whole() {
+            let Some(Record::Part(part)) = file.next()? else { bail!("the file has changed") };
+            loader.scan(&part, |edit| {
+                let Some(key) = edit.key().filter(|it| contains(&keys.pieces, it)) else { return };
+                saved.add(edit);
+                if !before.has(key) {
+                    filler.add(edit);
+                }
+            })?;
+            parts += 1;
+            if loader.is_whole() {
+                filler.end_collection();
+            } else if parts % PARTS_AT_ONCE != 0 {
+                continue;
             }
-        })?;
-        parts += 1;
-        if loader.is_whole() {
-            filler.end_collection();
-        } else if parts % PARTS_AT_ONCE != 0 {
-            continue;
+            filler.send(connection).await?;
+            progress.show(format_args!("restoring {}", group.group), file.read_bytes);
         }
-        filler.send(connection).await?;
-        progress.show(format_args!("restoring {}", group.group), file.read_bytes);
     }
 
     read_group(client, group, |edit| after.add(edit)).await?;

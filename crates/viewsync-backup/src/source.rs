@@ -1,6 +1,7 @@
 //! A server's side of a backup. The operator port's answers are brief, so a snapshot goes out in pages.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -8,8 +9,7 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Name};
-use viewsync_engine::Snapshot;
-use viewsync_ops::Operations;
+use viewsync_engine::{Piece, Snapshot};
 
 /// 2 MiB at most.
 const PARTS_PER_PAGE: usize = 32;
@@ -37,6 +37,21 @@ pub struct Page {
     /// In the first page too.
     #[n(3)]
     pub last_loss: Option<LastLoss>,
+    /// Likewise, from a movable group.
+    #[n(4)]
+    pub pieces: Option<Vec<Piece>>,
+}
+
+/// One moment of a group, with every write that was confirmed before it was asked for.
+pub struct Moment {
+    /// The keys that it served.
+    pub snapshot: Snapshot,
+    /// The pieces that those are in, unless it has only ever had its share.
+    pub pieces: Option<Vec<Piece>>,
+    /// Whether it was halted.
+    pub is_halted: bool,
+    /// Its latest epoch that may have lost data.
+    pub lost_in: Option<Epoch>,
 }
 
 /// The latest epoch of a group that may have lost data, if any has.
@@ -47,24 +62,26 @@ pub struct LastLoss(#[n(0)] pub Option<Epoch>);
 #[derive(Clone, Default)]
 struct Unread(Arc<Mutex<HashMap<u64, Snapshot>>>);
 
-/// Answers `backup`. `snapshot_of` gives a group's data with every write that was confirmed before the call,
-/// whether it is halted, and its latest epoch that may have lost data. Or it says why this server cannot.
-pub fn serve<F>(operations: &Operations, snapshot_of: impl Fn(Name) -> F + Send + Sync + 'static)
+type Answer = Pin<Box<dyn Future<Output = Result<Vec<u8>, String>> + Send>>;
+
+/// Answers `backup`, for [`Operations::answer_with`](viewsync_ops::Operations::answer_with). `moment_of` may say why
+/// this server cannot give one.
+pub fn answerer<F>(
+    moment_of: impl Fn(Name) -> F + Send + Sync + 'static,
+) -> impl Fn(serde_json::Value) -> Answer + Send + Sync
 where
-    F: Future<Output = Result<(Snapshot, bool, Option<Epoch>), String>> + Send + 'static,
+    F: Future<Output = Result<Moment, String>> + Send + 'static,
 {
-    let (unread, snapshot_of) = (Unread::default(), Arc::new(snapshot_of));
-    operations.answer_with(move |request| {
-        let (unread, snapshot_of) = (unread.clone(), snapshot_of.clone());
-        async move {
+    let (unread, moment_of) = (Unread::default(), Arc::new(moment_of));
+    move |request| {
+        let (unread, moment_of) = (unread.clone(), moment_of.clone());
+        Box::pin(async move {
             let request = serde_json::from_value(request).map_err(|it| it.to_string())?;
             let (snapshot, page) = match request {
                 Request::Begin(group) => {
-                    let (snapshot, is_halted, lost_in) = snapshot_of(group).await?;
-                    (
-                        snapshot,
-                        Page { is_halted, last_loss: Some(LastLoss(lost_in)), ..Page::default() },
-                    )
+                    let Moment { snapshot, pieces, is_halted, lost_in } = moment_of(group).await?;
+                    let last_loss = Some(LastLoss(lost_in));
+                    (snapshot, Page { is_halted, last_loss, pieces, ..Page::default() })
                 }
                 Request::Next(ticket) => {
                     (unread.take(ticket).ok_or("it has dropped the snapshot")?, Page::default())
@@ -72,8 +89,8 @@ where
             };
             let page = tokio::task::spawn_blocking(move || unread.page_of(snapshot, page));
             page.await.map_err(|it| it.to_string())
-        }
-    });
+        })
+    }
 }
 
 impl Unread {

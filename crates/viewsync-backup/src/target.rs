@@ -1,8 +1,10 @@
 //! Which fleet a command is about.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use viewsync::directory::Record;
 use viewsync_ops::Client;
 use viewsync_ops::managed::ManagedFleet;
 
@@ -20,8 +22,10 @@ pub struct Target {
 }
 
 impl Target {
-    pub async fn client(&self) -> anyhow::Result<Client> {
+    /// With the record, if the fleet is managed.
+    pub async fn reach(&self) -> anyhow::Result<(Client, Option<Arc<Record>>)> {
         let timeout = Duration::from_millis(self.timeout_ms);
-        Ok(ManagedFleet::reach(&self.fleet, &self.seeds, timeout).await?.0)
+        let (client, managed) = ManagedFleet::reach(&self.fleet, &self.seeds, timeout).await?;
+        Ok((client, managed.map(|it| it.record().clone())))
     }
 }

@@ -6,11 +6,16 @@ use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use hashbrown::HashMap;
+use tokio::sync::mpsc;
 use viewsync::Name;
+use viewsync_replica::{Instruction, Report};
 use viewsync_resp::{Conversation, Flow, Handshake};
 use viewsync_router::{ClientId, Router};
 
 use crate::clock;
+
+/// A group, what the mover told it, and its reply.
+pub type Exchange = (Name, Box<(Instruction, Report)>);
 
 /// The router, for the tasks that drive it. They are on one thread, so only the metrics ever wait for it.
 #[derive(Clone)]
@@ -20,6 +25,8 @@ pub struct Driven {
     pub router: Router,
     /// The task that polls it.
     pub poller: Waker,
+    /// For the reports that the mover has asked for.
+    pub mover: Option<mpsc::UnboundedSender<Exchange>>,
     connections: HashMap<ClientId, Waker>,
 }
 
@@ -31,7 +38,8 @@ pub struct Client {
 
 impl SharedRouter {
     pub fn new(router: Router) -> SharedRouter {
-        let driven = Driven { router, poller: Waker::noop().clone(), connections: HashMap::new() };
+        let (mover, connections) = Default::default();
+        let driven = Driven { router, poller: Waker::noop().clone(), mover, connections };
         SharedRouter(Arc::new(Mutex::new(driven)))
     }
 
@@ -40,8 +48,13 @@ impl SharedRouter {
     }
 
     pub fn hear_of(&self, group: &Name, roster: &[Name]) {
+        self.tell(|router| router.hear_of(group, roster.into()));
+    }
+
+    /// Gives the router something, and has it polled.
+    pub fn tell(&self, give: impl FnOnce(&mut Router)) {
         let mut driven = self.lock();
-        driven.router.hear_of(group, roster.into());
+        give(&mut driven.router);
         driven.poller.wake_by_ref();
     }
 

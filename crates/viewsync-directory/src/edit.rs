@@ -68,6 +68,9 @@ pub enum Refusal {
         "the record does not come from this file's version: run `show`, and make your change in what it prints"
     )]
     UnknownVersion,
+    /// It was for just one version, and another has come first.
+    #[error("the record has changed meanwhile")]
+    Overtaken,
     /// One item is wrong.
     #[error("{0}: {1}")]
     BadItem(Key, String),

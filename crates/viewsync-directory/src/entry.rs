@@ -7,6 +7,7 @@ use minicbor::{Decode, Encode};
 use viewsync_proto::{Identity, Name, tagged};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::custody::Custody;
 use crate::description::Item;
 use crate::version::{Generation, Version};
 
@@ -118,6 +119,8 @@ pub(crate) enum Change {
     SetHeld(#[n(0)] bool),
     #[n(18)]
     SetRebalancing(#[n(0)] bool),
+    #[n(20)]
+    Entrust(#[n(0)] BTreeMap<Name, Custody>),
 }
 
 impl Change {

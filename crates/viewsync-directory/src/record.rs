@@ -6,6 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use viewsync_proto::Name;
 
+use crate::custody::Custody;
 use crate::description::{Description, Item, Key};
 use crate::entry::{Change, Entry};
 use crate::life::{Life, Stage};
@@ -61,6 +62,10 @@ pub struct Record {
     is_held: bool,
     #[n(14)]
     is_rebalancing: bool,
+    #[n(15)]
+    custody: BTreeMap<Name, Custody>,
+    #[n(16)]
+    custody_needs_audit: bool,
 }
 
 /// The default of [`Record::replace_after`]. It is longer than a reboot.
@@ -90,6 +95,8 @@ impl Record {
             drained: BTreeSet::new(),
             is_held: false,
             is_rebalancing: false,
+            custody: BTreeMap::new(),
+            custody_needs_audit: false,
         }
     }
 
@@ -305,9 +312,25 @@ impl Record {
         true
     }
 
+    /// That of each group which has any.
+    pub fn custody(&self) -> &BTreeMap<Name, Custody> {
+        &self.custody
+    }
+
+    /// Whether the record has been [in doubt](Record::is_in_doubt) since the application last wrote.
+    pub fn custody_needs_audit(&self) -> bool {
+        self.custody_needs_audit
+    }
+
     /// A tombstone ends with the last site's files, and a retired server's entry with its vote.
     fn forget_what_has_ended(&mut self) {
-        self.lives.retain(|_, life| !matches!(&life.stage, Stage::Removed(it) if it.is_empty()));
+        self.lives.retain(|group, life| {
+            let is_over = matches!(&life.stage, Stage::Removed(it) if it.is_empty());
+            if is_over {
+                self.custody.remove(group);
+            }
+            !is_over
+        });
         let has_ended = |it: &&Name| self.retired.contains(*it) && !self.voters.contains(it);
         for server in Vec::from_iter(self.parked.iter().filter(has_ended).cloned()) {
             self.parked.remove(&server);
@@ -343,7 +366,14 @@ impl Record {
                 self.awaited().for_each(|it| _ = it.insert(server.clone()));
                 self.named.insert(server);
             }
-            Change::SetDoubt(is_in_doubt) => self.is_in_doubt = is_in_doubt,
+            Change::SetDoubt(is_in_doubt) => {
+                self.is_in_doubt = is_in_doubt;
+                self.custody_needs_audit |= is_in_doubt;
+            }
+            Change::Entrust(custody) => {
+                self.custody.extend(custody);
+                self.custody_needs_audit = false;
+            }
             Change::ForgetBefore(count) => self.history.forget_before(count),
             Change::Create { group, mark, app, processes } => {
                 let (stage, app) = (Stage::Starting(processes), Some(app));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::commands::{Command, Words};
 use crate::copy::PieceCopy;
-use crate::data::{Keyspace, Kind, UndoLog};
+use crate::data::{Entry, Keyspace, Kind, Tree, UndoLog};
 use crate::error::{Error, Result};
 use crate::format::{self, FormatError, edit::Edit, effects::Cause};
 use crate::limits::{
@@ -169,6 +169,12 @@ impl Call {
         }
         self.needs_owner = true;
         Err(self.budget.refuse(NEEDS_OWNER))
+    }
+
+    /// The keys that a command for every group is about.
+    pub fn listed(&self) -> Vec<Tree<Entry>> {
+        let piece = self.host.piece();
+        self.keys.holdings.served_in(piece.as_deref()).map(|it| it.entries().clone()).collect()
     }
 
     pub fn now_ms(&self) -> i64 {

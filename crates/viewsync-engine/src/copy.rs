@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use minicbor::Decoder;
 
-use crate::format::edit::Edit;
+use crate::format::edit::{Edit, PieceChange};
 use crate::format::writer::Writer;
 use crate::piece::Piece;
 
@@ -32,19 +32,27 @@ impl PieceCopy {
         let mut decoder = Decoder::new(edits);
         while decoder.position() < edits.len() {
             let start = decoder.position();
-            let is_wanted = match decoder.decode().expect("this engine has just encoded it") {
-                Edit::Flush | Edit::LoadScript { .. } | Edit::FlushScripts => true,
-                edit => edit.key().is_some_and(|key| self.piece.contains(key)),
-            };
-            if is_wanted {
-                let edit = &edits[start..decoder.position()];
-                match self.backlog.back_mut().filter(|it| it.len() < PART_BYTES) {
-                    Some(part) => part.extend_from_slice(edit),
-                    None => self.backlog.push_back(edit.into()),
+            let edit = decoder.decode().expect("this engine has just encoded it");
+            let encoded = &edits[start..decoder.position()];
+            match edit {
+                Edit::Flush | Edit::LoadScript { .. } | Edit::FlushScripts => self.add(encoded),
+                Edit::Piece { change: PieceChange::Flush, piece }
+                    if *piece == self.piece.encode() =>
+                {
+                    self.add(&minicbor::to_vec(Edit::Flush).expect("writing to a Vec cannot fail"))
                 }
-                self.edited_bytes += edit.len();
+                _ if edit.key().is_some_and(|key| self.piece.contains(key)) => self.add(encoded),
+                _ => {}
             }
         }
+    }
+
+    fn add(&mut self, edit: &[u8]) {
+        match self.backlog.back_mut().filter(|it| it.len() < PART_BYTES) {
+            Some(part) => part.extend_from_slice(edit),
+            None => self.backlog.push_back(edit.into()),
+        }
+        self.edited_bytes += edit.len();
     }
 
     /// The next edits, for an [`Edit::Hidden`] at the other group. There may be none.

@@ -86,7 +86,7 @@ pub trait Host: Send + Sync {
     /// such keys is refused with `CROSSSLOT`.
     fn serves_all(&self, prefix: &[u8]) -> bool;
 
-    /// The piece that a `SCAN` in the present request is to list, if the group [has pieces](crate::Engine::note).
+    /// What the present request may list, count or flush, if not every key. It must be one or more whole pieces.
     fn piece(&self) -> Option<Arc<Piece>> {
         None
     }

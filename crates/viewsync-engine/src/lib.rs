@@ -19,7 +19,7 @@ mod text;
 
 pub use commands::{COMMANDS, Command, Route, Wait, takes_the_time};
 pub use copy::PieceCopy;
-pub use data::{Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor};
+pub use data::{Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor, order_of_name};
 pub use engine::{Engine, HeldPiece, Version};
 pub use error::{CROSS_SLOT, Error};
 pub use format::FormatError;

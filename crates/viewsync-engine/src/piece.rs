@@ -1,5 +1,6 @@
 //! What moves between groups.
 
+use std::fmt;
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
@@ -38,9 +39,31 @@ impl<'a> SlottedKey<'a> {
 
     /// Whether the piece has it.
     pub fn is_in(&mut self, piece: &Piece) -> bool {
-        (piece.has_every_slot()
-            || piece.slots.contains(self.slot.get_or_insert_with(|| slot(self.key))))
-            && piece.covers(self.key)
+        (piece.has_every_slot() || piece.slots.contains(&self.slot())) && piece.covers(self.key)
+    }
+
+    pub(crate) fn slot(&mut self) -> u16 {
+        *self.slot.get_or_insert_with(|| slot(self.key))
+    }
+}
+
+/// As an operator is shown it: `"seat:" in slots 0-4095`.
+impl fmt::Display for Piece {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.prefix.as_str() {
+            "" => f.write_str("keys")?,
+            prefix => write!(f, "{prefix:?}")?,
+        }
+        match self.slots.len() {
+            _ if self.has_every_slot() => f.write_str(" in every slot")?,
+            1 => write!(f, " in slot {}", self.slots.start)?,
+            _ => write!(f, " in slots {}-{}", self.slots.start, self.slots.end.saturating_sub(1))?,
+        }
+        match &self.except[..] {
+            [] => Ok(()),
+            [only] => write!(f, " except {only:?}"),
+            [first, more @ ..] => write!(f, " except {first:?} and {} more", more.len()),
+        }
     }
 }
 
@@ -62,6 +85,33 @@ impl Piece {
         self.slots.start < other.slots.end
             && other.slots.start < self.slots.end
             && (self.covers(other.prefix.as_bytes()) || other.covers(self.prefix.as_bytes()))
+    }
+
+    /// Whether the other is this one, or can be cut from it.
+    pub fn includes(&self, other: &Piece) -> bool {
+        self.origin == other.origin
+            && self.slots.start <= other.slots.start
+            && other.slots.end <= self.slots.end
+    }
+
+    /// The same keys, but only in these slots.
+    #[must_use]
+    pub fn in_slots(&self, slots: Range<u16>) -> Piece {
+        Piece { slots, ..self.clone() }
+    }
+
+    /// What is left of it without these, in the order of slots. Only those of its own origin count.
+    pub fn without<'a>(&self, others: impl IntoIterator<Item = &'a Piece>) -> Vec<Piece> {
+        let alike = others.into_iter().filter(|it| it.origin == self.origin);
+        let mut taken = Vec::from_iter(alike.map(|it| (it.slots.start, it.slots.end)));
+        taken.sort_unstable();
+        let (mut left, mut from) = (Vec::new(), self.slots.start);
+        for (start, end) in taken.into_iter().chain([(self.slots.end, self.slots.end)]) {
+            let gap = from..start.min(self.slots.end);
+            left.extend((!gap.is_empty()).then(|| self.in_slots(gap)));
+            from = from.max(end);
+        }
+        left
     }
 
     /// `SCAN` visits a fleet's pieces in this order. It does not change when one moves, and a cut only inserts one.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync::directory::is_directory_group;
+use viewsync::directory::{Custody, is_directory_group};
 use viewsync::{Configuration, Name, Order, ServerStatus};
 
 use crate::survey::Survey;
@@ -33,6 +33,9 @@ pub struct Census {
     pub planned: BTreeMap<Name, Arc<Configuration>>,
     /// The order that would start them. Unless it loses nothing, the operator has vouched for every silent server.
     pub order: Option<Order>,
+    /// The application's own part of the record, if a managed fleet's controller is asking.
+    #[serde(skip)]
+    pub custody: Option<BTreeMap<Name, Custody>>,
 }
 
 impl Census {

@@ -223,6 +223,11 @@ impl Operations {
         self.port.owned.clone()
     }
 
+    /// The application's own part of a managed fleet's record.
+    pub fn custodian(&self) -> crate::managed::Custodian {
+        crate::managed::Custodian(self.port.keeper.clone())
+    }
+
     /// Creates and removes groups, if the fleet is managed.
     pub fn group_admin(&self) -> GroupAdmin {
         GroupAdmin(self.port.keeper.clone())

@@ -4,7 +4,10 @@
 //!    the one that their files would give it.
 //! 2. **A group starts only if no other holds any of its keys.** An operator's command brings a
 //!    [`Census`] of the whole fleet to judge by. Under `auto_init` the servers ask each other instead.
+//!
+//! In a managed fleet a *movable* group's share says only what it began with, and its [`pieces`] say what it holds.
 
+pub mod pieces;
 pub mod settings;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +15,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, Scope, ScopeIndex, toml};
+use viewsync_moves::Ledger;
 use viewsync_ops::{Application, Census};
 use viewsync_replica::{GroupSettings, Share};
 
 /// A group, and what it has agreed on, when this server asks it for another share.
 pub type Correction = (Name, Arc<Configuration>);
+
+const ONLY_MANAGED: &str =
+    "`app.movable` is only for a fleet that is managed already: take it out of the file";
 
 /// The cache's say in fleet files and in orders.
 pub struct Planner;
@@ -117,6 +124,7 @@ struct Plan<'a> {
     started: BTreeSet<&'a Name>,
     /// As the file has them.
     prefixes: BTreeMap<Name, String>,
+    movable: BTreeSet<&'a Name>,
     /// The shares of the groups that have started, in the file or not.
     held: Shares<'a>,
     /// The shares that an order would start groups with.
@@ -130,10 +138,23 @@ struct Plan<'a> {
 impl<'a> Plan<'a> {
     fn new(file: &'a Fleet, census: &'a Census) -> anyhow::Result<Plan<'a>> {
         let (mut prefixes, mut held, mut planned) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut movable = BTreeSet::new();
         for group in file.groups() {
-            prefixes.insert(group.name.clone(), settings::wanted(file, group)?.prefix);
+            let GroupSettings { prefix, is_movable, .. } = settings::wanted(file, group)?;
+            prefixes.insert(group.name.clone(), prefix);
+            movable.extend(is_movable.then_some(&group.name));
         }
-        let mut shares = Share::of_all(&prefixes);
+        ensure!(movable.is_empty() || !file.auto_init(), ONLY_MANAGED);
+        // One that is created movable gets its keys from others.
+        let mut sharing = prefixes.clone();
+        for &group in &movable {
+            let began = census.started.iter().find(|it| it.0 == *group);
+            if began.and_then(|it| share_of(&it.1)).is_none_or(|it| it.is_none()) {
+                sharing.remove(group);
+            }
+        }
+        let mut shares = BTreeMap::from_iter(movable.iter().map(|&it| (it.clone(), Share::none())));
+        shares.extend(Share::of_all(&sharing));
         for (group, configuration) in &census.started {
             // A group whose settings cannot be read is halted, and is asked to take the file's.
             let by_file = || shares.get(group).cloned();
@@ -149,7 +170,17 @@ impl<'a> Plan<'a> {
         let is_mostly_silent = 2 * silent.count() > file.servers().len();
         let (held, planned) = (Shares::new(held), Shares::new(planned));
         let started = census.started_groups();
-        Ok(Plan { file, census, started, prefixes, held, planned, shares, is_mostly_silent })
+        Ok(Plan {
+            file,
+            census,
+            started,
+            prefixes,
+            movable,
+            held,
+            planned,
+            shares,
+            is_mostly_silent,
+        })
     }
 
     /// The file, with each group's share in its `app` table, and `answer_at` spelt out so that every build
@@ -174,11 +205,19 @@ impl<'a> Plan<'a> {
     /// A group that the running fleet has already is left to [`Plan::start_vetoes`]. It may well have
     /// started, with another share, on servers that the census does not cover.
     fn check_edit(&self, running: &Fleet) -> anyhow::Result<()> {
-        const CURE: &str = "Keys cannot move between groups, so undo that edit";
+        const CURE: &str = "No edit moves keys between groups, so undo that one";
         // Only an edit is refused, since a server must start with any file that release 0.2.0 took.
         for key in settings::KEYS {
             let value = self.file.app().get(key);
             ensure!(value.is_none() || value == running.app().get(key), settings::misplaced(key));
+        }
+        for spec in self.file.groups() {
+            let (group, before) = (&spec.name, running.group(&spec.name));
+            let was = before
+                .is_some_and(|it| settings::wanted(running, it).is_ok_and(|it| it.is_movable));
+            let is = self.movable.contains(group);
+            ensure!(is || !was, "group {group} must stay `movable`, since its keys may have moved");
+            ensure!(was || !is || self.census.custody.is_some(), ONLY_MANAGED);
         }
         for (group, wanted) in &self.prefixes {
             let agreed = &self.shares[group].prefix;
@@ -198,7 +237,20 @@ impl<'a> Plan<'a> {
         let (silent, rivals) = (self.silent_groups(running)?, self.rivals(running)?);
         let mut shares: BTreeMap<&Name, &Share> = self.shares.iter().collect();
         shares.extend(self.planned.all.iter().map(|(group, share)| (*group, share)));
+        let ledger = self.census.custody.as_ref().map(Ledger::read).transpose()?;
+        let is_init = matches!(self.census.order, Some(Order::Init { .. }));
         let veto = |group: &Name, share: &Share| {
+            match &ledger {
+                None if is_init && self.movable.contains(group) => {
+                    return Some(ONLY_MANAGED.into());
+                }
+                Some(ledger) if !self.started.contains(group) => {
+                    if let why @ Some(_) = pieces::veto(ledger, group, share) {
+                        return why;
+                    }
+                }
+                _ => {}
+            }
             let holder = self.held.overlapping(group, share);
             if let Some(holder) = holder.or_else(|| self.planned.overlapping(group, share)) {
                 return Some(format!("group {group} would take keys that {holder} holds"));

@@ -5,8 +5,8 @@ use viewsync::{Configuration, Fleet, Format, GroupSpec};
 use viewsync_replica::{GroupSettings, WhenFull};
 
 /// The keys that an operator may set.
-pub const KEYS: [&str; 6] =
-    ["prefix", "max_memory_mib", "when_full", "on_loss", "answer_at", "deadline_ms"];
+pub const KEYS: [&str; 7] =
+    ["prefix", "max_memory_mib", "when_full", "on_loss", "answer_at", "deadline_ms", "movable"];
 
 /// What to say of a group's setting in the fleet's own `app` table.
 pub fn misplaced(key: &str) -> String {
@@ -44,7 +44,8 @@ pub fn agreed(configuration: &Configuration) -> anyhow::Result<GroupSettings> {
     from_agreed(&configuration.app).context("the agreed `app` table")
 }
 
-fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
+/// The same, from the `app` table alone.
+pub fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
     Ok(viewsync::app_table(app)?.try_into()?)
 }
 

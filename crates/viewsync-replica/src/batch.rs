@@ -11,6 +11,7 @@ use viewsync_proto::ViewId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::era::{EraAge, Operator};
+use crate::moves::Serial;
 
 /// Requests from one router, for a group's owner.
 ///
@@ -51,6 +52,10 @@ pub struct Batch {
     /// Whose it is, if it is forwarded. Release 0.3.0 does not say.
     #[n(8)]
     pub process: Option<Process>,
+    /// The last move or assignment that its router had heard of the group gaining by, when it made the batch. After any
+    /// later one it is turned back. Or else a write that was given up on could land once its piece had been away.
+    #[n(9)]
+    pub gained: Option<Serial>,
     /// How long the owner's own router kept it back for a round, after the last of its requests had come.
     #[cbor(skip)]
     pub kept_back: Duration,
@@ -121,6 +126,7 @@ impl Batch {
             runs,
             follows: None,
             process: None,
+            gained: None,
             kept_back,
             local_replies,
         }
@@ -241,6 +247,9 @@ pub struct Replies {
     /// Only the owner's own answer has it: it is never broadcast or stored.
     #[n(3)]
     pub(crate) edits: Option<Vec<u32>>,
+    /// Likewise. Some request got no reply because its router is out of date about pieces.
+    #[n(8)]
+    pub(crate) has_turned_back: Option<bool>,
 }
 
 /// The replies to one run.
@@ -267,6 +276,11 @@ impl Replies {
         runs.chain(std::iter::repeat(RunReplies::default()))
     }
 
+    /// Whether the router should hear where pieces are now.
+    pub fn has_turned_back(&self) -> bool {
+        self.has_turned_back == Some(true)
+    }
+
     /// How many there are, in all runs.
     pub fn count(&self) -> u32 {
         self.lengths.len() as u32
@@ -290,7 +304,7 @@ impl Replies {
             lengths.extend_from_slice(kept);
             bytes.extend_from_slice(&run.bytes[..kept.iter().sum::<u32>() as usize]);
         }
-        Replies { counts, lengths, bytes: bytes.into(), edits: None }
+        Replies { counts, lengths, bytes: bytes.into(), ..Replies::default() }
     }
 }
 

@@ -122,6 +122,10 @@ impl Era {
         Era(age, now)
     }
 
+    pub fn lost_in(self) -> Option<Epoch> {
+        self.id().lost_in
+    }
+
     pub fn id(self) -> EraId {
         self.0.id
     }
@@ -134,7 +138,7 @@ impl Era {
 impl Replica {
     /// The group's latest epoch that may have lost data.
     pub fn lost_in(&self) -> Option<Epoch> {
-        self.state.era.id().lost_in
+        self.state.era.lost_in()
     }
 }
 

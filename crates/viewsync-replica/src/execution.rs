@@ -11,7 +11,7 @@ use crate::era::{Operator, halt_reply};
 use crate::format::Order;
 use crate::handover::obey;
 use crate::long_requests::SharedLongRequests;
-use crate::reach::Reach;
+use crate::reach::{Beyond, Reach};
 use crate::refusal;
 use crate::request::{Request, Watch, Words};
 use crate::state::State;
@@ -58,6 +58,7 @@ pub struct Execution<'a> {
     /// These do not end the batch, so that brief requests still pass.
     failed_trials: u32,
     has_timed_out: bool,
+    has_turned_back: bool,
     /// Whether the present request can do more than remove keys whose time is up.
     may_write: bool,
 }
@@ -72,6 +73,8 @@ enum Bar {
     NotOwner,
     /// It gets none either, while its piece is paused for a move.
     Paused,
+    /// Nor if its piece is another group's. Its router is told which.
+    Elsewhere,
 }
 
 impl<'a> Execution<'a> {
@@ -94,6 +97,7 @@ impl<'a> Execution<'a> {
             order: None,
             failed_trials: 0,
             has_timed_out: false,
+            has_turned_back: false,
             may_write: false,
         }
     }
@@ -155,7 +159,8 @@ impl<'a> Execution<'a> {
         }
         self.state.engine.act_as(None);
         let (lengths, bytes) = (self.lengths, self.bytes.into());
-        let replies = Replies { counts, lengths, bytes, edits: Some(edits) };
+        let has_turned_back = self.has_turned_back.then_some(true);
+        let replies = Replies { counts, lengths, bytes, edits: Some(edits), has_turned_back };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
         let took = self.state.host.stopwatch().saturating_sub(began);
         Executed {
@@ -187,7 +192,10 @@ impl<'a> Execution<'a> {
             }
             Ok(command) => self.carry_out(request, command),
             Err(Bar::Refused(why)) if self.context.is_owner => self.write_error(&why),
-            Err(_) => return false,
+            Err(bar) => {
+                self.has_turned_back |= matches!(bar, Bar::Elsewhere);
+                return false;
+            }
         }
         let has_timed_out = self.state.engine.take_timeout();
         if self.state.engine.take_need_of_owner() {
@@ -248,7 +256,7 @@ impl<'a> Execution<'a> {
         let is_unassigned = self.state.awaits_pieces().is_some();
         let (state, refuse) =
             (&*self.state, |why: fn(&Name) -> String| Err(Bar::Refused(why(self.group))));
-        let (mut writes, mut reach, mut last) = (false, Reach::new(state), None);
+        let (mut writes, mut reach, mut last) = (false, Reach::new(state, request), None);
         let mut look_at = |words: &Words| {
             // The engine has the error for one that cannot be resolved.
             if let Ok(command) = Command::resolve(words) {
@@ -258,7 +266,7 @@ impl<'a> Execution<'a> {
             }
         };
         match request {
-            Request::Command(words) | Request::Scan(_, words) => look_at(words),
+            Request::Command(words) | Request::InPiece(_, words) => look_at(words),
             Request::Transaction { commands, watched } => {
                 commands.iter().for_each(look_at);
                 watched.iter().for_each(|(key, _)| reach.add_key(key));
@@ -268,10 +276,8 @@ impl<'a> Execution<'a> {
             Request::Order(order, epoch) => {
                 return self.check_order(caller, *order, *epoch).map(|()| None);
             }
-            Request::Instruction(_)
-                if !state.is_managed || state.skipped.may_differ_from_others() =>
-            {
-                return refuse(refusal::unmanaged);
+            Request::Instruction(_) if state.skipped.may_differ_from_others() => {
+                return refuse(refusal::unmovable);
             }
             Request::Instruction(_) => {
                 self.may_write = false;
@@ -279,16 +285,21 @@ impl<'a> Execution<'a> {
             }
         }
         self.may_write = writes;
-        if state.is_halted && caller.operator.is_none() {
+        let beyond = reach.confine(request, last).err();
+        if matches!(beyond, Some(Beyond::Elsewhere)) && !is_unassigned {
+            return Err(Bar::Elsewhere);
+        } else if state.is_halted && caller.operator.is_none() {
             return refuse(refusal::halted);
         } else if state.is_halted && !writes && !caller.is_trusted_operator() {
             return refuse(refusal::from_outside);
-        } else if is_unassigned {
+        } else if is_unassigned && reach.touches_keys() {
             return refuse(refusal::unassigned);
-        } else if let Err(why) = reach.confine(request, last) {
-            return Err(Bar::Refused(why));
-        } else if reach.must_wait {
-            return Err(Bar::Paused);
+        } else if let Some(beyond) = beyond {
+            return Err(if let Beyond::Refused(why) = beyond {
+                Bar::Refused(why)
+            } else {
+                Bar::Paused
+            });
         } else if writes && self.is_disk_full {
             return refuse(refusal::disk_full);
         }
@@ -355,10 +366,16 @@ impl<'a> Execution<'a> {
     }
 
     fn carry_out(&mut self, request: &Request, command: Option<&Command>) {
+        // Groups that were started together may have the same nonce, and a watched key may move between them.
+        let mut epoch_nonce = self.state.epoch.unwrap_or_default().nonce;
+        if self.state.is_movable
+            && matches!(request, Request::Watch(_) | Request::Transaction { .. })
+        {
+            epoch_nonce = xxh3_64_with_seed(self.group.as_bytes(), epoch_nonce);
+        }
         let (engine, context) = (&mut self.state.engine, &self.context);
-        let epoch_nonce = self.state.epoch.unwrap_or_default().nonce;
         let reply = match request {
-            Request::Command(words) | Request::Scan(_, words) => match command {
+            Request::Command(words) | Request::InPiece(_, words) => match command {
                 Some(command) => engine.execute_resolved(context, command, words),
                 None => engine.execute(context, words),
             },
@@ -404,7 +421,7 @@ impl<'a> Execution<'a> {
 /// Stands for its last commands' names and first arguments.
 fn digest(request: &Request) -> u64 {
     let (commands, seed) = match request {
-        Request::Command(words) | Request::Watch(words) | Request::Scan(_, words) => {
+        Request::Command(words) | Request::Watch(words) | Request::InPiece(_, words) => {
             (std::slice::from_ref(words), 0)
         }
         Request::Transaction { commands, .. } => (&commands[..], 1),

@@ -7,5 +7,5 @@
 mod obey;
 mod sender;
 
-pub use self::obey::obey;
+pub use self::obey::{obey, report};
 pub use self::sender::{Leave, Sender};

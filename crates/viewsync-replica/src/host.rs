@@ -1,10 +1,10 @@
 //! Answers what the engine asks in the middle of a request.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use viewsync_engine::Piece;
+use viewsync_engine::{Piece, slot};
 
 use crate::interface::Surroundings;
 use crate::share::Share;
@@ -14,12 +14,18 @@ pub struct Host {
     pub surroundings: Arc<dyn Surroundings>,
     /// The keys that the group serves until it has pieces. They are those of its first view, whatever later ones say.
     pub share: OnceLock<Share>,
-    /// For the present script or scan, in a group that has pieces.
+    /// For the present script or listing, in a group that has pieces.
     confinement: Mutex<Option<Confinement>>,
     has_published: AtomicBool,
     /// While they are wanted, the keys that the engine has asked about, which it does only for scripts.
     touched: Mutex<Option<Touched>>,
+    /// The slot of the present script's last key, or `NO_SLOT`.
+    script_slot: AtomicU16,
+    /// The last command that has used keys of several slots together, which a cut could part, and when.
+    across_slots: Mutex<Option<(&'static str, Duration)>>,
 }
+
+const NO_SLOT: u16 = u16::MAX;
 
 pub struct Confinement {
     pub piece: Arc<Piece>,
@@ -34,7 +40,27 @@ impl Host {
             confinement: Mutex::default(),
             has_published: AtomicBool::new(false),
             touched: Mutex::default(),
+            script_slot: AtomicU16::new(NO_SLOT),
+            across_slots: Mutex::default(),
         }
+    }
+
+    pub fn begin_script(&self, slot: Option<u16>) {
+        self.script_slot.store(slot.unwrap_or(NO_SLOT), Relaxed);
+    }
+
+    pub fn note_across_slots(&self, command: &'static str) {
+        *self.across_slots() = Some((command, self.surroundings.stopwatch()));
+    }
+
+    /// With how many seconds ago that was.
+    pub fn last_across_slots(&self) -> Option<(String, u64)> {
+        let (command, at) = (*self.across_slots())?;
+        Some((command.to_uppercase(), self.surroundings.stopwatch().saturating_sub(at).as_secs()))
+    }
+
+    fn across_slots(&self) -> MutexGuard<'_, Option<(&'static str, Duration)>> {
+        self.across_slots.lock().expect("nothing panics while holding this lock")
     }
 
     pub fn touched(&self) -> MutexGuard<'_, Option<Touched>> {
@@ -66,6 +92,10 @@ impl viewsync_engine::Host for Host {
 
     fn serves(&self, key: &[u8]) -> bool {
         self.touched().iter_mut().for_each(|touched| touched.add(key));
+        let slot = slot(key);
+        if ![NO_SLOT, slot].contains(&self.script_slot.swap(slot, Relaxed)) {
+            self.note_across_slots("eval");
+        }
         self.confinement().as_ref().map_or_else(|| self.holds(key), |it| it.piece.contains(key))
     }
 

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use viewsync_engine::Piece;
 use viewsync_proto::{Configuration, Epoch, Name, Time};
 
-use crate::{Answer, GroupSettings, Instruction, LocalAnswer, Route, Serial, SharedLongRequests};
+use crate::{Answer, Claim, GroupSettings, Instruction, LocalAnswer, Route, SharedLongRequests};
 
 /// What a replica starts with.
 pub struct Config {
@@ -53,8 +52,8 @@ pub enum Output {
     Local(u64, Option<LocalAnswer>),
     /// [`Replica::route`](crate::Replica::route) has changed to this.
     Route(Route),
-    /// A managed group has had these since this move or assignment. It may since have given some away.
-    Pieces(Serial, Vec<Arc<Piece>>),
+    /// A movable group's own pieces, or one that it has given to another for good.
+    Pieces(Claim),
     /// For the owner of this other group. Give its report to [`Replica::handle_report`](crate::Replica::handle_report).
     Instruct(Name, Instruction),
     /// The data has changed. Every member says so, in the same order.
@@ -128,6 +127,8 @@ pub enum Trouble {
     Halted(Epoch),
     /// A `HALT` has changed the epoch to name. Only the owner gives it.
     HaltedByOrder,
+    /// It is new or may have lost data, and the directory has yet to say which pieces it holds.
+    Unassigned,
     /// Writes get `OOM`.
     Full,
     /// Its settings give it other keys than those that it holds and serves.

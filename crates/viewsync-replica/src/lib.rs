@@ -57,12 +57,14 @@ pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
 pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};
 pub use long_requests::SharedLongRequests;
 pub use marks::LocalAnswer;
-pub use moves::{Assignment, Instruction, Move, MoveRecord, Progress, Report, Role, Serial};
+pub use moves::{
+    Assignment, Claim, Instruction, Move, MoveRecord, Progress, Report, ReportedPiece, Role, Serial,
+};
 pub use replica::Replica;
 pub use request::Watch;
 pub use route::{Placement, Route};
 pub use settings::{GroupSettings, OnLoss, WhenFull};
 pub use share::Share;
 pub use touched::Touched;
-pub use viewsync_engine::Piece;
+pub use viewsync_engine::{Piece, SLOTS, slot};
 pub use viewsync_owners::{Stage, Term, likely_owner};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use viewsync_directory::Generation;
 /// The version of the fleet's record that began a move or assigned pieces. None is used twice.
 pub use viewsync_directory::Version as Serial;
 use viewsync_engine::Piece;
@@ -14,13 +15,14 @@ use viewsync_proto::{Epoch, Name};
 #[cbor(map)]
 pub enum Instruction {
     /// From the directory, at this version: nothing but to report. Epochs have no order, so this is how the directory
-    /// tells a new loss from late word of one before its last [`Assignment`].
+    /// tells a new loss from late word of one before its last [`Assignment`]. From then on, no earlier directory can
+    /// have pieces copied or assigned.
     #[n(0)]
     Report(#[n(0)] Serial),
     /// From the directory, to a group that is new or may have lost data: what it holds.
     #[n(1)]
     Assign(#[n(0)] Assignment),
-    /// From the directory: copy this piece to that group, and then give it.
+    /// From the directory: cut this piece out if need be, copy it to that group, and then give it.
     #[n(2)]
     Send(#[n(0)] Serial, #[n(1)] Piece, #[n(2)] Name),
     /// From the directory, to the source: close the move, unless the piece has been given.
@@ -60,6 +62,20 @@ pub struct Assignment {
     pub last_move: Option<Serial>,
 }
 
+/// Word that a group has had these pieces since a move or an assignment. Of two that differ, the later serial counts.
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+pub struct Claim {
+    /// The group.
+    #[n(0)]
+    pub group: Name,
+    /// That move or assignment.
+    #[n(1)]
+    pub serial: Serial,
+    /// It may have others too, and may since have given these away.
+    #[n(2)]
+    pub pieces: Vec<Piece>,
+}
+
 /// How far a copy has come.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Progress {
@@ -90,6 +106,9 @@ pub struct MoveRecord {
     /// It takes part in one at a time.
     #[n(3)]
     pub under_way: Option<Move>,
+    /// The latest directory that has asked it to report.
+    #[n(4)]
+    pub heeds: Generation,
 }
 
 /// One group's part in a move.
@@ -122,7 +141,7 @@ pub enum Role {
 }
 
 /// The reply to any [`Instruction`].
-#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+#[derive(Debug, Clone, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub struct Report {
     /// As the instruction left it.
@@ -144,12 +163,55 @@ pub struct Report {
     /// It then neither copies nor takes parts.
     #[n(5)]
     pub is_halted: bool,
+    /// Otherwise it has only its share, and obeys nothing but [`Instruction::Report`].
+    #[n(6)]
+    pub is_movable: bool,
+    /// Whether it awaits its pieces for a loss, and not because it is new.
+    #[n(7)]
+    pub may_have_lost: bool,
+    /// What it holds. The source is not told.
+    #[n(8)]
+    pub pieces: Vec<ReportedPiece>,
+    /// How much more memory its keys may take.
+    #[n(9)]
+    pub room_bytes: u64,
+    /// At a source: why the target takes no more, or cannot be given the piece.
+    #[n(10)]
+    pub obstacle: Option<String>,
+    /// The last command that this member has run with keys of several slots, and how many seconds ago. A cut could break it.
+    #[n(11)]
+    pub across_slots: Option<(String, u64)>,
+}
+
+/// One piece in a [`Report`].
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+pub struct ReportedPiece {
+    /// Which it is.
+    #[n(0)]
+    pub piece: Piece,
+    /// It is arriving, or has been given.
+    #[n(1)]
+    pub is_hidden: bool,
+    /// How many keys it has.
+    #[n(2)]
+    pub keys: u64,
+    /// The memory that they take.
+    #[n(3)]
+    pub bytes: u64,
+    /// While it is being cut, how many thousandths of that are done.
+    #[n(4)]
+    pub cut: Option<u16>,
 }
 
 impl Report {
     /// `None` for an error, which a group gives if it cannot take part in moves, or its disk is full.
     pub fn from_reply(reply: &[u8]) -> Option<Report> {
         minicbor::decode(reply).ok()
+    }
+
+    /// The pieces that are not hidden.
+    pub fn served(&self) -> impl Iterator<Item = &Piece> + Clone {
+        self.pieces.iter().filter(|it| !it.is_hidden).map(|it| &it.piece)
     }
 }
 

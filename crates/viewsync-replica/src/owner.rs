@@ -32,7 +32,7 @@ const ROUND_BYTES: usize = 128 << 10;
 const MOST_ROUNDS: usize = 32;
 /// Keys that nobody reads are removed this often, so that they share rounds.
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
-/// A batch that has only requests for a paused piece comes straight back, so it is kept this long. For longer it
+/// A batch that has only requests for a moving piece may come straight back, so it is kept this long. For longer it
 /// would hold up its router's batches for other pieces.
 const PAUSED_BATCH_WAITS: Duration = Duration::from_millis(1);
 /// A write is tried again this long after the disk had no room for one.
@@ -344,7 +344,7 @@ impl Owner {
 
     /// Goes on with a move of which this group is the source. Returns when it has more to do.
     fn move_keys(&mut self, turn: &mut Turn) -> Time {
-        if !turn.state.is_managed {
+        if !turn.state.is_movable {
             return Time::NEVER;
         }
         let needs_time = self.sender.has_report() && self.may_write_unasked(turn);
@@ -406,6 +406,10 @@ impl Owner {
                 tracing::debug!("passed over a batch, since one that it follows is not whole");
                 Outcome::Replies(Replies::default())
             }
+            Fate::DidNotHappen if predates_a_gain(turn.state, batch) => {
+                tracing::debug!("turned back a batch that is older than a gain of pieces");
+                Outcome::Replies(Replies { has_turned_back: Some(true), ..Replies::default() })
+            }
             Fate::DidNotHappen => {
                 let Executed { replies, lasting, order, .. } = self.execute(turn, context, batch);
                 self.followed.note(batch, &replies, lasting.as_ref().map_or(0, Replies::count));
@@ -423,9 +427,11 @@ impl Owner {
             self.batching.note_requests(turn.now.steady() - batch.kept_back, replies.lengths.len());
             self.open.reply_bytes += replies.size();
         }
-        let is_empty = matches!(&outcome, Outcome::Replies(it) if it.count() == 0);
+        let is_paused = turn.state.paused_piece.is_some();
+        let comes_straight_back = matches!(&outcome, Outcome::Replies(it)
+            if it.count() == 0 && (is_paused || it.has_turned_back()));
         let held = Held { token: Some(token), id: batch.id(), outcome };
-        match is_empty && turn.state.paused_piece.is_some() {
+        match comes_straight_back {
             true => self.paused.push_back((turn.now.steady() + PAUSED_BATCH_WAITS, held)),
             false => self.open.held.push(held),
         }
@@ -557,6 +563,14 @@ impl Owner {
             turn.ownership.decide(turn.network, now, self.term, encoded, last.apply).ok();
         last.decision.is_some()
     }
+}
+
+/// An instruction is safe however late it is.
+fn predates_a_gain(state: &mut State, batch: &Batch) -> bool {
+    let is_instruction = |it: Request| matches!(it, Request::Instruction(_));
+    state.is_movable
+        && batch.gained.unwrap_or_default() < state.move_record().gained
+        && !batch.runs.iter().flat_map(|it| Request::all(&it.requests)).all(is_instruction)
 }
 
 impl Turn<'_> {

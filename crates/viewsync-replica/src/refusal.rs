@@ -79,6 +79,6 @@ pub(crate) fn unassigned(group: &Name) -> String {
     format!("CLUSTERDOWN group {group} has yet to be told which keys it holds")
 }
 
-pub(crate) fn unmanaged(group: &Name) -> String {
+pub(crate) fn unmovable(group: &Name) -> String {
     format!("ERR group {group} cannot take part in a move")
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use viewsync_engine::{Pages, SweepCursor};
+use viewsync_engine::{Pages, Piece, SweepCursor};
 use viewsync_owners::{Apply, Decision, Input, Network, Ownership, Policy, Receipt, Term, Update};
 use viewsync_proto::{Name, Time, View, ViewId};
 
@@ -16,7 +16,7 @@ use crate::format::{self, Announcement};
 use crate::group_time::Moment;
 use crate::interface::{Config, Output, Summary, Trouble};
 use crate::marks::{self, Notice, Tickets};
-use crate::moves::{Report, Serial};
+use crate::moves::{Claim, Report, Serial};
 use crate::owner::{Owner, Turn};
 use crate::route::{Placement, Route};
 use crate::settings::GroupSettings;
@@ -58,6 +58,7 @@ pub struct Replica {
     announced: Option<(ViewId, u64, Box<dyn Receipt>)>,
     /// That of the last [`Output::Pieces`].
     told_of_pieces: Option<Serial>,
+    is_unassigned: bool,
     outputs: VecDeque<Output>,
     old_states: Vec<State>,
 }
@@ -91,6 +92,7 @@ impl Replica {
             unreadable_snapshot: None,
             announced: None,
             told_of_pieces: None,
+            is_unassigned: false,
             outputs: VecDeque::new(),
             old_states: Vec::new(),
         }
@@ -115,7 +117,7 @@ impl Replica {
     /// Takes another group's reply to an [`Output::Instruct`].
     pub fn handle_report(&mut self, from: &Name, report: Report) {
         if let Some(owner) = &mut self.owner {
-            owner.sender.handle_report(from, report);
+            owner.sender.handle_report(&mut self.state, from, report);
         }
     }
 
@@ -207,6 +209,7 @@ impl Replica {
         if !self.state.engine.has_deadlines() {
             self.clocks.time.forget_steps(now);
         }
+        self.is_unassigned = self.state.awaits_pieces().is_some();
         if matches!(self.route, Route::Primary(_)) {
             self.clocks.poll(network, now);
             self.announce_what_is_skipped(network);
@@ -250,6 +253,16 @@ impl Replica {
         self.state.engine.served_snapshot()
     }
 
+    /// The pieces that those keys are in, once the group has had any but its share.
+    pub fn pieces_of_data(&self) -> Option<Vec<Piece>> {
+        self.state.engine.settled_pieces()
+    }
+
+    /// What it would report to the directory, but with nothing settled. It is only for operators to look at.
+    pub fn report(&mut self) -> Report {
+        crate::handover::report(&mut self.state, self.settings.max_memory_bytes())
+    }
+
     /// [Sweeps](viewsync_engine::Engine::sweep) a little of the data. No poll is needed afterwards.
     pub fn sweep(&mut self, cursor: &mut SweepCursor, pages: &mut dyn Pages) -> bool {
         self.state.engine.sweep(cursor, pages)
@@ -287,6 +300,7 @@ impl Replica {
             (None, None) if state.is_halted => Trouble::JoiningHalted,
             (None, None) => return None,
             _ if state.is_halted && state.skipped.may_differ_from_others() => Trouble::Skipped,
+            _ if self.is_unassigned => Trouble::Unassigned,
             _ if state.is_halted
                 && self.owner.is_none()
                 && state.epoch_of_halt() != state.epoch =>
@@ -469,11 +483,13 @@ impl Replica {
 
     /// This need not be settled. Whatever gives a group a piece rests on a settled gift, or on the directory.
     fn tell_of_pieces(&mut self) {
-        if self.state.is_managed && self.state.awaits_pieces().is_none() {
+        if self.state.is_movable && !self.is_unassigned {
             let serial = self.state.move_record().gained;
             if self.told_of_pieces.replace(serial) != Some(serial) {
                 let served = self.state.held_pieces().into_iter().filter(|it| !it.is_hidden);
-                self.outputs.push_back(Output::Pieces(serial, served.map(|it| it.piece).collect()));
+                let pieces = served.map(|it| Arc::unwrap_or_clone(it.piece)).collect();
+                let group = self.config.group.clone();
+                self.outputs.push_back(Output::Pieces(Claim { group, serial, pieces }));
             }
         }
     }

@@ -16,7 +16,7 @@ const WATCH: u8 = 1;
 const TRANSACTION: u8 = 2;
 const RESUME: u8 = 3;
 const HALT: u8 = 4;
-const SCAN: u8 = 5;
+const IN_PIECE: u8 = 5;
 const INSTRUCTION: u8 = 6;
 /// From format 8. An older owner carries out nothing from there on.
 const AS_USER: u8 = 8;
@@ -29,9 +29,9 @@ pub fn command(out: &mut impl BufMut, words: &[impl AsRef<[u8]>]) {
     put_words(out, words);
 }
 
-/// `SCAN`, of one piece. Like the next, it is only for a [managed](crate::GroupSettings::is_managed) group.
-pub fn scan(out: &mut impl BufMut, piece: &Piece, words: &[impl AsRef<[u8]>]) {
-    out.put_u8(SCAN);
+/// A command that names no key, for one piece. It is only for a [movable](crate::GroupSettings::is_movable) group.
+pub fn in_piece(out: &mut impl BufMut, piece: &Piece, words: &[impl AsRef<[u8]>]) {
+    out.put_u8(IN_PIECE);
     put_word(out, &piece.encode());
     put_words(out, words);
 }
@@ -86,6 +86,54 @@ fn put_order(out: &mut impl BufMut, kind: u8, epoch: Epoch) {
     out.put_u64(epoch.nonce);
 }
 
+/// What decides which group a request is for.
+pub enum Destination {
+    /// There is at least one.
+    Keys(Vec<Vec<u8>>),
+    /// It names this.
+    Piece(Box<Piece>),
+    /// It has a script and no key, and so runs with the fleet's first piece.
+    FirstPiece,
+    /// It stays with the group that it was meant for.
+    Fixed,
+}
+
+/// That of the first request in these bytes.
+pub fn destination(bytes: &[u8]) -> Destination {
+    let is_script = |it: &Words| Command::resolve(it).is_ok_and(|it| it.name.starts_with("eval"));
+    let Some(request) = Request::all(bytes).next() else { return Destination::Fixed };
+    let keys = Vec::from_iter(request.keys().into_iter().map(Vec::from));
+    match request {
+        _ if !keys.is_empty() => Destination::Keys(keys),
+        Request::InPiece(piece, _) => Destination::Piece(piece),
+        Request::Command(words) if is_script(&words) => Destination::FirstPiece,
+        Request::Transaction { commands, .. } if commands.iter().any(is_script) => {
+            Destination::FirstPiece
+        }
+        _ => Destination::Fixed,
+    }
+}
+
+/// Repeats the command in these bytes for other keys, if its arguments are all keys.
+pub fn for_keys(out: &mut impl BufMut, bytes: &[u8], keys: &[&[u8]]) {
+    if let Some(Request::Command(words)) = with_same_rules(out, bytes) {
+        command(out, &[&words[..1], keys].concat());
+    }
+}
+
+/// Repeats the command in these bytes for another piece than it names.
+pub fn for_piece(out: &mut impl BufMut, bytes: &[u8], piece: &Piece) {
+    if let Some(Request::InPiece(_, words)) = with_same_rules(out, bytes) {
+        in_piece(out, piece, &words);
+    }
+}
+
+fn with_same_rules<'a>(out: &mut impl BufMut, bytes: &'a [u8]) -> Option<Request<'a>> {
+    let (request, rules) = Request::all_with_rules(bytes).next()?;
+    rules.inspect(|it| as_user(out, it.0));
+    Some(request)
+}
+
 /// The point in a group's history at which some keys were watched.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Watch {
@@ -123,7 +171,7 @@ pub(crate) enum Request<'a> {
     Watch(Words<'a>),
     Transaction { watched: Vec<(&'a [u8], Watch)>, commands: Vec<Words<'a>> },
     Order(Order, Epoch),
-    Scan(Box<Piece>, Words<'a>),
+    InPiece(Box<Piece>, Words<'a>),
     Instruction(Box<Instruction>),
 }
 
@@ -150,7 +198,7 @@ impl<'a> Request<'a> {
     /// Whether it may set a deadline, or tell the time. It errs only towards yes.
     pub fn takes_the_time(&self) -> bool {
         match self {
-            Request::Command(words) => takes_the_time(words),
+            Request::Command(words) | Request::InPiece(_, words) => takes_the_time(words),
             Request::Transaction { commands, .. } => commands.iter().any(|it| takes_the_time(it)),
             Request::Instruction(it) => matches!(**it, Instruction::Part(..)),
             _ => false,
@@ -161,9 +209,24 @@ impl<'a> Request<'a> {
     pub fn writes(&self) -> bool {
         let writes = |words: &Words| Command::resolve(words).is_ok_and(|it| it.writes);
         match self {
-            Request::Command(words) => writes(words),
+            Request::Command(words) | Request::InPiece(_, words) => writes(words),
             Request::Transaction { commands, .. } => commands.iter().any(writes),
             _ => false,
+        }
+    }
+
+    /// Those that it names.
+    fn keys(&self) -> Vec<&[u8]> {
+        fn keys_of<'a>(words: &'a Words) -> Vec<&'a [u8]> {
+            Command::resolve(words).map_or(Vec::new(), |it| it.keys(words).collect())
+        }
+        match self {
+            Request::Command(words) => keys_of(words),
+            Request::Watch(keys) => keys.to_vec(),
+            Request::Transaction { watched, commands } => {
+                watched.iter().map(|it| it.0).chain(commands.iter().flat_map(keys_of)).collect()
+            }
+            Request::InPiece(..) | Request::Order(..) | Request::Instruction(_) => Vec::new(),
         }
     }
 
@@ -182,7 +245,9 @@ impl<'a> Request<'a> {
             },
             RESUME => Request::Order(Order::Resume, take_epoch(bytes)?),
             HALT => Request::Order(Order::Halt, take_epoch(bytes)?),
-            SCAN => Request::Scan(Piece::decode(take_word(bytes)?)?.into(), take_words(bytes)?),
+            IN_PIECE => {
+                Request::InPiece(Piece::decode(take_word(bytes)?)?.into(), take_words(bytes)?)
+            }
             INSTRUCTION => Request::Instruction(minicbor::decode(take_word(bytes)?).ok()?),
             _ => return None,
         })

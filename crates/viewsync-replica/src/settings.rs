@@ -28,12 +28,11 @@ pub struct GroupSettings {
     pub deadline_ms: u64,
     /// Not for operators to write: the server fills it in.
     pub share: Share,
-    // Gains: the group can take part in moves, and a new one begins with no keys. Off because no
-    // directory gives such a group its pieces yet, so no `app` table can set it. Turn it on with
-    // the commands that move keys. See journal/2027-01-10-moving-keys.md.
-    /// From format 8 on, it serves what the fleet's directory [assigns](crate::Assignment) to it.
-    #[serde(skip)]
-    pub is_managed: bool,
+    // Gains: its keys can move. Off because the group then needs the directory after a possible loss. The commands
+    // that move keys turn it on, for good. See journal/2027-01-10-keys-move.md.
+    /// It holds pieces, which the fleet's directory [assigns](crate::Assignment) and moves. A new one has none.
+    #[serde(rename = "movable")]
+    pub is_movable: bool,
 }
 
 /// What a group does with a write that does not fit.
@@ -73,7 +72,7 @@ impl Default for GroupSettings {
             answer_at,
             deadline_ms,
             share,
-            is_managed: false,
+            is_movable: false,
         }
     }
 }

@@ -40,6 +40,21 @@ fn count_of_groups<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, 
 }
 
 impl Share {
+    /// That of a group which gets all its keys by moves.
+    pub fn none() -> Share {
+        Share { except: vec![String::new()], ..Share::default() }
+    }
+
+    /// Whether it is [that](Share::none).
+    pub fn is_none(&self) -> bool {
+        self.except.first().is_some_and(String::is_empty)
+    }
+
+    /// The piece that this group begins with, if it has a share.
+    pub fn first_piece(&self, group: &str) -> Option<Piece> {
+        (!self.is_none()).then(|| self.piece(group))
+    }
+
     /// The share of one of these groups, which are given with their prefixes.
     pub fn of(group: &Name, prefixes: &BTreeMap<Name, String>) -> Share {
         Share::of_all(prefixes).remove(group).expect("it is one of them")
@@ -100,7 +115,9 @@ impl Share {
 
     /// Whether some key may be in both.
     pub fn overlaps(&self, other: &Share) -> bool {
-        if self.prefix == other.prefix {
+        if self.is_none() || other.is_none() {
+            false
+        } else if self.prefix == other.prefix {
             self.parts() != other.parts() || self.before == other.before
         } else {
             self.covers(other.prefix.as_bytes()) || other.covers(self.prefix.as_bytes())
@@ -115,7 +132,7 @@ impl Share {
 
     /// Whether the two might hold a key in common, whatever other groups there were when they started.
     pub fn is_related_to(&self, prefix: &str) -> bool {
-        self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix)
+        !self.is_none() && (self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix))
     }
 
     fn parts(&self) -> usize {

@@ -24,15 +24,17 @@ pub struct State {
     pub host: Arc<Host>,
     pub group: Name,
     /// Whether the present view lets it take part in moves.
-    pub is_managed: bool,
+    pub is_movable: bool,
     /// Whether every member of the present view can read them.
     pub allows_streams: bool,
-    /// The latest epoch in which, being managed, it began or may have lost data.
+    /// The latest epoch in which, being movable, it began or may have lost data.
     unsure_since: Option<Epoch>,
     /// The engine's note, and what that says.
     move_record: (Vec<u8>, MoveRecord),
     /// At the owner, a piece whose requests get no reply for now.
     pub paused_piece: Option<Arc<Piece>>,
+    /// At the owner, what keeps a target from being given its piece.
+    pub obstacle: Option<String>,
     pub reply_cache: ReplyCache,
     /// Data may have been lost, and no operator has yet said to go on.
     pub is_halted: bool,
@@ -68,11 +70,12 @@ impl State {
             engine: Engine::new(host.clone()),
             host,
             group,
-            is_managed: false,
+            is_movable: false,
             allows_streams: false,
             unsure_since: None,
             move_record: Default::default(),
             paused_piece: None,
+            obstacle: None,
             reply_cache: ReplyCache::default(),
             is_halted: false,
             era: Era::default(),
@@ -114,19 +117,22 @@ impl State {
 
     /// The epoch for which it has yet to be told what it holds. Until then it may have forgotten a gift.
     pub fn awaits_pieces(&mut self) -> Option<Epoch> {
-        self.unsure_since.filter(|it| Some(*it) != self.move_record().assigned_in)
+        // It may have been forced from a note so old that it was not yet movable.
+        let is_late = self.is_movable && self.is_halted;
+        let since = self.unsure_since.or(self.era.lost_in().filter(|_| is_late))?;
+        Some(since).filter(|it| Some(*it) != self.move_record().assigned_in)
     }
 
     /// Its share, until the engine has pieces.
     pub fn first_piece(&self) -> Option<Piece> {
-        let share = self.host.share.get().filter(|_| self.engine.note().is_none());
-        share.map(|it| it.piece(&self.group))
+        self.host.share.get().filter(|_| self.engine.note().is_none())?.first_piece(&self.group)
     }
 
     pub fn held_pieces(&self) -> Vec<HeldPiece> {
-        let keys = self.engine.key_count();
-        let first =
-            self.first_piece().map(|it| HeldPiece { piece: it.into(), is_hidden: false, keys });
+        let (keys, bytes) = (self.engine.key_count(), self.engine.memory_bytes());
+        let held =
+            |it: Piece| HeldPiece { piece: it.into(), is_hidden: false, keys, bytes, cut: None };
+        let first = self.first_piece().map(held);
         first.into_iter().chain(self.engine.pieces()).collect()
     }
 
@@ -155,9 +161,10 @@ impl State {
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);
         self.allows_streams = view.configuration.format >= Format::V8;
-        self.is_managed =
-            settings.is_some_and(|it| it.is_managed) && view.configuration.format >= Format::V8;
-        if recovered && view.origin != Origin::NothingLost && self.is_managed {
+        // A directory that has gone back may take the setting away.
+        let is_movable = settings.is_some_and(|it| it.is_movable) || self.engine.note().is_some();
+        self.is_movable = is_movable && view.configuration.format >= Format::V8;
+        if recovered && view.origin != Origin::NothingLost && self.is_movable {
             self.unsure_since = self.epoch;
         }
         // An old note may say to carry on although every file has since been changed to halt.

@@ -248,7 +248,7 @@ impl Lane {
         let follows = is_light.then(|| earlier.collect());
         let (at, session) = (session, &mut self.sessions[session]);
         let mut batch = Batch::new(session.id, session.number + 1, term, Vec::new());
-        batch.follows = follows;
+        (batch.follows, batch.gained) = (follows, net.groups.gained(self.id));
         batch.local_replies = Some(LocalReplies::default());
         let mut trip = Trip {
             batch,
@@ -369,6 +369,9 @@ impl Lane {
             }
         }
         self.take_apart(clients, passed_over);
+        if replies.has_turned_back() {
+            self.waiting.retain(|client| clients.expire(net, *client, self.id));
+        }
         let has_fitted =
             if answered_bytes < trip.bytes { answered_bytes } else { self.batch_bytes };
         self.batch_bytes = (2 * has_fitted).clamp(2 * TURN_BYTES, BATCH_BYTES);

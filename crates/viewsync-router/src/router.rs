@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_proto::{Configuration, Name, Time};
 use viewsync_replica::{
-    Answer, Batch, Instruction, Operator, Output, Piece, Position, Route, Serial, Summary,
+    Answer, Batch, Claim, Instruction, Operator, Output, Position, Route, Serial, Summary,
 };
 use viewsync_resp::{CommandSpec, Flow, Handshake};
 
@@ -202,11 +202,12 @@ impl Router {
 
 /// The fleet's directory.
 impl Router {
-    /// A managed group had these pieces when the record had this version.
-    pub fn hear_of_pieces(&mut self, group: &Name, serial: Serial, pieces: Vec<Arc<Piece>>) {
-        let id = self.net.groups.add(group);
-        self.net.groups.hear_of_pieces(id, serial, pieces);
-        self.net.has_news = true;
+    /// Where this version of the record has the pieces of all movable groups.
+    pub fn hear_of_record(&mut self, now: Time, version: Serial, claims: &[Claim]) {
+        self.net.clock.set(now);
+        claims.iter().for_each(|it| _ = self.net.groups.add(&it.group));
+        self.net.groups.forget_other_pieces(version, claims);
+        self.net.hear_of_pieces(claims);
     }
 
     /// Takes this to the group's owner, in place of the last. An [`Action::Report`] may follow. Repeat it until one
@@ -261,7 +262,7 @@ impl Router {
                 lane.handle_local_answer(&mut self.net, &mut self.clients, token, answer);
             }
             Output::Changed(changes) => self.sources.entry(id).or_default().handle_changes(changes),
-            Output::Pieces(serial, pieces) => self.hear_of_pieces(group, serial, pieces),
+            Output::Pieces(claim) => self.net.hear_of_pieces(&[claim]),
             Output::Instruct(to, instruction) => {
                 let to = self.net.groups.add(&to);
                 self.courier.take(&mut self.net, Some(group.clone()), to, instruction);
@@ -434,9 +435,12 @@ impl Router {
     }
 
     fn conclude(&mut self, token: u64, answer: Answer) {
-        let reply = match self.submitted_at.remove(&token) {
-            Some(position) => Reply::AnswerAfter(answer, position),
-            None => Reply::Answer(answer),
+        let has_turned_back = matches!(&answer, Answer::Replies(it, _) if it.has_turned_back());
+        let group = self.in_hand.get(&token).and_then(|it| it.group).filter(|_| has_turned_back);
+        let reply = match (self.submitted_at.remove(&token), group) {
+            (position, Some(id)) => Reply::TurnedBack(answer, position, self.net.groups.claims(id)),
+            (Some(position), None) => Reply::AnswerAfter(answer, position),
+            (None, None) => Reply::Answer(answer),
         };
         match self.take_from_hand(token) {
             Some((asker @ Asker::Remote(_), true)) if reply.confirms() => {
@@ -451,6 +455,10 @@ impl Router {
         let Router { net, feeds, clients, lanes, .. } = self;
         let (reply, is_after) = match reply {
             Ok(Reply::AnswerAfter(answer, position)) => (Ok(Reply::Answer(answer)), Some(position)),
+            Ok(Reply::TurnedBack(answer, position, claims)) => {
+                net.hear_of_pieces(&claims);
+                (Ok(Reply::Answer(answer)), position)
+            }
             other => (other, None),
         };
         let Some((asked, reply)) = net.handle_reply(ticket, reply) else { return };

@@ -9,7 +9,7 @@ use minicbor::bytes::ByteSlice;
 use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder};
 use viewsync_proto::{Name, tagged};
-use viewsync_replica::{Answer, Batch, Position, Route, Term};
+use viewsync_replica::{Answer, Batch, Claim, Position, Route, Term};
 
 use crate::AskFailure;
 
@@ -75,12 +75,19 @@ pub enum Reply {
     Groups(#[n(0)] Option<Vec<Name>>, #[n(1)] Option<bool>),
     #[n(9)]
     Noted,
+    /// An answer that leaves out requests for pieces that have moved, with all that its router has heard of pieces.
+    #[n(12)]
+    TurnedBack(#[n(0)] Answer, #[n(1)] Option<Position>, #[n(2)] Vec<Claim>),
 }
 
 impl Reply {
     /// Whether it says that a batch was carried out.
     pub fn confirms(&self) -> bool {
-        let (Reply::Answer(answer) | Reply::AnswerAfter(answer, _)) = self else { return false };
+        let (Reply::Answer(answer) | Reply::AnswerAfter(answer, _) | Reply::TurnedBack(answer, ..)) =
+            self
+        else {
+            return false;
+        };
         matches!(answer, Answer::Replies(..) | Answer::Happened(..))
     }
 }
@@ -127,6 +134,9 @@ pub struct Follow {
     /// Left out once this owner has answered for this version.
     #[n(2)]
     pub interest: Option<Interest>,
+    /// The stamp of the last [`News::pieces`].
+    #[n(8)]
+    pub pieces: Option<u64>,
 }
 
 /// What one server's clients want to hear of one group. Each topic has its number of subscribers.
@@ -165,6 +175,9 @@ pub struct News {
     pub events: Vec<Event>,
     #[n(2)]
     pub to: Position,
+    /// All that a movable group's owner has heard of pieces, with a stamp, unless the follower has that.
+    #[n(8)]
+    pub pieces: Option<(u64, Vec<Claim>)>,
 }
 
 /// A [`viewsync_engine::Effect`].
@@ -181,6 +194,8 @@ pub enum Event {
     Keyspace(#[n(0)] String, #[cbor(n(1), with = "tagged::bytes")] Bytes),
     #[n(4)]
     Flushed,
+    #[n(12)]
+    Given,
     #[n(5)]
     Published {
         #[cbor(n(0), with = "tagged::bytes")]

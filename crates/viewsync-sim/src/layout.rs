@@ -72,6 +72,8 @@ pub struct Layout {
     pub cache: Option<viewsync_owners::Stage>,
     /// Whether the second holds it too, and keys move between them.
     pub moves: bool,
+    /// Whether the seats then have a prefix of their own, whose piece gets cut.
+    pub has_seats_apart: bool,
     /// Whether groups begin as durable. Edits may then turn that off and on.
     pub durable: bool,
     /// How long a log may grow.
@@ -105,6 +107,7 @@ impl Layout {
             stops_for_each_bad_disk: None,
             cache: None,
             moves: false,
+            has_seats_apart: false,
             durable: false,
             records_between_checkpoints: 200,
             format: Format::NEWEST,
@@ -170,7 +173,7 @@ impl Layout {
         roster.truncate(self.groups[0].0.len());
         self.groups.truncate(1);
         self.groups.push((roster, self.groups[0].1));
-        Layout { moves: true, format: Format::NEWEST, ..self }
+        Layout { moves: true, has_seats_apart: dice.one_in(2), format: Format::NEWEST, ..self }
     }
 
     pub(crate) fn with_logs(self, dice: &mut Dice) -> Layout {

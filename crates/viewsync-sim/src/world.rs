@@ -240,7 +240,7 @@ impl World {
             servers: (0..layout.servers.len()).map(server).collect(),
             oracles: layout.groups.iter().map(|_| Oracle::new(layout.starts_by_itself)).collect(),
             cache_history: History::default(),
-            directory: Directory::default(),
+            directory: Directory::new([0, 1].map(group_name), layout.has_seats_apart),
             is_restless: false,
             handles: Vec::new(),
             splices: Splices::default(),

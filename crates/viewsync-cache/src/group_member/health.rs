@@ -15,6 +15,11 @@ pub fn of(group: &Name, replica: &Replica, now: Moment) -> AppState {
              build. 2. If only some members then report this, restart those, one at a time"
                 .into(),
         ),
+        Some(Trouble::Unassigned) => AppState::Halted(
+            "it is new or may have lost data, and waits for the directory to say which keys it \
+             holds. That needs the directory, and any group that it was moving keys with"
+                .into(),
+        ),
         Some(Trouble::Halted(epoch)) => AppState::Halted(steps_of_a_refill(group, epoch)),
         Some(Trouble::HaltedByOrder) => AppState::Halted(format!(
             "it waits for a refill: `viewsync status {group}` gives the steps"

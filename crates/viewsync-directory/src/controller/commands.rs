@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use viewsync_proto::{Name, Time};
 
 use super::Controller;
+use crate::custody::Custody;
 use crate::description::{Description, GroupEntry, Item, Key, ServerEntry};
 use crate::directory::Directory;
 use crate::edit::{Refusal, some_of};
@@ -13,7 +14,7 @@ use crate::entry::{Change, Entry};
 use crate::life::Stage;
 use crate::placement::Placement;
 use crate::record::Record;
-use crate::version::is_directory_group;
+use crate::version::{Version, is_directory_group};
 
 fn bad_group(name: &Name, why: impl Into<String>) -> Refusal {
     Refusal::BadItem(Key::Group(name.clone()), why.into())
@@ -24,6 +25,23 @@ fn bad_server(name: &Name, why: impl Into<String>) -> Refusal {
 }
 
 impl Controller {
+    /// The entry that puts these into the record, which must still be at that version.
+    pub fn entrust(
+        &self,
+        now: Time,
+        directory: &Directory,
+        based_on: Version,
+        custody: &BTreeMap<Name, Custody>,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        if record.version() != based_on {
+            return Err(Refusal::Overtaken);
+        } else if record.is_in_doubt() {
+            return Err(Refusal::NotYet("not every group has run since `adopt`".into()));
+        }
+        record.bounded_entry(vec![Change::Entrust(custody.clone())]).map(Some)
+    }
+
     pub(super) fn editable<'a>(
         &self,
         now: Time,
@@ -179,6 +197,8 @@ impl Controller {
             return Err(bad_group(group, "the directory cannot be removed"));
         } else if record.mark_of(group) != Some(mark) {
             return Ok(None);
+        } else if let Some(why) = record.custody().get(group).and_then(|it| it.objection.as_ref()) {
+            return Err(bad_group(group, why));
         }
         let life = record.lives().get(group).cloned().unwrap_or_default();
         let reported = self.reports(now).filter_map(|(_, it)| it.identity_in(group));

@@ -3,9 +3,9 @@
 use super::Words;
 use super::arguments::{are_flush_options, take, take_option};
 use crate::call::Call;
-use crate::data::{Entry, Kind};
+use crate::data::{Entry, Kind, Tree};
 use crate::error::{NO_SUCH_KEY, Result, SYNTAX, fail};
-use crate::format::edit::Edit;
+use crate::format::edit::{Edit, PieceChange};
 use crate::text::number::integer;
 
 /// Answers with the number of words for which `action` says yes.
@@ -68,7 +68,7 @@ pub fn copy(call: &mut Call, words: &Words) -> Result {
 }
 
 pub fn dbsize(call: &mut Call, _: &Words) -> Result {
-    call.reply.integer(call.keys.key_count());
+    call.reply.integer(call.listed().iter().map(Tree::len).sum::<usize>());
     Ok(())
 }
 
@@ -77,7 +77,14 @@ pub fn flush(call: &mut Call, words: &Words) -> Result {
         return Err(SYNTAX);
     }
     call.reply.ok();
-    if call.keys.key_count() > 0 { call.edit(Edit::Flush) } else { Ok(()) }
+    let Some(whole) = call.host.piece() else {
+        return if call.keys.key_count() > 0 { call.edit(Edit::Flush) } else { Ok(()) };
+    };
+    let holdings = call.keys.holdings.all().iter().filter(|it| it.contents.entries().len() > 0);
+    let pieces = holdings.filter_map(|it| it.piece.as_ref()).filter(|it| whole.includes(it));
+    Vec::from_iter(pieces.map(|it| it.encode()))
+        .iter()
+        .try_for_each(|piece| call.edit(Edit::Piece { change: PieceChange::Flush, piece }))
 }
 
 pub fn len(call: &mut Call, words: &Words, kind: Kind) -> Result {

@@ -104,6 +104,11 @@ fn has_arity(words: usize, arity: i64) -> bool {
 }
 
 impl Command {
+    /// Whether it lists, counts or flushes keys that it does not name.
+    pub fn is_listing(&self) -> bool {
+        self.route == Route::EveryGroup && self.name != "script"
+    }
+
     /// The command with this name, in any case.
     pub fn named(name: &[u8]) -> Option<&'static Command> {
         static BY_NAME: LazyLock<HashMap<u128, &Command>> =

@@ -98,8 +98,9 @@ pub fn spop(call: &mut Call, words: &Words) -> Result {
 
 pub fn randomkey(call: &mut Call, _: &Words) -> Result {
     loop {
-        let mut rank = call.random.choice(0..call.keys.key_count()).unwrap_or(0);
-        let entry = call.keys.entries().find_map(|tree| match rank.checked_sub(tree.len()) {
+        let trees = call.listed();
+        let mut rank = call.random.choice(0..trees.iter().map(|it| it.len()).sum()).unwrap_or(0);
+        let entry = trees.iter().find_map(|tree| match rank.checked_sub(tree.len()) {
             Some(later) => {
                 rank = later;
                 None
@@ -109,6 +110,7 @@ pub fn randomkey(call: &mut Call, _: &Words) -> Result {
         match entry {
             Some(entry) if entry.is_due(call.context.expired_before_ms) => {
                 let entry = entry.clone();
+                drop(trees);
                 call.edit(Edit::Expire { key: entry.key() })?;
             }
             entry => {

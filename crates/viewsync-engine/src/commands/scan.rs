@@ -2,12 +2,13 @@
 //! scan gives whatever is there throughout exactly once, whichever members answer it.
 
 use std::ops::Range;
+use std::slice;
 
 use super::arguments::{take, take_option};
 use super::{Command, Words};
 use crate::call::Call;
 use crate::data::{Entry, Kind, Tree};
-use crate::error::{CROSS_SLOT, Error, Result, SYNTAX, fail};
+use crate::error::{Error, Result, SYNTAX, fail};
 use crate::format::edit::Edit;
 use crate::limits::Budget;
 use crate::reply::Reply;
@@ -56,15 +57,22 @@ fn cursor(word: &[u8]) -> Result<u64> {
     str::from_utf8(word).ok().and_then(|it| it.parse().ok()).ok_or(Error::new("ERR invalid cursor"))
 }
 
-/// Begins the reply with the next cursor, and gives the ranks that come before that.
-fn page<T: Clone>(tree: &Tree<T>, cursor: u64, count: usize, reply: &mut Reply) -> Range<usize> {
-    let start = tree.rank(cursor, |_| false);
-    let order_at = |rank: usize| tree.range(rank..tree.len()).next().map(|it| it.0);
+/// Begins the reply with the next cursor, and gives each tree's ranks that come before that.
+fn page<T: Clone>(
+    trees: &[Tree<T>],
+    cursor: u64,
+    count: usize,
+    reply: &mut Reply,
+) -> Vec<Range<usize>> {
+    let order_at = |tree: &Tree<T>, rank| tree.range(rank..tree.len()).next().map(|it| it.0);
+    let start = |tree: &Tree<T>| tree.rank(cursor, |_| false);
+    let last = trees.iter().filter_map(|it| order_at(it, start(it) + count - 1)).min();
     // Names with one hash go in one page, since no cursor lies between them.
-    let end = order_at(start + count - 1).map_or(tree.len(), |last| tree.rank(last, |_| true));
+    let end = |tree: &Tree<T>| last.map_or(tree.len(), |last| tree.rank(last, |_| true));
+    let next = trees.iter().filter_map(|it| order_at(it, end(it))).min();
     reply.array(2);
-    reply.bulk(itoa::Buffer::new().format(order_at(end).unwrap_or(0)).as_bytes());
-    start..end
+    reply.bulk(itoa::Buffer::new().format(next.unwrap_or(0)).as_bytes());
+    trees.iter().map(|it| start(it)..end(it)).collect()
 }
 
 /// Lists these ranks of each tree.
@@ -107,24 +115,22 @@ pub fn prefix_of_keys(command: &Command, words: &Words) -> Vec<u8> {
 
 pub fn keys(call: &mut Call, words: &Words) -> Result {
     let options = Options { pattern: Some(words[1]), ..Options::default() };
-    let pages = call.keys.entries().map(|it| (it.clone(), 0..it.len())).collect();
+    let pages = call.listed().into_iter().map(|it| (it.clone(), 0..it.len())).collect();
     list_keys(call, pages, &options)
 }
 
 pub fn scan(call: &mut Call, words: &Words) -> Result {
     let (cursor, options) = (cursor(words[1])?, Options::parse(&words[2..], None)?);
-    let piece = call.host.piece();
-    let holding = call.keys.holdings.all().iter().find(|it| it.piece == piece && !it.is_hidden);
-    let tree = holding.ok_or(CROSS_SLOT)?.contents.entries().clone();
-    let ranks = page(&tree, cursor, options.count.min(MAX_PAGE), &mut call.reply);
-    list_keys(call, vec![(tree, ranks)], &options)
+    let trees = call.listed();
+    let ranks = page(&trees, cursor, options.count.min(MAX_PAGE), &mut call.reply);
+    list_keys(call, trees.into_iter().zip(ranks).collect(), &options)
 }
 
 pub fn members(call: &mut Call, words: &Words, kind: Kind) -> Result {
     let (cursor, held) = (cursor(words[2])?, call.keys.collection(words[1], kind)?);
     let options = Options::parse(if held.is_empty() { &[] } else { &words[3..] }, Some(kind))?;
     let count = if held.len() <= WHOLE_UP_TO { WHOLE_UP_TO } else { options.count.min(MAX_PAGE) };
-    let ranks = page(held.by_name(), cursor, count, &mut call.reply);
+    let ranks = page(slice::from_ref(held.by_name()), cursor, count, &mut call.reply).remove(0);
     call.budget.visit(ranks.len())?;
     let candidates = if ranks.len() == held.len() {
         held.listed()

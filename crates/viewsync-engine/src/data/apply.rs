@@ -7,7 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::entry::Change;
-use super::holdings::{Holdings, Spot};
+use super::holdings::{Cut, Holdings, Spot};
 use super::keyspace::{Scripts, as_collection};
 use super::stream::is_record;
 use super::{Collection, Entry, Keyspace, Kind, Member, Value, digest};
@@ -134,9 +134,12 @@ impl Keyspace {
             Edit::Piece { change, piece } => {
                 self.log_holdings(log).change(change, Piece::decode(piece)?)?;
                 // A key that was watched here may have changed while its piece was away.
-                if change == PieceChange::Show {
+                if matches!(change, PieceChange::Show | PieceChange::Flush) {
                     self.horizon = self.version;
                 }
+            }
+            Edit::Cut { piece, at, below } => {
+                self.log_holdings(log).cut(&Piece::decode(piece)?, Cut { at, below })?
             }
             Edit::Hidden { edits } => {
                 let each = |edit: Edit| self.try_hidden(edit, log).ok_or(FormatError::Misfit);

@@ -1,5 +1,7 @@
 //! The entries, with the index of their deadlines and the count of their memory, which are kept in step.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use super::entry::Change;
@@ -102,6 +104,24 @@ impl Contents {
         let old = self.entries.remove(place.rank);
         self.account(place, footprint(&old), Footprint::default());
         old
+    }
+
+    /// Moves some of the entries that have these orders.
+    pub fn move_to(
+        &mut self,
+        other: &mut Contents,
+        orders: Range<u64>,
+        is_moved: impl Fn(&Entry) -> bool,
+    ) {
+        let [first, end] = [orders.start, orders.end].map(|it| self.entries.rank(it, |_| false));
+        let seen = Vec::from_iter(self.entries.range(first..end));
+        fetch(seen.iter().map(|it| &it.1));
+        let moved = seen.into_iter().zip(first..).filter(|(it, _)| is_moved(&it.1));
+        let moved = Vec::from_iter(moved.map(|(it, rank)| (it.0, rank)));
+        for (before, (order, rank)) in moved.into_iter().enumerate() {
+            let entry = self.remove(Place { order, rank: rank - before });
+            other.insert(Place { order, rank: other.entries.len() }, entry);
+        }
     }
 
     /// Returns whether the sweep is over.

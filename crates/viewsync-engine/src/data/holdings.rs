@@ -1,13 +1,20 @@
 //! A group's keys, with a tree for each piece. So to hide, show or erase a piece takes no time, whatever its size.
+//!
+//! To *cut* a piece in two takes time for each key, so it is done in steps. Meanwhile the piece has a second tree.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::{SmallVec, smallvec};
 
 use super::contents::{Contents, Place};
-use super::{Entry, PREFETCH_BATCH, Pages, SweepCursor, order_of_name};
+use super::{CURSOR_BITS, Entry, PREFETCH_BATCH, Pages, SweepCursor, order_of_name};
 use crate::format::edit::PieceChange;
 use crate::piece::{Piece, SlottedKey};
+use crate::slot::slot;
+
+/// Above the order of every key.
+pub const LAST_ORDER: u64 = 1 << CURSOR_BITS;
 
 /// The keys of one piece.
 #[derive(Clone, Default)]
@@ -17,6 +24,26 @@ pub struct Holding {
     pub contents: Contents,
     /// They count towards memory, but are not served, listed, counted, flushed or expired.
     pub is_hidden: bool,
+    /// Set in the second tree of a piece that is being cut, which comes just before the first.
+    pub cut: Option<Cut>,
+}
+
+/// How far a cut has come.
+#[derive(Clone, Copy)]
+pub struct Cut {
+    /// The first slot of the later half.
+    pub at: u16,
+    /// The second tree has the keys of the narrower half whose order is below this.
+    pub below: u64,
+}
+
+impl Cut {
+    /// The narrower, and then the wider.
+    fn halves(self, piece: &Piece) -> [Range<u16>; 2] {
+        let mut halves = [piece.slots.start..self.at, self.at..piece.slots.end];
+        halves.sort_by_key(Range::len);
+        halves
+    }
 }
 
 /// In [the order of their pieces](Piece::order), which do not overlap.
@@ -42,7 +69,14 @@ impl Holdings {
     }
 
     pub fn served(&self) -> impl Iterator<Item = &Contents> {
-        self.0.iter().filter(|it| !it.is_hidden).map(|it| &it.contents)
+        self.served_in(None)
+    }
+
+    /// Those of the pieces that this one includes, or else of all.
+    pub fn served_in(&self, whole: Option<&Piece>) -> impl Iterator<Item = &Contents> {
+        let is_in =
+            move |it: &Holding| whole.zip(it.piece.as_ref()).is_none_or(|it| it.0.includes(it.1));
+        self.0.iter().filter(move |it| !it.is_hidden && is_in(it)).map(|it| &it.contents)
     }
 
     /// Whether they are still the one that a group begins with.
@@ -50,8 +84,14 @@ impl Holdings {
         matches!(self.0[..], [Holding { piece: None, .. }])
     }
 
-    pub fn of_piece(&self, piece: &Piece) -> Option<&Holding> {
-        self.0.iter().find(|it| it.piece.as_deref() == Some(piece))
+    /// Its one tree, or two while it is being cut.
+    pub fn of_piece(&self, piece: &Piece) -> &[Holding] {
+        &self.0[self.indices_of(piece)]
+    }
+
+    fn indices_of(&self, piece: &Piece) -> Range<usize> {
+        let first = self.0.iter().position(|it| it.piece.as_deref() == Some(piece));
+        first.map_or(0..0, |it| it..it + 1 + usize::from(self.0[it].cut.is_some()))
     }
 
     pub fn of_key(&self, key: &[u8]) -> Option<&Holding> {
@@ -59,8 +99,14 @@ impl Holdings {
     }
 
     fn search(&self, key: &[u8]) -> Option<usize> {
-        let mut key = SlottedKey::new(key);
-        self.0.iter().position(|it| it.piece.as_ref().is_none_or(|piece| key.is_in(piece)))
+        let mut slotted = SlottedKey::new(key);
+        self.0.iter().position(|it| {
+            let Some(piece) = &it.piece else { return true };
+            slotted.is_in(piece)
+                && it.cut.is_none_or(|cut| {
+                    cut.halves(piece)[0].contains(&slotted.slot()) && order_of_name(key) < cut.below
+                })
+        })
     }
 
     /// Whether a key is the group's has been checked before it comes here.
@@ -114,7 +160,7 @@ impl Holdings {
 
     /// Gives `None` if it does not fit what is held.
     pub fn change(&mut self, change: PieceChange, piece: Piece) -> Option<()> {
-        let index = self.0.iter().position(|it| it.piece.as_deref() == Some(&piece));
+        let indices = Some(self.indices_of(&piece)).filter(|it| !it.is_empty());
         match change {
             PieceChange::Name => {
                 self.are_unnamed().then(|| self.0[0].piece = Some(Arc::new(piece)))?;
@@ -128,9 +174,34 @@ impl Holdings {
                 let piece = Some(Arc::new(piece));
                 self.0.insert(before, Holding { piece, is_hidden: true, ..Holding::default() });
             }
-            PieceChange::Show => self.0[index?].is_hidden = false,
-            PieceChange::Hide => self.0[index?].is_hidden = true,
-            PieceChange::Erase => drop(self.0.remove(index?)),
+            PieceChange::Show => self.0[indices?].iter_mut().for_each(|it| it.is_hidden = false),
+            PieceChange::Hide => self.0[indices?].iter_mut().for_each(|it| it.is_hidden = true),
+            PieceChange::Erase => drop(self.0.drain(indices?)),
+            PieceChange::Flush => {
+                self.0[indices?].iter_mut().for_each(|it| it.contents = Contents::default())
+            }
+        }
+        Some(())
+    }
+
+    /// Takes a cut this far. At the [`LAST_ORDER`] the piece becomes two. Gives `None` if it does not fit what is held.
+    pub fn cut(&mut self, piece: &Piece, cut: Cut) -> Option<()> {
+        let ([narrow, wide], indices) = (cut.halves(piece), self.indices_of(piece));
+        (!narrow.is_empty() && !indices.is_empty()).then_some(())?;
+        let first = indices.start;
+        if indices.len() == 1 {
+            let (cut, contents) = (Some(Cut { below: 0, ..cut }), Contents::default());
+            self.0.insert(first, Holding { cut, contents, ..self.0[first].clone() });
+        }
+        let [new, old] = &mut self.0[first..first + 2] else { return None };
+        let so_far = new.cut.replace(cut).filter(|it| it.at == cut.at && it.below <= cut.below)?;
+        let is_moved = |it: &Entry| narrow.contains(&slot(it.key()));
+        old.contents.move_to(&mut new.contents, so_far.below..cut.below, is_moved);
+        if cut.below >= LAST_ORDER {
+            let is_reversed = wide.start < narrow.start;
+            (new.piece, new.cut) = (Some(piece.in_slots(narrow).into()), None);
+            old.piece = Some(piece.in_slots(wide).into());
+            self.0.swap(first, first + usize::from(is_reversed));
         }
         Some(())
     }

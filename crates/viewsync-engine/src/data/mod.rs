@@ -13,7 +13,7 @@ mod tree;
 pub use apply::{Undo, UndoLog};
 pub use collection::{Collection, Kind, Member};
 pub use entry::{Entry, Value, fetch};
-pub use holdings::Holding;
+pub use holdings::{Cut, Holding, LAST_ORDER};
 pub use keyspace::{Digest, Keyspace, digest};
 pub use sweep::{Block, Pages, SweepCursor};
 pub use tree::{Leaf, PREFETCH_BATCH, Tree};
@@ -25,7 +25,7 @@ pub const CURSOR_BITS: u32 = 40;
 
 /// Keys and members are kept in this order. It is the same on every server, so a cursor outlives its
 /// owner. Names that collide are ordered by their bytes, so collisions cost little.
-fn order_of_name(name: &[u8]) -> u64 {
+pub fn order_of_name(name: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(name) >> (64 - CURSOR_BITS)
 }
 

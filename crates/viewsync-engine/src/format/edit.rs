@@ -110,6 +110,12 @@ pub enum Edit<'a> {
         #[cbor(b(1), with = "minicbor::bytes")] name: &'a [u8],
         #[cbor(b(2), with = "minicbor::bytes")] value: &'a [u8],
     },
+    /// One step in cutting a piece in two, before this slot. It sorts the keys whose order is below that.
+    #[n(30)] Cut {
+        #[cbor(b(0), with = "minicbor::bytes")] piece: &'a [u8],
+        #[n(1)] at: u16,
+        #[n(2)] below: u64,
+    },
 }
 
 /// What becomes of [a piece](crate::Piece::encode).
@@ -127,6 +133,8 @@ pub enum PieceChange {
     #[n(3)] Hide,
     /// It is no longer held, and its keys are gone.
     #[n(4)] Erase,
+    /// Its keys are deleted.
+    #[n(5)] Flush,
 }
 
 impl<'a> Edit<'a> {
@@ -152,6 +160,7 @@ impl<'a> Edit<'a> {
             | Edit::LoadScript { .. }
             | Edit::FlushScripts
             | Edit::Piece { .. }
+            | Edit::Cut { .. }
             | Edit::Hidden { .. }
             | Edit::Note { .. } => None,
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use minicbor::{Decode, Decoder, Encode};
 
-use super::edit::Edit;
+use super::edit::{Edit, PieceChange};
 use super::{FormatError, decision};
 
 /// What some consecutive edits do not say of themselves. Most writes of strings need none.
@@ -34,6 +34,8 @@ pub enum Effect<'a> {
     },
     /// Every key was deleted.
     Flushed,
+    /// A piece has been given away, so another group tells of its next changes.
+    Given,
     /// A message was published.
     Published {
         /// Where to.
@@ -132,11 +134,12 @@ fn own_effects<'a>(edit: &Edit<'a>, author: Option<u64>, tell: &mut impl FnMut(E
         Edit::PutRecord { key, .. } => changed(key, "xadd"),
         Edit::Remove { key, .. } => changed(key, "srem"),
         Edit::RemoveRange { key, .. } => changed(key, "lrem"),
-        Edit::Flush => tell(Effect::Flushed),
+        Edit::Flush | Edit::Piece { change: PieceChange::Flush, .. } => tell(Effect::Flushed),
+        Edit::Piece { change: PieceChange::Hide, .. } => tell(Effect::Given),
         Edit::Publish { channel, message, is_sharded } => {
             tell(Effect::Published { channel, message, is_sharded })
         }
         Edit::LoadScript { .. } | Edit::FlushScripts => {}
-        Edit::Piece { .. } | Edit::Hidden { .. } | Edit::Note { .. } => {}
+        Edit::Piece { .. } | Edit::Cut { .. } | Edit::Hidden { .. } | Edit::Note { .. } => {}
     }
 }

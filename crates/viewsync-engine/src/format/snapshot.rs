@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use super::edit::{Edit, PieceChange};
 use super::writer::Writer;
 use super::{FormatError, VERSION, append, check_sequence, check_version, stream};
-use crate::data::{Keyspace, UndoLog};
+use crate::data::{Cut, Keyspace, UndoLog};
 use crate::limits::MAX_VALUE_BYTES;
 
 /// No part of a snapshot is larger. One takes well under a millisecond to make.
@@ -45,11 +45,15 @@ impl Snapshot {
     /// With its pieces, and their hidden keys.
     pub(crate) fn of_all(keys: &Keyspace) -> Snapshot {
         let (holdings, mut stream) = (keys.holdings.all(), Vec::new());
-        for (holding, piece) in holdings.iter().filter_map(|it| Some((it, it.piece.as_ref()?))) {
-            let piece = &piece.encode();
+        for trees in holdings.chunk_by(|one, _| one.cut.is_some()) {
+            let Some(piece) = trees[0].piece.as_ref().map(|it| it.encode()) else { continue };
+            let piece = &piece;
             append(Edit::Piece { change: PieceChange::Add, piece }, &mut stream);
-            if !holding.is_hidden {
+            if !trees[0].is_hidden {
                 append(Edit::Piece { change: PieceChange::Show, piece }, &mut stream);
+            }
+            if let Some(Cut { at, below }) = trees[0].cut {
+                append(Edit::Cut { piece, at, below }, &mut stream);
             }
         }
         keys.note().inspect(|note| append(Edit::Note { note }, &mut stream));

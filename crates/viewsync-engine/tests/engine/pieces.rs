@@ -144,3 +144,42 @@ fn a_watch_fails_if_its_piece_has_been_away() {
     assert!(change(&mut source, Hide, &rest()) && change(&mut source, Show, &rest()));
     assert_eq!(source.transact(&watched, &["PING"]), "nil");
 }
+
+#[test]
+fn a_cut_that_is_made_beside_any_commands_changes_no_reply_and_survives_snapshots_and_undoing() {
+    for (seed, at) in [(0, 1), (1, 5000), (2, 12_000)] {
+        let (mut generator, mut members) =
+            (Generator::new(seed, true), [(); 3].map(|()| Member::new()));
+        let [whole, cut, replica] = &mut members;
+        for member in [&mut *whole, cut] {
+            (0..6000).for_each(|it| drop(member.say(&format!("SET seat:{it} x PX {}", 9000 + it))));
+        }
+        assert!(change(cut, Name, &rest()));
+        cut.engine
+            .make_edits(usize::MAX, [Edit::Cut { piece: &rest().encode(), at, below: 0 }])
+            .unwrap();
+        replica.engine.apply(&cut.decide()).unwrap();
+        while cut.engine.is_cutting() {
+            cut.engine.cut_some();
+            cut.engine.discard();
+            for _ in 0..200 {
+                let key = format!("seat:{}", generator.random.u16(..7000));
+                let line = format!(
+                    "{} {key}",
+                    ["DEL", "INCR", "PERSIST", "GET"][generator.random.usize(..4)]
+                );
+                assert_eq!(cut.say(&line), whole.say(&line));
+            }
+            cut.engine.cut_some();
+            replica.engine.apply(&cut.decide()).unwrap();
+            *replica = Member::loaded(replica.engine.snapshot());
+            assert!(replica.engine.pieces().eq(cut.engine.pieces()));
+            for line in ["SCAN 0 COUNT 9000 MATCH seat:77", "DBSIZE"] {
+                assert_eq!(replica.say(line), whole.say(line));
+            }
+        }
+        assert!(cut.engine.pieces().map(|it| it.piece.slots.clone()).eq([0..at, at..SLOTS]));
+        assert_eq!(cut.contents(), whole.contents());
+        assert_eq!(cut.engine.next_deadline_ms(), whole.engine.next_deadline_ms());
+    }
+}

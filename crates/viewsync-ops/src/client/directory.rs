@@ -14,8 +14,8 @@ use minicbor::{Decode, Encode};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::directory::{
-    Description, Edit, Generation, GroupEntry, Offer, Record, ServerEntry, Summary, Version,
-    decode, encode,
+    Custody, Description, Edit, Generation, GroupEntry, Offer, Record, ServerEntry, Summary,
+    Version, decode, encode,
 };
 use viewsync::{Fleet, Name};
 
@@ -102,6 +102,9 @@ pub enum Command {
     /// Begins a rebalancing.
     #[n(8)]
     Rebalance,
+    /// Puts these into the record, if it is still at this version. A repeat is refused.
+    #[n(10)]
+    Entrust(#[n(0)] Version, #[n(1)] BTreeMap<Name, Custody>),
 }
 
 #[derive(Debug, Encode, Decode)]

@@ -1,7 +1,7 @@
 //! One server's copy of the record, how far it has followed that, and its answers to `POST /directory`.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
@@ -60,6 +60,8 @@ pub(crate) struct Keeper {
     pub(super) server: Server,
     /// The runtime that the server runs on.
     pub(super) home: Handle,
+    /// The operator thread's.
+    pub(super) runtime: OnceLock<Handle>,
     pub(super) reloader: Arc<Reloader>,
     pub(super) process: u64,
     /// `None` without a data directory.
@@ -88,6 +90,7 @@ impl Keeper {
         Arc::new(Keeper {
             server,
             home,
+            runtime: OnceLock::new(),
             reloader,
             process,
             copy,
@@ -193,7 +196,10 @@ impl Keeper {
         }))
     }
 
-    async fn look(self: &Arc<Self>, promise: Option<Generation>) -> Result<Answer, String> {
+    pub(super) async fn look(
+        self: &Arc<Self>,
+        promise: Option<Generation>,
+    ) -> Result<Answer, String> {
         if let Some(generation) = promise {
             // The answer shows the adoption that it has been outbid.
             self.change(|copy| Ok(copy.promise(generation).ok())).await?;

@@ -9,12 +9,14 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use viewsync::directory::{
-    Answer, Controller, Directory, Offer, REPORT_EVERY, Record, Report, Time, decode, encode,
+    Answer, Controller, Directory, Offer, REPORT_EVERY, Record, Report, Time, Version, decode,
+    encode,
 };
 use viewsync::{Bytes, Event, Events, Group, Name, Origin, ViewId};
 
 use self::replicated::{Message, PART_BYTES, Replicated};
 pub(crate) use self::requests::Reports;
+use super::Mandate;
 use crate::client::Client;
 use crate::client::directory::{Port, Request};
 
@@ -112,7 +114,30 @@ impl Member {
         }
     }
 
-    fn view(&self) -> Result<ViewId, String> {
+    /// Changes when the record does, or what is published.
+    pub fn watch(&self) -> watch::Receiver<()> {
+        self.news.subscribe()
+    }
+
+    pub fn version_to_act_on(&self) -> Option<Version> {
+        self.as_controller(|it, directory| self.may_act(it, directory).map(|it| it.version()))
+            .ok()?
+    }
+
+    pub fn mandate(&self) -> Option<Mandate> {
+        let mandate = |it: &mut Controller, directory: &Directory| {
+            let record = self.may_act(it, directory)?;
+            Some(Mandate { strays: it.strays(self.now(), &record), record })
+        };
+        self.as_controller(mandate).ok()?
+    }
+
+    fn may_act(&self, controller: &mut Controller, directory: &Directory) -> Option<Arc<Record>> {
+        let is_well = controller.trouble(self.now(), directory).is_none();
+        (is_well && controller.may_act_on(directory)).then(|| directory.record().clone())
+    }
+
+    pub fn view(&self) -> Result<ViewId, String> {
         self.state().owned.map(|(view, _)| view).ok_or_else(|| NOT_CONTROLLER.into())
     }
 

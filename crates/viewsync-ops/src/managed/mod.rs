@@ -5,6 +5,7 @@
 mod admin;
 mod adopting;
 mod beside;
+mod custodian;
 mod follower;
 mod frames;
 mod joining;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 pub use self::admin::GroupAdmin;
 pub use self::adopting::Proposal;
 pub(crate) use self::beside::BesideDirectory;
+pub use self::custodian::{Custodian, Mandate};
 pub use self::joining::JoinArgs;
 pub(crate) use self::keeper::{Keeper, Reply};
 pub use self::remote::{ManagedFleet, PATIENCE};
@@ -29,6 +31,7 @@ pub use crate::record_files::{describe, edit_of, fleet_of, group_table, local_se
 /// Does a server's part, from the moment that it has a copy.
 pub(crate) async fn run(keeper: Arc<Keeper>) {
     tokio::spawn(stray::borrow_a_copy(keeper.clone()));
+    keeper.runtime.get_or_init(tokio::runtime::Handle::current);
     let mut copies = keeper.copy.subscribe();
     let _ = copies.wait_for(|it| it.as_ref().is_some_and(|it| it.record().is_some())).await;
     tokio::spawn(follower::run(keeper.clone()));

@@ -143,7 +143,8 @@ impl Reloader {
         check_edit(&before, &file)?;
         let mut started = started_in(record);
         started.extend(strays.into_iter().map(|(it, app)| (it, with_app(&[], &app))));
-        let (census, application) = (census_of(started), &self.application);
+        let census = Census { custody: Some(record.custody().clone()), ..census_of(started) };
+        let application = &self.application;
         let running = application.prepare(&before, &census)?;
         application.allow_reload(&file, &running, &census)?;
         let fleet = application.prepare(&file, &census)?;

@@ -2,7 +2,9 @@
 
 use viewsync_engine::{Context, Edit, HeldPiece, Host, Piece, PieceChange};
 
-use crate::moves::{Assignment, Instruction, Move, MoveRecord, Progress, Report, Role, Serial};
+use crate::moves::{
+    Assignment, Instruction, Move, MoveRecord, Progress, Report, ReportedPiece, Role, Serial,
+};
 use crate::state::State;
 
 /// The edits of one step. They are made together, or not at all.
@@ -12,6 +14,8 @@ pub(super) struct Step<'a> {
     held: Vec<HeldPiece>,
     changes: Vec<(PieceChange, Piece)>,
     hidden_edits: &'a [u8],
+    /// A cut to begin.
+    cut: Option<(Piece, u16)>,
 }
 
 pub fn obey(state: &mut State, context: &Context, instruction: &Instruction) -> Report {
@@ -22,21 +26,46 @@ pub fn obey(state: &mut State, context: &Context, instruction: &Instruction) -> 
         Ok(false) => Ok(()),
         Err(why) => Err(why.into()),
     };
+    let mut report = report(state, context.max_memory_bytes);
+    if matches!(instruction, Instruction::Part(..) | Instruction::Open(_)) {
+        report.pieces.clear();
+    }
+    let took = state.host.stopwatch().saturating_sub(began);
+    Report { failure: outcome.err(), now_ms: context.now_ms, took, ..report }
+}
+
+pub fn report(state: &mut State, max_memory_bytes: usize) -> Report {
+    let reported = |it: HeldPiece| ReportedPiece {
+        piece: Piece::clone(&it.piece),
+        is_hidden: it.is_hidden,
+        keys: it.keys as u64,
+        bytes: it.bytes as u64,
+        cut: it.cut.map(|(_, done)| done),
+    };
+    let awaits_pieces = state.awaits_pieces();
     Report {
         record: state.move_record().clone(),
-        awaits_pieces: state.awaits_pieces(),
+        awaits_pieces,
+        is_movable: state.is_movable,
+        may_have_lost: awaits_pieces.is_some() && state.era.lost_in().is_some(),
+        pieces: state.held_pieces().into_iter().map(reported).collect(),
+        room_bytes: max_memory_bytes.saturating_sub(state.engine.memory_bytes()) as u64,
+        obstacle: state.obstacle.clone(),
+        across_slots: state.host.last_across_slots(),
         is_halted: state.is_halted,
-        failure: outcome.err(),
-        now_ms: context.now_ms,
-        took: state.host.stopwatch().saturating_sub(began),
+        ..Report::default()
     }
 }
 
 impl<'a> Step<'a> {
     pub fn new(state: &mut State) -> Step<'a> {
         let first = state.first_piece().map(|it| (PieceChange::Name, it));
-        let (record, held) = (state.move_record().clone(), state.held_pieces());
-        Step { record, held, changes: Vec::from_iter(first), hidden_edits: &[] }
+        let (mut record, held) = (state.move_record().clone(), state.held_pieces());
+        // A loss from before it was movable needs no answer.
+        if state.engine.note().is_none() && state.awaits_pieces().is_none() {
+            record.assigned_in = state.era.lost_in();
+        }
+        Step { record, held, changes: Vec::from_iter(first), hidden_edits: &[], cut: None }
     }
 
     /// Returns whether there is anything to do.
@@ -49,8 +78,19 @@ impl<'a> Step<'a> {
         let is_about = |serial| present.as_ref().is_some_and(|it| it.progress.serial == serial);
         let has_given = present.as_ref().is_some_and(|it| matches!(it.role, Role::Given(_)));
         match *instruction {
+            _ if !state.is_movable => return Ok(false),
+            Instruction::Report(at) if at.generation > self.record.heeds => {
+                self.record.heeds = at.generation
+            }
+            Instruction::Assign(Assignment { serial, .. })
+            | Instruction::Send(serial, ..)
+            | Instruction::Part(Progress { serial, .. }, ..)
+                if serial.generation < self.record.heeds =>
+            {
+                return Ok(false);
+            }
             Instruction::Assign(ref assignment) if awaited == Some(assignment.epoch) => {
-                self.assign(assignment)?
+                return Ok(self.assign(assignment));
             }
             // The hidden keys of an earlier move may yet be assigned to it.
             Instruction::Close(serial) if awaited.is_some() && !is_about(serial) => {
@@ -63,7 +103,9 @@ impl<'a> Step<'a> {
             Instruction::Send(serial, ref piece, ref to)
                 if self.record.is_open_to(serial) && !is_about(serial) =>
             {
-                if !self.held.iter().any(|it| !it.is_hidden && *it.piece == *piece) {
+                if state.engine.is_cutting() {
+                    return Ok(false);
+                } else if !self.held.iter().any(|it| !it.is_hidden && it.piece.includes(piece)) {
                     return Err("it does not serve that piece");
                 }
                 let progress = Progress { serial, ..Progress::default() };
@@ -112,27 +154,39 @@ impl<'a> Step<'a> {
         self.changes.extend(erased.map(|it| (PieceChange::Erase, Piece::clone(&it.piece))));
     }
 
-    fn assign(&mut self, assignment: &Assignment) -> Result<(), &'static str> {
+    /// Returns whether there is anything to do. It may first have to repeat cuts that the group has forgotten.
+    fn assign(&mut self, assignment: &Assignment) -> bool {
         let &Assignment { epoch, serial, ref pieces, last_move } = assignment;
+        if self.held.iter().any(|it| it.cut.is_some()) {
+            return false;
+        } else if pieces.iter().any(|it| self.cut_towards(it)) {
+            return true;
+        }
         let present = self.record.under_way.as_ref().map(|it| it.progress.serial);
         self.erase(|it| it.is_hidden && present != last_move);
-        let is_cut_otherwise = |held: &HeldPiece| {
-            held.keys > 0 && pieces.iter().any(|it| *it != *held.piece && it.overlaps(&held.piece))
-        };
-        if self.held.iter().any(is_cut_otherwise) {
-            return Err("it has keys of these pieces in a piece with other bounds");
-        }
-        self.erase(|it| !pieces.contains(&it.piece));
-        for piece in pieces {
-            if !self.held.iter().any(|it| *it.piece == *piece) {
-                self.changes.push((PieceChange::Add, piece.clone()));
-            }
-            self.changes.push((PieceChange::Show, piece.clone()));
-        }
-        let closed = serial.max(self.record.closed);
+        self.erase(|held| !pieces.iter().any(|it| it.includes(&held.piece)));
+        let kept = || self.held.iter().map(|it| &*it.piece);
+        let new = Vec::from_iter(pieces.iter().flat_map(|it| it.without(kept())));
+        self.changes.extend(new.iter().map(|it| (PieceChange::Add, it.clone())));
+        self.changes.extend(kept().chain(&new).map(|it| (PieceChange::Show, it.clone())));
+        let (assigned_in, closed) = (Some(epoch), serial.max(self.record.closed));
         self.record =
-            MoveRecord { assigned_in: Some(epoch), closed, gained: serial, under_way: None };
-        Ok(())
+            MoveRecord { assigned_in, closed, gained: serial, under_way: None, ..self.record };
+        true
+    }
+
+    /// Begins a cut at one end of this piece, if that lies inside one that is held. Returns whether it does.
+    pub fn cut_towards(&mut self, wanted: &Piece) -> bool {
+        let alike = self.held.iter().map(|it| &it.piece).filter(|it| it.origin == wanted.origin);
+        let cuts = alike.flat_map(|held| {
+            let (start, end) = (wanted.slots.start, wanted.slots.end);
+            let ends = [(start, held.slots.start), (end, held.slots.end)].into_iter();
+            let inside = ends.filter(|(at, _)| held.slots.start < *at && *at < held.slots.end);
+            inside.map(move |(at, outer)| (at.abs_diff(outer), held, at))
+        });
+        // The more is cut off first, the fewer keys the second cut has to look at.
+        self.cut = cuts.max_by_key(|it| it.0).map(|(_, held, at)| (Piece::clone(held), at));
+        self.cut.is_some()
     }
 
     pub fn hide(&mut self, piece: &Piece) {
@@ -145,6 +199,9 @@ impl<'a> Step<'a> {
         let hidden = Some(self.hidden_edits).filter(|it| !it.is_empty());
         let note = &self.record.encode();
         let edits = changes.chain(hidden.map(|edits| Edit::Hidden { edits }));
+        let cut = self.cut.map(|(piece, at)| (piece.encode(), at));
+        let edits =
+            edits.chain(cut.iter().map(|(piece, at)| Edit::Cut { piece, at: *at, below: 0 }));
         let made = state.engine.make_edits(max_memory_bytes, edits.chain([Edit::Note { note }]));
         made.map_err(|why| why.to_string())
     }

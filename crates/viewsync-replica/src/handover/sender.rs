@@ -12,7 +12,7 @@ use viewsync_proto::{Name, Time};
 
 use super::obey::Step;
 use crate::interface::Output;
-use crate::moves::{Instruction, Move, Progress, Report, Role};
+use crate::moves::{Claim, Instruction, Move, Progress, Report, Role};
 use crate::state::State;
 
 /// How long the piece's requests wait for a receipt. Each miss doubles it, up to the second.
@@ -42,6 +42,8 @@ pub struct Sender {
     begins_at: Time,
     /// After a miss, the piece is not paused or copied anew before this.
     rests_until: Time,
+    /// When a cut's next step is due.
+    cuts_at: Time,
 }
 
 enum Task {
@@ -83,11 +85,11 @@ impl Sender {
     /// The owner's unsettled edits have been taken back, or the move has changed.
     pub fn reset(&mut self, state: &mut State) {
         (self.task, self.decided, self.unanswered, self.report) = Default::default();
-        state.paused_piece = None;
+        (state.paused_piece, state.obstacle) = Default::default();
         state.engine.end_copy();
     }
 
-    pub fn handle_report(&mut self, from: &Name, report: Report) {
+    pub fn handle_report(&mut self, state: &mut State, from: &Name, report: Report) {
         let target = self.task.as_ref().and_then(|(it, _)| it.target());
         let is_obeyed = match self.unanswered {
             Some(Instruction::Part(sent, ..)) => {
@@ -96,6 +98,10 @@ impl Sender {
             Some(Instruction::Open(given)) => report.record.closed >= given.serial,
             _ => false,
         };
+        if target == Some(from) {
+            let halted = || report.is_halted.then(|| "it is halted".into());
+            state.obstacle = report.failure.clone().or_else(halted);
+        }
         if target == Some(from) && is_obeyed && report.awaits_pieces.is_none() {
             (self.unanswered, self.report) = (None, Some(report));
         }
@@ -113,6 +119,10 @@ impl Sender {
         now: Time,
         leave: Leave,
     ) -> (Time, bool) {
+        if state.engine.is_cutting() {
+            self.reset(state);
+            return (self.cut_some(state, now, leave), false);
+        }
         let (is_sure, is_halted) = (state.awaits_pieces().is_none(), state.is_halted);
         let wanted = state.move_record().under_way.as_ref().filter(|it| match it.role {
             Role::Sending(_) => is_sure && !is_halted,
@@ -129,7 +139,8 @@ impl Sender {
             if now < self.rests_until.max(self.begins_at) {
                 return (self.rests_until.max(self.begins_at), false);
             }
-            return (Time::NEVER, leave.may_edit && self.begin(state, wanted, now));
+            let has_begun = leave.may_edit && self.begin(state, wanted, now);
+            return (if state.engine.is_cutting() { now } else { Time::NEVER }, has_begun);
         }
         let pause_ends_at = self.advance(state, now, leave);
         if self.decided.is_some_and(|it| it > leave.settled) {
@@ -141,10 +152,25 @@ impl Sender {
             return (pause_ends_at.min(next_part_at.unwrap_or(Time::NEVER)), false);
         };
         if now >= self.send_at {
+            if let (Instruction::Open(given), Some((task, _))) = (instruction, &self.task) {
+                let (group, pieces) = (to.clone(), vec![task.piece.clone()]);
+                outputs.push_back(Output::Pieces(Claim { group, serial: given.serial, pieces }));
+            }
             outputs.push_back(Output::Instruct(to.clone(), instruction.clone()));
             self.send_at = now + REPEAT_AFTER;
         }
         (pause_ends_at.min(self.send_at), false)
+    }
+
+    /// Whoever owns the group finishes a cut, whatever became of the move that began it. Returns when to go on.
+    fn cut_some(&mut self, state: &mut State, now: Time, leave: Leave) -> Time {
+        if leave.may_edit && now >= self.cuts_at {
+            let began = state.host.stopwatch();
+            state.engine.cut_some();
+            let took = state.host.stopwatch().saturating_sub(began);
+            self.cuts_at = now + ((1 + REST) * took).clamp(Duration::from_millis(1), REPEAT_AFTER);
+        }
+        Some(self.cuts_at).filter(|it| *it > now).unwrap_or(Time::NEVER)
     }
 
     /// Returns whether it has begun.
@@ -155,8 +181,12 @@ impl Sender {
             self.tell_of_gift(state, task);
             return true;
         }
-        task.progress.attempt += 1;
         let mut step = Step::new(state);
+        if step.cut_towards(&task.piece) {
+            tracing::info!(group = %state.group, "begins to cut a piece");
+            return step.take(state, usize::MAX).is_ok();
+        }
+        task.progress.attempt += 1;
         step.record.under_way = Some(task.clone());
         if step.take(state, usize::MAX).is_err() {
             return false;
@@ -201,7 +231,10 @@ impl Sender {
         {
             attempt.parts += 1;
             let is_in_time = !has_deadlines || receipt.now_ms <= now_ms + MOST_AHEAD_MS;
-            if is_in_time && parts_left == Some(0) {
+            if !is_in_time {
+                let ahead_ms = receipt.now_ms - now_ms;
+                state.obstacle = Some(format!("its clock is {ahead_ms} ms ahead"));
+            } else if parts_left == Some(0) {
                 let (mut task, parts) = (task.clone(), attempt.parts);
                 task.progress.parts = parts;
                 self.give(state, task);

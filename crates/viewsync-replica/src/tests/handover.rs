@@ -3,8 +3,6 @@
 use super::pieces::{piece, serial};
 use super::*;
 
-const FOREIGN: &str = "does not hold this key";
-
 /// The piece with `b` is to go from the first to the second. The one with `c` stays.
 fn about_to_move(lines: &str) -> (Group, Group) {
     let mut source = Group::holding(&[piece(0..4096), piece(4096..12288)]);
@@ -62,15 +60,13 @@ fn a_piece_is_served_by_one_group_at_a_time_and_pauses_alone() {
     assert_eq!(source.ask(run("INCR b; INCR c")), ":2 :2");
     tell(&mut source, target.instruct(&part));
     assert_eq!(source.send(&source.batch([run("INCR b; INCR c"), run("INCR c")])), "|:3");
-    assert!(target.ask(run("GET b")).contains(FOREIGN));
+    assert!(target.turns_back(run("GET b")));
     let open = until_given(&mut source, &mut target);
-    assert!(
-        source.ask(run("GET b")).contains(FOREIGN) && target.ask(run("GET b")).contains(FOREIGN)
-    );
+    assert!(source.turns_back(run("GET b")) && target.turns_back(run("GET b")));
     target.instruct(&open);
     assert_eq!(
-        (target.ask(run("KEYS *; GET b")), source.ask(run("KEYS *"))),
-        ("*1 $1 b $1 2".into(), "*1 $1 c".into())
+        [target.in_each_piece("KEYS *"), target.ask(run("GET b")), source.in_each_piece("KEYS *")],
+        ["*1 $1 b", "$1 2", "*1 $1 c"]
     );
     assert_eq!(memory_bytes(&source), 2 * memory_bytes(&target));
     source.instruct(&Instruction::Close(serial(2)));
@@ -86,7 +82,7 @@ fn a_group_that_has_only_had_its_share_gives_that() {
     finish(&mut source, &mut target);
     let digest = source.ask(run("SCRIPT LOAD return(7)")).split_off(4);
     assert_eq!(target.ask(run(&format!("GET a; EVALSHA {digest} 0"))), "$1 1 :7");
-    assert!(source.ask(run("GET a")).contains(FOREIGN));
+    assert!(source.turns_back(run("GET a")));
 }
 
 #[test]
@@ -144,13 +140,14 @@ fn a_flush_at_the_target_spares_the_copy_and_one_at_the_source_empties_it() {
         source.ask(run("SET b 1"));
         send(&mut source, 2);
         let receipt = target.instruct(&next(&mut source));
-        target.ask(run("SET a 1; FLUSHDB"));
+        target.ask(run("SET a 1"));
+        target.in_each_piece("FLUSHDB");
         if flushes_source {
-            source.ask(run("FLUSHDB"));
+            source.in_each_piece("FLUSHDB");
         }
         tell(&mut source, receipt);
         finish(&mut source, &mut target);
-        assert_eq!(target.ask(run("KEYS *")), left);
+        assert_eq!(target.in_each_piece("KEYS *"), format!("{left} *0"));
     }
 }
 
@@ -170,7 +167,7 @@ fn a_new_attempt_erases_the_last_and_no_late_part_or_other_gift_is_taken() {
         assert_eq!(target.instruct(&late).record.under_way.unwrap().progress, given);
     }
     target.instruct(&Instruction::Open(given));
-    assert_eq!(target.ask(run("KEYS *; GET b")), "*1 $1 b $1 3");
+    assert_eq!([target.in_each_piece("KEYS *"), target.ask(run("GET b"))], ["*1 $1 b", "$1 3"]);
 }
 
 #[test]
@@ -184,7 +181,7 @@ fn a_piece_that_goes_straight_back_finds_none_of_its_old_keys_and_is_not_erased_
     first.instruct(&open);
     send(&mut first, 2);
     assert_eq!(first.instruct(&Instruction::Report(serial(1))).record.under_way, None);
-    assert_eq!(first.ask(run("KEYS *")), "*1 $1 b");
+    assert_eq!(first.in_each_piece("KEYS *"), "*1 $1 b *0");
 }
 
 #[test]
@@ -239,7 +236,7 @@ fn a_source_that_may_have_lost_data_repeats_no_gift_and_still_has_the_keys() {
         assert!(source.instructions.is_empty());
         target.instruct(&Instruction::Close(serial(2)));
         target.instruct(&open);
-        assert!(target.ask(run("GET b")).contains(FOREIGN));
+        assert!(target.turns_back(run("GET b")));
         source.instruct(&Instruction::Close(serial(4)));
         assert_eq!(source.assign(3, &[piece(0..4096)], last_move).record.closed, serial(4));
         send(&mut source, 5);
@@ -256,7 +253,7 @@ fn a_piece_with_holds_is_not_given_to_a_group_whose_time_is_far_ahead() {
         assert!(matches!(part, Instruction::Part(..)));
         let now_ms = source.now.wall_us as u64 / 1000 + ahead_ms;
         tell(&mut source, Report { now_ms, ..target.instruct(&part) });
-        assert_eq!(source.ask(run("GET b")).contains(FOREIGN), ahead_ms == 500);
+        assert_eq!(source.turns_back(run("GET b")), ahead_ms == 500);
     }
 }
 
@@ -279,4 +276,58 @@ fn a_target_with_no_room_takes_nothing_and_says_why() {
     tell(&mut source, report);
     assert!(target.instruct(&next(&mut source)).failure.unwrap().starts_with("OOM"));
     assert_eq!((source.ask(run("STRLEN b")), target.halts()), (":1048001".into(), vec![false; 3]));
+}
+
+#[test]
+fn a_write_that_was_given_up_on_does_not_land_once_its_piece_is_back() {
+    let (mut first, mut second) = about_to_move("SET b 1");
+    let late =
+        Batch { session: u64::MAX, gained: Some(serial(1)), ..first.batch([run("SET b late")]) };
+    finish(&mut first, &mut second);
+    second.ask(run("SET b 2"));
+    send(&mut second, 3);
+    finish(&mut second, &mut first);
+    let token = first.submit(&late);
+    assert!(first.has_turned_back(token));
+    assert_eq!(first.ask(run("GET b")), "$1 2");
+}
+
+#[test]
+fn a_listing_of_a_piece_that_is_between_groups_is_turned_back_by_both() {
+    let (mut source, mut target) = about_to_move("SET b 1; SET c 1");
+    until_given(&mut source, &mut target);
+    for line in [&["KEYS", "*"][..], &["DBSIZE"], &["FLUSHDB"], &["SCAN", "0"], &["RANDOMKEY"]] {
+        let listing = || encoded(|out| request::in_piece(out, &piece(0..12288), line));
+        assert!(source.turns_back(listing()) && target.turns_back(listing()), "{line:?}");
+    }
+    assert!(source.ask(run("DBSIZE")).contains("has other pieces"));
+}
+
+#[test]
+fn some_slots_are_cut_out_and_given_and_a_source_that_forgets_the_cut_makes_it_again() {
+    let (mut source, mut target) = (Group::holding(&[piece(0..16384)]), Group::holding(&[]));
+    (0..3000).for_each(|it| drop(source.ask(run(&format!("SET {it} x")))));
+    source.ask(run("SET b 1; SET c 1"));
+    let before = source.snapshot(1);
+    source.instruct(&Instruction::Send(serial(2), piece(3300..3301), group()));
+    finish(&mut source, &mut target);
+    assert_eq!([target.ask(run("GET b")), source.ask(run("GET c"))], ["$1 1"; 2]);
+    let (left, counts) = ([piece(0..3300), piece(3301..16384)], source.in_each_piece("DBSIZE"));
+
+    source.restart_from(&before);
+    source.lose_data();
+    while source.assign(3, &left, None).awaits_pieces.is_some() {
+        source.wait_ms(1);
+    }
+    source.resume();
+    assert!(source.turns_back(run("GET b")) && source.in_each_piece("DBSIZE") == counts);
+}
+
+#[test]
+fn a_group_that_has_heeded_a_later_directory_begins_no_move_for_an_earlier_one() {
+    let (mut source, mut later) = (Group::holding(&[piece(0..4096)]), serial(1));
+    later.generation.number = 1;
+    source.instruct(&Instruction::Report(later));
+    send(&mut source, 2);
+    assert_eq!(source.instruct(&Instruction::Report(later)).record.under_way, None);
 }

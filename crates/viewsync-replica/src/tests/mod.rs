@@ -101,12 +101,13 @@ fn name(server: usize) -> Name {
     format!("s{server}").parse().unwrap()
 }
 
-/// Here the `app` table is just `max_memory_mib`, after a plus if the group is managed.
+/// Here the `app` table is just `max_memory_mib`, after a plus if the group is movable. A zero then says that it has no share.
 fn read_settings(configuration: &Configuration) -> Result<GroupSettings, String> {
     let max_memory_mib =
         String::from_utf8_lossy(&configuration.app).parse().or(Err("no number"))?;
-    let is_managed = configuration.app.starts_with(b"+");
-    Ok(GroupSettings { max_memory_mib, is_managed, ..GroupSettings::default() })
+    let is_movable = configuration.app.starts_with(b"+");
+    let share = if configuration.app.starts_with(b"+0") { Share::none() } else { Share::default() };
+    Ok(GroupSettings { max_memory_mib, is_movable, share, ..GroupSettings::default() })
 }
 
 /// Commands are parted by semicolons, and their words by spaces.
@@ -305,7 +306,8 @@ impl Group {
 
     /// In a session of its own.
     fn batch(&self, runs: impl Into<Vec<Run>>) -> Batch {
-        Batch::new(self.tokens, 1, self.term(), runs.into())
+        let gained = Some(Serial { count: u64::MAX, ..Serial::default() });
+        Batch { gained, ..Batch::new(self.tokens, 1, self.term(), runs.into()) }
     }
 
     /// Runs are parted by bars.

@@ -1,4 +1,4 @@
-//! A managed group serves what it has been assigned.
+//! A movable group serves what it has been assigned.
 
 use std::ops::Range;
 
@@ -20,7 +20,7 @@ pub fn serial(count: u64) -> Serial {
 impl Group {
     /// A new one, once the directory has answered it.
     pub fn holding(pieces: &[Piece]) -> Group {
-        let mut group = Group::with("+64");
+        let mut group = Group::with("+064");
         assert_eq!(group.assign(1, pieces, None).awaits_pieces, None);
         group
     }
@@ -33,6 +33,26 @@ impl Group {
             pieces: pieces.into(),
             last_move,
         }))
+    }
+
+    /// The replies, from each piece that it serves.
+    pub fn in_each_piece(&mut self, line: &str) -> String {
+        let (report, words) =
+            (self.instruct(&Instruction::Report(serial(0))), Vec::from_iter(line.split(' ')));
+        self.ask(encoded(|out| report.served().for_each(|it| request::in_piece(out, it, &words))))
+    }
+
+    pub fn turns_back(&mut self, run: Run) -> bool {
+        let token = self.submit(&self.batch([run]));
+        self.has_turned_back(token)
+    }
+
+    pub fn has_turned_back(&mut self, token: u64) -> bool {
+        for _ in 0..2 {
+            self.run(ALL);
+            self.wait_ms(1);
+        }
+        matches!(&self.answers[&token], Answer::Replies(it, _) if it.has_turned_back() && it.count() == 0)
     }
 
     pub fn instruct(&mut self, instruction: &Instruction) -> Report {
@@ -48,7 +68,7 @@ fn in_two_pieces() -> Group {
 
 #[test]
 fn a_new_group_serves_nothing_until_it_is_answered_and_then_just_its_pieces() {
-    let mut group = Group::with("+64");
+    let mut group = Group::with("+064");
     for _ in 0..2 {
         assert_eq!(group.ask(run("SET b 1; DBSIZE")).matches("has yet to be told").count(), 2);
         assert_eq!(
@@ -61,7 +81,7 @@ fn a_new_group_serves_nothing_until_it_is_answered_and_then_just_its_pieces() {
     group.assign(2, &[], None);
     for _ in 0..2 {
         assert_eq!(group.ask(run("SET b 1; SET d 1")), "+OK +OK");
-        assert!(group.ask(run("SET a 1")).contains("does not hold this key"));
+        assert!(group.turns_back(run("SET a 1")));
         group.restart_from(&group.snapshot(1));
     }
 }
@@ -75,22 +95,21 @@ fn after_a_loss_it_takes_only_the_answer_to_that_loss_and_cannot_be_resumed_befo
     let late = Assignment { epoch, serial: serial(1), pieces: pieces.clone(), last_move: None };
     assert!(group.instruct(&Instruction::Assign(late)).awaits_pieces.is_some());
     assert!(group.resume().contains("has yet to be told"));
-    assert!(group.assign(2, &[piece(0..9000)], None).failure.unwrap().contains("other bounds"));
     group.assign(2, &pieces, None);
     assert_eq!(group.resume(), "+OK");
-    assert_eq!(group.ask(run("KEYS *")), "*1 $1 b");
+    assert_eq!(group.in_each_piece("KEYS *"), "*1 $1 b");
 }
 
 #[test]
-fn a_group_that_is_unmanaged_or_below_format_8_takes_no_instruction() {
+fn a_group_that_is_not_movable_or_is_below_format_8_only_reports() {
     let mut old = Group::new();
     let managed = Configuration::clone(&Group::with("+64").view.configuration);
     old.view.configuration = Arc::new(Configuration { format: Format::V7, ..managed });
     old.lose_data();
     assert_eq!(old.resume(), "+OK");
     for mut group in [Group::new(), old] {
-        let close = encoded(|out| request::instruction(out, &Instruction::Close(serial(1))));
-        assert_eq!(group.ask(close), "-ERR group g cannot take part in a move");
+        let report = group.instruct(&Instruction::Close(serial(1)));
+        assert!(!report.is_movable && report.record == MoveRecord::default());
         assert_eq!(group.ask(run("SET a 1")), "+OK");
     }
 }
@@ -114,13 +133,42 @@ fn keys_that_are_used_together_must_be_in_one_piece() {
 }
 
 #[test]
-fn a_scan_lists_one_piece_and_is_refused_unless_its_router_knows_exactly_that() {
+fn a_listing_is_of_just_the_pieces_that_it_names() {
     let mut group = in_two_pieces();
     group.ask(run("SET b 1; SET c 1"));
-    let mut scan =
-        |slots| group.ask(encoded(|out| request::scan(out, &piece(slots), &["SCAN", "0"])));
-    assert_eq!([scan(0..4096), scan(4096..12288)], ["*2 $1 0 *1 $1 b", "*2 $1 0 *1 $1 c"]);
-    assert!(scan(0..12288).contains("has other pieces"));
+    let listing =
+        |slots, words: &[&str]| encoded(|out| request::in_piece(out, &piece(slots), words));
+    assert_eq!(group.in_each_piece("SCAN 0"), "*2 $1 0 *1 $1 b *2 $1 0 *1 $1 c");
+    assert_eq!(group.ask(listing(0..12288, &["DBSIZE"])), ":2");
+    assert!(group.turns_back(listing(0..16384, &["SCAN", "0"])));
     assert!(group.ask(run("SCAN 0")).contains("has other pieces"));
-    assert_eq!(group.ask(run("DBSIZE")), ":2");
+    group.ask(listing(0..4096, &["FLUSHDB"]));
+    assert_eq!(group.in_each_piece("RANDOMKEY"), "$-1 $1 c");
+}
+
+/// Only a server that has been down since then can give `force` such a note.
+#[test]
+fn a_group_that_is_forced_from_before_it_was_movable_still_waits_to_be_told() {
+    let mut group = Group::new();
+    group.lose_data();
+    group.agree_on("+64");
+    assert!(group.resume().contains("has yet to be told"));
+
+    let mut resumed = Group::new();
+    resumed.lose_data();
+    resumed.resume();
+    resumed.agree_on("+64");
+    assert_eq!(resumed.ask(run("SET a 1")), "+OK");
+}
+
+#[test]
+fn a_member_remembers_the_last_request_that_a_cut_could_break() {
+    let mut group = Group::new();
+    let mut after = |line| {
+        group.ask(run(line));
+        group.instruct(&Instruction::Report(serial(0))).across_slots.map(|it| it.0)
+    };
+    assert_eq!(after("MGET b c; MSET {b}1 1 {b}2 1; EVAL redis.call('get','{b}1') 1 b"), None);
+    assert_eq!(after("MSET b 1 c 1").unwrap(), "MSET");
+    assert_eq!(after("EVAL redis.call('get','c') 1 b").unwrap(), "EVAL");
 }

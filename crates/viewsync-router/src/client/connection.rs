@@ -13,6 +13,7 @@ mod outbox;
 mod overload;
 pub mod own;
 mod permissions;
+mod rehoming;
 mod scatter;
 pub mod sentinel;
 mod topology;
@@ -375,7 +376,7 @@ impl Connection {
         self.listening.begin_reads(cx, client, id, request.slot);
         let backlog = self.backlogs.get_or_insert_with(id, || {
             cx.ready.push((id, client));
-            Backlog::default()
+            Backlog::placed_at(self.moves)
         });
         let before = backlog.encoded.len();
         backlog.encoded.reserve(request.sent_bytes as usize + 32);

@@ -244,6 +244,7 @@ impl Clients {
     ) -> Option<(Run, bool)> {
         let connection = self.connections.get_mut(&id)?;
         let before = connection.queued_bytes;
+        connection.rehome(net, &mut self.stats, group, &mut self.ready);
         connection.shed(net, &mut self.stats, group);
         connection.withdraw_try(net, &mut self.stats, group);
         self.touched.extend((connection.queued_bytes < before).then_some(id));

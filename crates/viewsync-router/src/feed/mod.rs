@@ -5,7 +5,7 @@
 //! has seen. So it misses nothing when the owner changes, and knows when it has missed something.
 //!
 //! **A listener gets every change, or is told as soon as a feed that it needs breaks.** A feed breaks when it has a gap,
-//! is lost, or begins or ends because the fleet's groups have changed. Its subscribers are then closed, and its tracking
+//! is lost, gives a piece away, or begins or ends because the fleet's groups have changed. Its subscribers are then closed, and its tracking
 //! clients drop everything. While it is lost, each new subscriber that needs it is closed, and each tracked read of its
 //! group is invalidated as soon as it is answered.
 
@@ -102,6 +102,7 @@ struct Feed {
     /// The latest version that an owner has answered for, and which owner if it still knows it.
     answered: (u64, Option<Term>),
     position: Option<Position>,
+    pieces: Option<u64>,
     asked: Option<Asking>,
     heard_at: Time,
     is_lost: bool,
@@ -230,9 +231,11 @@ impl Feeds {
         net.has_news |= feed.answered.0 != asked.version;
         (feed.answered, feed.position) = ((asked.version, Some(asked.term)), Some(news.to));
         (feed.heard_at, feed.is_lost) = (net.clock.running, false);
-        if has_gap {
-            self.tell_of_loss(net, id, true, sink);
+        feed.pieces = news.pieces.as_ref().map(|it| it.0).or(feed.pieces);
+        if has_gap || news.events.iter().any(|it| matches!(it, Event::Given)) {
+            self.tell_of_loss(net, id, has_gap, sink);
         }
+        news.pieces.inspect(|(_, claims)| net.hear_of_pieces(claims));
         if !news.events.is_empty() {
             self.undelivered.push_back(Undelivered {
                 id,
@@ -276,6 +279,7 @@ impl Feeds {
                 self.tracking.note_change(id, &key, author, *decision, sink)
             }
             Event::Keyspace(event, key) => return self.topics.publish_event(event, key, sink),
+            Event::Given => {}
             Event::Flushed => self.tracking.invalidate_group(id, sink),
             Event::Published { channel, message, is_sharded: true } => {
                 self.topics.publish_sharded(&channel, &message, sink);
@@ -482,7 +486,12 @@ impl Feed {
             let interest =
                 (self.answered != (self.version, Some(term))).then(|| self.interest.clone());
             let is_held = interest.is_none();
-            let follow = Follow { from: self.position, version: self.version, interest };
+            let follow = Follow {
+                from: self.position,
+                version: self.version,
+                interest,
+                pieces: self.pieces,
+            };
             let question =
                 Question::Follow(net.groups[id].name.clone(), net.config.server.clone(), follow);
             let ticket = net.ask_owner(id, question, Purpose::Feed(id));

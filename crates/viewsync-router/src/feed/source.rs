@@ -31,6 +31,7 @@ struct Follower {
     interest: Interest,
     asked_at: Time,
     waiting: Option<(Asker, Position)>,
+    pieces: Option<u64>,
 }
 
 #[derive(Default)]
@@ -114,6 +115,7 @@ impl Interest {
                     to.push(Event::Keyspace(event.into(), keep(key)));
                 }
             }
+            Effect::Given => to.push(Event::Given),
             Effect::Flushed if !self.prefixes.is_empty() => to.push(Event::Flushed),
             Effect::Published { channel, message, is_sharded }
                 if self.named(channel, is_sharded) > 0
@@ -138,7 +140,7 @@ fn size(changes: &Changes) -> usize {
 /// No less than it takes on the wire.
 fn event_bytes(event: &Event) -> usize {
     16 + match event {
-        Event::Decision(_) | Event::Flushed => size_of::<Position>(),
+        Event::Decision(_) | Event::Flushed | Event::Given => size_of::<Position>(),
         Event::Changed(key, author) => key.len() + size_of_val(author),
         Event::Keyspace(name, key) => name.len() + key.len(),
         Event::Published { channel, message, .. } => channel.len() + message.len(),
@@ -176,7 +178,8 @@ impl Source {
         follow: Follow,
     ) {
         let mut followers = self.audience.followers();
-        let (mut old, Follow { from, version, interest }) = (followers.remove(&server), follow);
+        let (mut old, Follow { from, version, interest, pieces }) =
+            (followers.remove(&server), follow);
         if let Some((asker, _)) = old.as_mut().and_then(|it| it.waiting.take()) {
             net.reply(asker, Reply::Declined);
         }
@@ -186,12 +189,14 @@ impl Source {
             return net.reply(asker, Reply::Declined);
         };
         if is_new {
-            let news = self.news(net, id, &interest, from);
+            let news = self.news(net, id, &interest, from, pieces);
             net.reply(asker, Reply::News(news));
         }
         let waiting = (!is_new).then_some((asker, from));
-        followers
-            .insert(server, Follower { version, interest, asked_at: net.clock.running, waiting });
+        followers.insert(
+            server,
+            Follower { version, interest, asked_at: net.clock.running, waiting, pieces },
+        );
     }
 
     /// Returns whether it still has followers.
@@ -204,8 +209,9 @@ impl Source {
                 net.reply(asker, Reply::Declined);
                 return false;
             }
-            let news = self.news(net, id, &follower.interest, from);
+            let news = self.news(net, id, &follower.interest, from, follower.pieces);
             if news.has_gap
+                || news.pieces.is_some()
                 || !news.events.is_empty()
                 || net.clock.has_reached(follower.asked_at + FEED_HEARTBEAT)
             {
@@ -223,9 +229,20 @@ impl Source {
         of_replica.unwrap_or_default()
     }
 
-    fn news(&self, net: &mut Net, id: GroupId, interest: &Interest, from: Position) -> News {
-        let (latest, share) = (self.position(net, id), net.groups[id].agreed_share());
-        let mut news = News { has_gap: false, events: Vec::new(), to: from };
+    fn news(
+        &self,
+        net: &mut Net,
+        id: GroupId,
+        interest: &Interest,
+        from: Position,
+        heard: Option<u64>,
+    ) -> News {
+        let (latest, is_movable) = (self.position(net, id), net.groups.is_movable(id));
+        let share = net.groups[id].agreed_share().filter(|_| !is_movable);
+        // A follower that sends no request would not otherwise hear that a channel has moved.
+        let stamp = net.config.seed.wrapping_add(net.groups.moves());
+        let pieces = (is_movable && heard != Some(stamp)).then(|| (stamp, net.groups.claims(id)));
+        let mut news = News { has_gap: false, events: Vec::new(), to: from, pieces };
         // A new owner may have yet to apply what the last one has passed on.
         if from.epoch == latest.epoch && from.edits >= latest.edits {
             return news;

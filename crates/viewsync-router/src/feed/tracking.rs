@@ -76,16 +76,18 @@ fn size_of_prefixes(prefixes: &[Bytes]) -> usize {
 struct Reader {
     unanswered: u32,
     /// The latest change that has come meanwhile.
-    change: Option<Position>,
+    change: Option<Point>,
     /// What its earliest and its latest read had seen, if it may hold a copy.
     copies: Option<(Seen, Seen)>,
 }
 
 /// The changes that a read is known to have seen.
-pub type Seen = Option<Position>;
+pub type Seen = Option<Point>;
+/// A key can move, and two groups that were started together may have the same epoch.
+type Point = (GroupId, Position);
 
-fn includes(seen: Seen, change: Position) -> bool {
-    seen.is_some_and(|it| it.epoch == change.epoch && it.edits >= change.edits)
+fn includes(seen: Seen, (group, change): Point) -> bool {
+    seen.is_some_and(|(id, it)| (id, it.epoch) == (group, change.epoch) && it.edits >= change.edits)
 }
 
 fn is_own(authors: &BTreeMap<ClientId, u64>, client: ClientId, author: Option<u64>) -> bool {
@@ -104,7 +106,7 @@ fn followers(
 
 impl Reader {
     /// Returns whether to tell the client now.
-    fn note_change(&mut self, change: Position) -> bool {
+    fn note_change(&mut self, change: Point) -> bool {
         self.change = (self.unanswered > 0).then_some(change);
         let Some((_, latest)) = self.copies.take_if(|(earliest, _)| !includes(*earliest, change))
         else {
@@ -201,7 +203,7 @@ impl Tracking {
         self.note_read(client, key.clone());
         // A new epoch has had every client drop everything.
         let is_missed = |change: &Position| {
-            seen.is_none_or(|it| it.epoch == change.epoch && it.edits < change.edits)
+            seen.is_none_or(|(_, it)| it.epoch == change.epoch && it.edits < change.edits)
         };
         self.note_reply(client, key, seen)
             || self.latest.get(&(id, bucket(key))).is_some_and(is_missed)
@@ -222,7 +224,7 @@ impl Tracking {
         let Some(readers) = self.readers.get_mut(key) else { return };
         let before = readers.len();
         readers.retain(|&client, reader| {
-            if !is_own(&self.authors, client, author) && reader.note_change(change) {
+            if !is_own(&self.authors, client, author) && reader.note_change((id, change)) {
                 sink(client, Push::Invalidate(std::slice::from_ref(key)));
             }
             reader.unanswered > 0 || reader.copies.is_some()

@@ -1,21 +1,18 @@
 //! Which group holds a key. A mistake here is harmless, since an owner checks each key against its own state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use viewsync_engine::{SlottedKey, slot};
 use viewsync_proto::{Name, ScopeIndex};
-use viewsync_replica::{Piece, Serial, Share};
+use viewsync_replica::{Claim, Piece, Serial, Share};
 
 use super::group::Group;
 use super::pieces::PieceMap;
 use super::slots::SlotMap;
 use crate::FiledGroup;
 use crate::limits::UNFILED_NAMES;
-
-pub const UNHEARD_PIECES: &str =
-    "CLUSTERDOWN this server has yet to hear which keys each group holds";
 
 /// Stands for one group for as long as the process runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,11 +35,11 @@ pub type Scanned = (GroupId, Option<Arc<Piece>>);
 pub struct Directory {
     groups: Vec<Group>,
     by_name: BTreeMap<Name, GroupId>,
-    /// Managed groups have pieces, and the others have their shares.
+    /// Movable groups have pieces, and the others have their shares.
     pieces: PieceMap,
     by_prefix: BTreeMap<Vec<u8>, Vec<(Arc<Piece>, Place)>>,
-    /// In the [order](Piece::order) of `SCAN`.
-    in_order: Vec<Scanned>,
+    /// For each share that a group has begun with, where its keys are now. They are in the order of those groups' names.
+    shares: Vec<Vec<Scanned>>,
     prefix_lengths: Vec<usize>,
     slots: SlotMap,
     holders: Vec<GroupId>,
@@ -50,7 +47,6 @@ pub struct Directory {
     revision: u64,
     moves: u64,
     has_file: bool,
-    has_unheard_pieces: bool,
 }
 
 impl Directory {
@@ -119,16 +115,64 @@ impl Directory {
         }
     }
 
-    pub fn hear_of_pieces(&mut self, id: GroupId, serial: Serial, pieces: Vec<Arc<Piece>>) {
-        if self.pieces.hear(id, serial, pieces) {
+    /// Returns the groups that have got other pieces than they were known to have.
+    pub fn hear_of_pieces(&mut self, claims: &[Claim]) -> Vec<GroupId> {
+        let mut changed = Vec::new();
+        for Claim { group, serial, pieces } in claims {
+            let id = self.add_if_room(group);
+            changed.extend(id.filter(|id| self.pieces.hear(*id, *serial, pieces)));
+        }
+        if !changed.is_empty() {
+            self.moves += 1;
+            self.sort_keys();
+        }
+        changed
+    }
+
+    /// These are all the movable groups in this version of the record.
+    pub fn forget_other_pieces(&mut self, version: Serial, claims: &[Claim]) {
+        let kept = BTreeSet::from_iter(claims.iter().map(|it| &it.group));
+        if self.pieces.forget_all_but(version, |id| kept.contains(&self.groups[id.0].name)) {
             self.moves += 1;
             self.sort_keys();
         }
     }
 
-    /// Every piece, or whole share, in the order of `SCAN`. `None` while a managed group's are not known.
-    pub fn in_order(&self) -> Option<&[Scanned]> {
-        (!self.has_unheard_pieces).then_some(&self.in_order)
+    /// All that it has heard, for a router that has asked this group.
+    pub fn claims(&self, asked: GroupId) -> Vec<Claim> {
+        let claim = |id, serial, pieces| Claim { group: self[id].name.clone(), serial, pieces };
+        let held =
+            self.pieces.all().map(|it| claim(it.group, it.serial, vec![(*it.piece).clone()]));
+        held.chain(self.gained(asked).map(|it| claim(asked, it, Vec::new()))).collect()
+    }
+
+    /// The last move or assignment by which this group is known to have gained pieces.
+    pub fn gained(&self, id: GroupId) -> Option<Serial> {
+        self.pieces.gained(id)
+    }
+
+    pub fn is_movable(&self, id: GroupId) -> bool {
+        self[id].is_movable() || self.gained(id).is_some()
+    }
+
+    /// In the order of `SCAN`, which neither a move nor a cut changes.
+    pub fn shares(&self) -> &[Vec<Scanned>] {
+        &self.shares
+    }
+
+    /// Where a script with no key runs.
+    pub fn first_piece(&self) -> Option<&Scanned> {
+        self.shares.first()?.first()
+    }
+
+    /// The parts of a piece, each with the group that has it now.
+    pub fn parts_of(&self, whole: &Piece) -> Vec<(GroupId, Piece)> {
+        let pieces = self.shares.iter().flatten().filter_map(|(id, it)| Some((*id, it.as_ref()?)));
+        let parts = pieces.filter(|(_, it)| it.origin == whole.origin).map(|(id, it)| {
+            let (one, other) = (&it.slots, &whole.slots);
+            (id, whole.in_slots(one.start.max(other.start)..one.end.min(other.end)))
+        });
+        parts.filter(|(_, it)| !it.slots.is_empty()).collect()
     }
 
     pub fn place(&self, key: &[u8]) -> Option<Place> {
@@ -145,7 +189,6 @@ impl Directory {
     /// The error for a key that has no place.
     pub fn homeless(&self, key: &[u8]) -> &'static str {
         match self.with_prefix_of(key).next() {
-            _ if self.has_unheard_pieces => UNHEARD_PIECES,
             Some(_) => {
                 "CLUSTERDOWN this key's group is not in the fleet file, and cannot be found. If it has \
                  been removed, add a group with its prefix"
@@ -178,7 +221,7 @@ impl Directory {
     /// This group has just been found running. Shares do not overlap, so another that was once seen with
     /// some of its keys has been removed since. One answer does not overrule the file, though.
     pub fn supersede(&mut self, found: GroupId) {
-        let share = self[found].agreed_share().filter(|_| !self[found].is_managed());
+        let share = self[found].agreed_share();
         let Some(share) = share.cloned() else { return };
         for id in (0..self.groups.len()).map(GroupId).filter(|id| *id != found) {
             let is_stale = |old: &Share| old.overlaps(&share) && !self.is_as_filed(id, old);
@@ -221,22 +264,29 @@ impl Directory {
         self.holders.retain(|id| !overruled.contains(id));
         self.revision += 1;
         self.by_prefix.clear();
-        let (managed, whole) =
-            self.holders.iter().partition::<Vec<GroupId>, _>(|id| self.groups[id.0].is_managed());
-        self.has_unheard_pieces = managed.into_iter().any(|id| !self.pieces.has_heard_from(id));
-        let mut in_order = Vec::from_iter(whole.into_iter().map(|id| (id, None)));
-        let mut placed = Vec::from_iter(
-            claims.into_iter().map(|(share, it)| (Arc::new(share.piece(&self[it.group].name)), it)),
-        );
-        for claim in self.pieces.claims() {
-            in_order.push((claim.group, Some(claim.piece.clone())));
-            placed.push((
-                claim.piece.clone(),
-                Place { group: claim.group, is_certain: true, rank: 0 },
-            ));
+        let mut placed =
+            Vec::from_iter(self.pieces.all().map(|it| {
+                (it.piece.clone(), Place { group: it.group, is_certain: true, rank: 0 })
+            }));
+        let mut shares = BTreeMap::<&str, Vec<Scanned>>::new();
+        for (share, place) in claims {
+            let name = &self[place.group].name;
+            let claimed = self.pieces.of_origin(name).iter().map(|it| &*it.piece);
+            let left = share.first_piece(name).map(|it| it.without(claimed)).unwrap_or_default();
+            placed.extend(left.into_iter().map(|it| (Arc::new(it), place)));
         }
-        in_order.sort_by(|one, other| self.order_of(one).cmp(&self.order_of(other)));
-        self.in_order = in_order;
+        let is_whole =
+            |id| !self.is_movable(id) && self.pieces.of_origin(&self[id].name).is_empty();
+        for &id in self.holders.iter().filter(|id| is_whole(**id)) {
+            shares.insert(&self[id].name, vec![(id, None)]);
+        }
+        for (piece, place) in placed.iter().filter(|it| !is_whole(it.1.group)) {
+            shares.entry(&piece.origin).or_default().push((place.group, Some(piece.clone())));
+        }
+        shares
+            .values_mut()
+            .for_each(|it| it.sort_by_key(|it| it.1.as_ref().map(|it| it.slots.start)));
+        self.shares = shares.into_values().collect();
         for (piece, place) in placed {
             let alike = self.by_prefix.entry(piece.prefix.clone().into());
             alike.or_insert_with(|| Vec::with_capacity(1)).push((piece, place));
@@ -249,15 +299,10 @@ impl Directory {
         self.prefix_lengths.dedup();
     }
 
-    fn order_of<'a>(&'a self, (id, piece): &'a Scanned) -> (&'a str, u16) {
-        piece.as_ref().map_or((&self[*id].name, 0), |it| it.order())
-    }
-
     /// What a group was seen to hold counts for more than the file, which may be wrong. A group that
     /// the file leaves out may have been removed, so it yields to one that is in the file and running.
     fn claim_of(&self, group: GroupId) -> Option<(Share, Place)> {
         let (share, rank) = match self[group].agreed_share() {
-            _ if self[group].is_managed() => return None,
             Some(share) => (share, u8::from(!self.is_as_filed(group, share))),
             None => (&self[group].filed.as_ref()?.settings.share, 2),
         };
@@ -301,31 +346,29 @@ mod tests {
         let mut directory = Directory::default();
         let filed = |(name, share): (&Name, &Share)| {
             let mut group = FiledGroup::default();
-            (group.settings.share, group.settings.is_managed) = (share.clone(), **name != *"b");
+            (group.settings.share, group.settings.is_movable) = (share.clone(), **name != *"b");
             (name.clone(), group)
         };
         directory.file(shares.iter().map(filed).collect());
         let [a, b, c] = names.each_ref().map(|it| directory.add(it));
         // The key's slot is 3300.
         let seen = |it: &Directory| {
-            assert_eq!(it.slots().group_of(3300), it.place(b"b").map(|it| it.group));
-            (
-                it.place(b"b").unwrap().group,
-                Vec::from_iter(it.in_order().unwrap().iter().map(|it| it.0)),
-            )
+            assert_eq!(it.slots().range_of(3300).map(|it| it.1), it.place(b"b").map(|it| it.group));
+            let groups = |share: &Vec<Scanned>| Vec::from_iter(share.iter().map(|it| it.0));
+            (it.place(b"b").unwrap().group, Vec::from_iter(it.shares().iter().map(groups)))
         };
-        assert!(directory.in_order().is_none() && directory.homeless(b"b") == UNHEARD_PIECES);
+        assert_eq!(seen(&directory), (a, vec![vec![a], vec![b], vec![c]]));
 
         let serial = |count| Serial { count, ..Serial::default() };
-        let [of_a, _, of_c] = names.each_ref().map(|it| Arc::new(shares[it].piece(it)));
-        let [kept, given] =
-            [0..3000, 3000..5462].map(|slots| Arc::new(Piece { slots, ..Piece::clone(&of_a) }));
-        directory.hear_of_pieces(a, serial(1), vec![kept.clone(), given.clone()]);
-        directory.hear_of_pieces(c, serial(1), vec![of_c.clone()]);
-        assert_eq!(seen(&directory), (a, vec![a, a, b, c]));
-        directory.hear_of_pieces(c, serial(2), vec![given.clone(), of_c]);
-        directory.hear_of_pieces(a, serial(1), vec![kept, given]);
-        assert_eq!(seen(&directory), (c, vec![a, c, b, c]));
+        let claim = |group: usize, count, slots| {
+            let pieces = vec![shares[&names[0]].piece("a").in_slots(slots)];
+            [Claim { group: names[group].clone(), serial: serial(count), pieces }]
+        };
+        directory.hear_of_pieces(&claim(2, 2, 3000..4000));
+        directory.hear_of_pieces(&claim(0, 1, 0..5462));
+        assert_eq!(seen(&directory), (c, vec![vec![a, c, a], vec![b], vec![c]]));
+        directory.hear_of_pieces(&claim(0, 3, 0..5462));
+        assert_eq!(seen(&directory), (a, vec![vec![a], vec![b], vec![c]]));
     }
 
     #[test]

@@ -49,7 +49,7 @@ pub struct Group {
     pub(super) minority_at: Time,
     /// When it last had an owner, if nothing has since been found wrong with it. It may only be moving.
     pub(super) lost_owner_at: Option<Time>,
-    /// The owner that was last heard of, and since when.
+    /// The owner that was last heard of, and since when it has had its pieces.
     last_owner: Option<Name>,
     pub owner_since: Time,
     pub era: KnownEra,
@@ -119,10 +119,10 @@ impl Group {
         self.agreed.as_ref().map(|(_, settings)| &settings.share)
     }
 
-    /// Whether it holds pieces, and not a share.
-    pub fn is_managed(&self) -> bool {
+    /// Whether its settings say so.
+    pub fn is_movable(&self) -> bool {
         let filed = self.filed.as_ref().map(|it| &it.settings);
-        self.agreed.as_ref().map(|it| &it.1).or(filed).is_some_and(|it| it.is_managed)
+        self.agreed.as_ref().map(|it| &it.1).or(filed).is_some_and(|it| it.is_movable)
     }
 
     /// If not, it has been removed, or only its name has been heard.

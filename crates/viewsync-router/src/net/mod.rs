@@ -19,7 +19,7 @@ use std::time::Duration;
 use allowance::{Allowance, Expense};
 use census::Census;
 pub use census::Extent;
-pub use directory::{Directory, GroupId, UNHEARD_PIECES};
+pub use directory::{Directory, GroupId, Scanned};
 pub use group::{Membership, Reach};
 use inquiry::Inquiries;
 use passes::Passes;
@@ -27,7 +27,7 @@ use paths::{Paths, Way};
 pub use search::Goal;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
-use viewsync_replica::{Answer, Batch, Placement, Process, Route, Term};
+use viewsync_replica::{Answer, Batch, Claim, Placement, Process, Route, Term};
 
 use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
 use crate::wire::{Question, Reply, Sender, encode};
@@ -133,7 +133,8 @@ impl Net {
 
     pub fn file(&mut self, layout: Layout) {
         self.paths.file(&self.config.server, &layout);
-        self.has_keys_left = layout.groups.values().all(|it| !it.settings.share.prefix.is_empty());
+        let mut shares = layout.groups.values().map(|it| &it.settings.share);
+        self.has_keys_left = shares.all(|it| !it.prefix.is_empty() || it.is_none());
         self.groups.file(layout.groups);
         self.note_dropped_servers(&*layout.servers);
         (self.servers, self.has_news) = (layout.servers, true);
@@ -154,10 +155,17 @@ impl Net {
             self.actions.push_back(Action::Correct(group.name.clone(), configuration.clone()));
         }
         let is_new = group.agreed_share() != Some(&settings.share)
-            || group.is_managed() != settings.is_managed;
+            || group.is_movable() != settings.is_movable;
         group.agreed = Some((configuration.clone(), settings));
         if is_new {
             self.groups.note_share(id);
+        }
+    }
+
+    /// Cluster clients are not sent to a piece's new group until every server has had time to hear of that.
+    pub fn hear_of_pieces(&mut self, claims: &[Claim]) {
+        for id in self.groups.hear_of_pieces(claims) {
+            (self.groups[id].owner_since, self.has_news) = (self.clock.now, true);
         }
     }
 

@@ -4,7 +4,7 @@
 //! groups is shown, and keys of other prefixes are forwarded. A mistake here costs only a hop.
 
 use std::cmp::Reverse;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use viewsync_engine::SLOTS;
 
@@ -25,8 +25,10 @@ impl SlotMap {
         SlotMap(ranges)
     }
 
-    pub fn group_of(&self, slot: u16) -> Option<GroupId> {
-        Some(self.0[..self.0.partition_point(|(first, _)| *first <= slot)].last()?.1)
+    /// The range that has this slot, and its group.
+    pub fn range_of(&self, slot: u16) -> Option<(Range<u16>, GroupId)> {
+        let (before, after) = self.0.split_at(self.0.partition_point(|(first, _)| *first <= slot));
+        before.last().map(|&(first, id)| (first..after.first().map_or(SLOTS, |it| it.0), id))
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = (RangeInclusive<u16>, GroupId)> {

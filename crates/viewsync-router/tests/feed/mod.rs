@@ -26,7 +26,10 @@ impl Outsider {
 
     pub fn give_news(&mut self, events: Vec<Event>) {
         let ticket = self.follows.pop_front().expect("news has been asked for");
-        self.reply(ticket, Reply::News(News { has_gap: false, events, to: position(5) }));
+        self.reply(
+            ticket,
+            Reply::News(News { has_gap: false, events, to: position(5), pieces: None }),
+        );
     }
 
     fn tell_of_sale(&mut self) {
@@ -183,4 +186,11 @@ fn a_redirected_invalidation_waits_until_the_reply_is_in_its_socket() {
         let told = if ending == "late" { ALL_IS_STALE } else { SEAT_IS_STALE };
         assert_eq!(it.router.poll_output(2).unwrap_or_default(), told, "{ending}");
     }
+}
+
+#[test]
+fn a_gift_has_tracking_clients_drop_what_they_have_read_from_that_group() {
+    let mut it = Outsider::tracking("");
+    it.give_news(vec![Event::Decision(position(5)), Event::Given]);
+    assert_eq!(it.heard(), [ALL_IS_STALE, OTHER_IS_STALE].concat());
 }

@@ -1,20 +1,21 @@
-//! Managed groups, whose pieces move.
+//! Movable groups, whose pieces move.
 
-use std::sync::Arc;
-
-use viewsync_replica::{Piece, Serial, request};
+use viewsync_replica::{Claim, Piece, Serial, request};
 
 use super::*;
 
-fn pieces() -> [Arc<Piece>; 2] {
-    [0..100, 100..16384].map(|slots| Arc::new(Piece { slots, ..Share::default().piece("g") }))
+fn pieces() -> [Piece; 2] {
+    [0..100, 100..16384].map(|slots| Share::default().piece("g").in_slots(slots))
+}
+
+fn movable() -> GroupSettings {
+    GroupSettings { is_movable: true, share: Share::none(), ..GroupSettings::default() }
 }
 
 /// It has heard that `g` has both pieces, and nothing of `h`.
 fn managed() -> Outsider {
-    let settings = GroupSettings { is_managed: true, ..GroupSettings::default() };
-    let group = FiledGroup { roster: vec!["a".parse().unwrap()], settings };
-    let read_settings = |_: &_| Ok(GroupSettings { is_managed: true, ..GroupSettings::default() });
+    let group = FiledGroup { roster: vec!["a".parse().unwrap()], settings: movable() };
+    let read_settings = |_: &_| Ok(movable());
     let config = Config { server: "x".parse().unwrap(), seed: 1, process_id: 1, read_settings };
     let mut it = Outsider { router: Router::new(config), ..Outsider::new() };
     let groups = ["g", "h"].map(|name| (name.parse().unwrap(), group.clone())).into();
@@ -24,29 +25,103 @@ fn managed() -> Outsider {
     it
 }
 
-fn claim(it: &mut Outsider, group: &str, count: u64, pieces: &[Arc<Piece>]) {
+fn claims(group: &str, count: u64, pieces: &[Piece]) -> Vec<Claim> {
     let serial = Serial { count, ..Serial::default() };
-    it.router.hear_of_pieces(&group.parse().unwrap(), serial, pieces.into());
+    vec![Claim { group: group.parse().unwrap(), serial, pieces: pieces.into() }]
+}
+
+fn claim(it: &mut Outsider, group: &str, count: u64, pieces: &[Piece]) {
+    let output = Output::Pieces(claims(group, count, pieces).remove(0));
+    it.router.handle_replica(&group.parse().unwrap(), output);
     it.poll();
 }
 
+/// One run's.
+fn replies(all: &[&str], has_turned_back: bool) -> Answer {
+    let mut out = minicbor::Encoder::new(Vec::new());
+    out.map(4).unwrap().u8(0).unwrap().encode([all.len()]).unwrap();
+    out.u8(1).unwrap().encode(Vec::from_iter(all.iter().map(|it| it.len()))).unwrap();
+    out.u8(2).unwrap().bytes(all.concat().as_bytes()).unwrap();
+    out.u8(8).unwrap().bool(has_turned_back).unwrap();
+    Answer::Replies(minicbor::decode(out.writer()).unwrap(), EraAge::default())
+}
+
+fn with_two_owners() -> Outsider {
+    let mut it = managed();
+    it.router
+        .handle_replica(&"h".parse().unwrap(), Output::Route(Route::Primary(PLACEMENT.clone())));
+    it
+}
+
+fn commands(lines: &[&str]) -> Vec<u8> {
+    let mut out = Vec::new();
+    lines.iter().for_each(|it| request::command(&mut out, &Vec::from_iter(it.split(' '))));
+    out
+}
+
 #[test]
-fn a_scan_names_each_piece_and_fails_until_every_groups_are_known() {
+fn a_scan_asks_every_piece_of_a_share_and_ends_its_page_with_the_shortest() {
     let mut it = managed();
     it.say("SCAN 0\n");
     it.wait(600);
-    assert!(it.heard().starts_with("-CLUSTERDOWN") && it.batches.is_empty());
-    claim(&mut it, "h", 1, &[]);
-    for (piece, [cursor, next]) in pieces().iter().zip([[0, 1u64 << 40], [1 << 40, 0]]) {
-        it.say(&format!("SCAN {cursor}\n"));
-        it.wait(600);
-        let page = minicbor::decode(b"\xa3\x00\x81\x01\x01\x81\x0f\x02\x4f*2\r\n$1\r\n0\r\n*0\r\n");
-        let batch = it.end(Reply::Answer(Answer::Replies(page.unwrap(), EraAge::default())));
-        let mut wanted = Vec::new();
-        request::scan(&mut wanted, piece, &["SCAN", "0"]);
-        assert_eq!(batch.runs[0].requests, wanted);
-        assert!(it.heard().ends_with(&format!("\n{next}\r\n*0\r\n")));
+    let mut keys = ["x", "y"];
+    keys.sort_by_key(|it| viewsync_engine::order_of_name(it.as_bytes()));
+    let end = viewsync_engine::order_of_name(keys[1].as_bytes()).to_string();
+    let page =
+        |cursor: &str, key| format!("*2\r\n${}\r\n{cursor}\r\n*1\r\n$1\r\n{key}\r\n", cursor.len());
+    let batch = it.end(Reply::Answer(replies(&[&page(&end, keys[0]), &page("0", keys[1])], false)));
+    let mut wanted = Vec::new();
+    pieces().iter().for_each(|piece| request::in_piece(&mut wanted, piece, &["SCAN", "0"]));
+    assert_eq!(batch.runs[0].requests, wanted);
+    assert_eq!(it.heard(), page(&end, keys[0]));
+}
+
+/// The slots of `b` and `c` are 3300 and 7365.
+#[test]
+fn what_is_turned_back_goes_on_in_order_and_is_divided_if_only_some_of_its_keys_have_moved() {
+    let mut it = with_two_owners();
+    it.say("SET b 1\nSET c 1\nMGET c b c\nDEL b c\n");
+    let moved = claims("h", 2, &[pieces()[1].in_slots(7000..8000)]);
+    it.end(Reply::TurnedBack(replies(&["+OK\r\n"], true), None, moved));
+    let at_g = it.end(Reply::Answer(replies(&["*1\r\n$1\r\nb\r\n", ":1\r\n"], false)));
+    let at_h = it
+        .end(Reply::Answer(replies(&["+OK\r\n", "*2\r\n$1\r\nc\r\n$1\r\nc\r\n", ":1\r\n"], false)));
+    assert_eq!(at_g.runs[0].requests, commands(&["MGET b", "DEL b"]));
+    assert_eq!(at_h.runs[0].requests, commands(&["SET c 1", "MGET c c", "DEL c"]));
+    assert_eq!(at_h.gained.unwrap().count, 2);
+    assert_eq!(it.heard(), "+OK\r\n+OK\r\n*3\r\n$1\r\nc\r\n$1\r\nb\r\n$1\r\nc\r\n:2\r\n");
+}
+
+#[test]
+fn a_write_that_is_in_doubt_stays_with_the_group_that_can_settle_that() {
+    let mut it = with_two_owners();
+    it.say("SET seat ann\n");
+    claim(&mut it, "h", 2, &pieces());
+    let first = it.end(Reply::Answer(Answer::InDoubt));
+    it.wait(200);
+    assert_eq!(it.serve().id(), first.id());
+    assert!(it.batches.is_empty() && it.heard() == "+OK\r\n");
+}
+
+#[test]
+fn a_request_that_is_always_turned_back_is_given_up_on() {
+    let mut it = managed();
+    it.say("SET seat ann\n");
+    for _ in 0..50 {
+        it.wait(200);
+        it.end(Reply::TurnedBack(replies(&[], true), None, Vec::new()));
     }
+    assert!(it.heard().starts_with("-CLUSTERDOWN") && it.batches.is_empty());
+}
+
+#[test]
+fn a_transaction_may_begin_before_a_move_and_end_after_it() {
+    let mut it = with_two_owners();
+    it.say("MULTI\nSET b 1\n");
+    claim(&mut it, "h", 2, &pieces());
+    it.say("SET c 1\nEXEC\n");
+    assert_eq!(it.serve().gained.unwrap().count, 2);
+    assert!(!it.heard().contains("CROSSSLOT"));
 }
 
 #[test]

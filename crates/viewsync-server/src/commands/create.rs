@@ -1,14 +1,16 @@
 //! `viewsync create` and `viewsync retire`, in a managed fleet.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Error};
+use anyhow::{Context, Error, bail, ensure};
 use viewsync::Name;
 use viewsync::toml::Table;
 use viewsync_ops::managed::group_table;
 
+use super::keys;
 use super::target::RunningFleet;
 use super::text::{confirm_by, few, say};
 
@@ -18,7 +20,7 @@ pub struct Args {
     #[arg(required = true)]
     groups: Vec<Name>,
     /// Their servers, which must all be running
-    #[arg(long, value_delimiter = ',', required_unless_present_any = ["from", "replicas"], value_name = "SERVER")]
+    #[arg(long, value_delimiter = ',', required_unless_present_any = ["from", "replicas", "tag"], value_name = "SERVER")]
     roster: Vec<Name>,
     /// How many servers each is kept on, which the fleet chooses, and replaces if they die
     #[arg(long, conflicts_with_all = ["roster", "from"], value_name = "COUNT")]
@@ -29,10 +31,15 @@ pub struct Args {
     /// Take each group's roster and settings from its [groups.NAME] table in this file
     #[arg(long, conflicts_with_all = ["roster", "settings"], value_name = "FILE")]
     from: Option<PathBuf>,
+    /// Give this cache group the slot of this {tag}, with the keys that other groups have there, and their settings
+    #[arg(long, value_parser = keys::slot_of_tag)]
+    tag: Option<Range<u16>>,
+    #[command(flatten, next_help_heading = "With --tag")]
+    moving: keys::Options,
     /// How long to wait for applications to join them. They can still start afterwards
-    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    #[arg(long, help_heading = None, default_value_t = 30, value_name = "SECONDS")]
     wait: u32,
-    #[command(flatten)]
+    #[command(flatten, next_help_heading = None)]
     target: RunningFleet,
 }
 
@@ -59,6 +66,13 @@ pub struct RetireArgs {
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let tables = args.tables()?;
     let mut fleet = args.target.directory().await?;
+    if let Some(slot) = args.tag {
+        let [group] = &args.groups[..] else { bail!("one tag can be given to only one group") };
+        let table = tables[&**group].as_table().cloned().unwrap_or_default();
+        keys::create_for(&mut fleet, (group.clone(), table), slot, args.moving).await?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    ensure!(!args.moving.dry_run && !args.moving.break_across_slots, "that option needs --tag");
     fleet.create_groups(tables, Duration::from_secs(args.wait.into())).await?;
     say(format_args!("created {}", few(&args.groups, 8)));
     Ok(ExitCode::SUCCESS)

@@ -7,6 +7,7 @@ mod check;
 mod create;
 mod force;
 mod init;
+mod keys;
 mod order;
 mod placing;
 mod plan;
@@ -83,6 +84,8 @@ pub enum Command {
     Release(target::RunningFleet),
     /// Take stopped servers out of a managed fleet, and ban their names for good
     Retire(create::RetireArgs),
+    #[command(flatten)]
+    Keys(keys::Command),
 }
 
 impl Command {
@@ -107,6 +110,7 @@ impl Command {
             Command::Release(target) => placing::hold(target, false).await,
             Command::Retire(args) => create::retire(args).await,
             Command::Recover(args) => recover::run(args).await,
+            Command::Keys(command) => command.run().await,
             Command::Force(args) => force::run(args).await,
         }
     }

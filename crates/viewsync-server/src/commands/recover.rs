@@ -78,7 +78,10 @@ pub async fn run(
     let groups = caches::reopen(&client, &forced, &resumable.map(|it| it.0).collect()).await;
     let stopped = Vec::from_iter(groups.iter().filter(|it| !it.has_primary || it.remedy.is_some()));
     stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
-    let halted = groups.iter().filter(|it| caches::say_refill(it, client.fleet())).count();
+    let ledger =
+        orders.target.reach().await?.1.map(|it| viewsync_plan::pieces::ledger(it.record()));
+    let ledger = ledger.transpose()?.unwrap_or_default();
+    let halted = groups.iter().filter(|it| caches::say_refill(it, client.fleet(), &ledger)).count();
     if halted > 0 || !stopped.is_empty() {
         say("\nNot every group is serving: see `viewsync status`.");
         return Ok(TROUBLE.into());

@@ -85,6 +85,14 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
 
 async fn by_tombstone(mut fleet: ManagedFleet, name: &Name, yes: bool) -> anyhow::Result<ExitCode> {
     ensure!(!is_directory_group(name), "the directory cannot be removed");
+    if let Some(why) = fleet.record().custody().get(name).and_then(|it| it.objection.as_ref()) {
+        anyhow::bail!("{name} cannot be removed, since {why}");
+    }
+    if let Some(holding) = viewsync_plan::pieces::ledger(fleet.record())?.groups.get(name) {
+        holding
+            .pieces()
+            .for_each(|it| say(format_args!("It holds {it}, which no group will then serve.")));
+    }
     match fleet.record().description().groups.get(name) {
         Some(group) => say(format_args!("{name} is on {}.", few(&group.roster, 8))),
         None => {

@@ -69,6 +69,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         // Last, because that is what is still on the screen after 150 groups.
         say_remedies(&overview, &args.target.file);
+        if let Some(fleet) = &managed {
+            super::keys::say_moves(&client, fleet.record(), &overview.groups).await?;
+        }
         say_summary(&overview, directory.as_ref());
     }
     let is_well = overview.is_well()

@@ -1,44 +1,28 @@
-//! Stands in for the fleet's directory, by the rules in the replica's README. It never loses its record.
+//! The real mover, with a record that stands in for the directory's. Each version is published at once.
 //!
-//! All the buyers' keys are in one piece, which moves between two groups. Each also has a piece that stays.
+//! The buyers' keys are in one piece, unless their seats are in a second that gets cut. Each group also has one that stays.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use viewsync_proto::{Epoch, Name};
-use viewsync_replica::{Assignment, Instruction, Piece, Report, Role, Serial};
+use viewsync_moves::{Facts, Ledger, Mover, Step};
+use viewsync_proto::{Epoch, Name, Time};
+use viewsync_replica::{Claim, Instruction, Piece, Report, SLOTS, Serial};
 
 use super::History;
 use crate::marks::tell;
 
-const SLOTS: u16 = 16_384;
-
-#[derive(Default)]
 pub struct Directory {
-    version: Serial,
-    holder: usize,
-    /// The move that left the piece there.
-    last_move: Option<Serial>,
-    open: Option<OpenMove>,
-    groups: [Group; 2],
-    has_assigned_the_piece: bool,
-    /// How many moves have ended with the piece at their target.
+    names: [Name; 2],
+    facts: Facts,
+    /// An adoption may go back to any of these.
+    earlier: Vec<Facts>,
+    mover: Mover,
+    /// Each group's last, and whether there has been a version since.
+    reports: [Option<(Report, bool)>; 2],
+    /// The epoch for which each was last given buyers' keys.
+    answered: [Option<Epoch>; 2],
+    /// How many moves have ended with a piece at their target.
     pub moves: usize,
-}
-
-struct OpenMove {
-    serial: Serial,
-    is_cancelled: bool,
-    has_given: bool,
-}
-
-#[derive(Default)]
-struct Group {
-    /// The epoch that it has yet to be answered for.
-    unanswered: Option<Epoch>,
-    answer: Option<Assignment>,
-    /// What it has yet to be seen to obey.
-    owes: Option<Instruction>,
-    is_halted: bool,
 }
 
 fn piece(prefix: &str, except: &[&str]) -> Piece {
@@ -46,123 +30,149 @@ fn piece(prefix: &str, except: &[&str]) -> Piece {
     Piece { origin: format!("of-{prefix}"), prefix: prefix.into(), except, slots: 0..SLOTS }
 }
 
-fn moving_piece() -> Piece {
-    piece("", &["g0:", "g1:"])
+fn is_the_buyers(piece: &&Piece) -> bool {
+    !piece.prefix.starts_with('g')
 }
 
 impl Directory {
-    pub fn pieces_of(&self, group: usize) -> (Serial, Vec<Arc<Piece>>) {
-        let moving = (self.holder == group).then(moving_piece);
-        let all = moving.into_iter().chain([piece(&format!("g{group}:"), &[])]);
-        (self.version, all.map(Arc::new).collect())
+    pub fn new(names: [Name; 2], has_seats_apart: bool) -> Directory {
+        let of_g0 = match has_seats_apart {
+            true => {
+                vec![piece("", &["g0:", "g1:", "seat:"]), piece("g0:", &[]), piece("seat:", &[])]
+            }
+            false => vec![piece("", &["g0:", "g1:"]), piece("g0:", &[])],
+        };
+        let groups = names.clone().into_iter().zip([of_g0, vec![piece("g1:", &[])]]).collect();
+        let facts = Facts { groups, movable: names.clone().into(), ..Facts::default() };
+        let (earlier, mover, reports, answered, moves) = Default::default();
+        Directory { names, facts, earlier, mover, reports, answered, moves }
     }
 
+    pub fn record(&self) -> (Serial, Vec<Claim>) {
+        (self.facts.version, self.facts.ledger.claims())
+    }
+
+    fn pieces_of(&self, group: usize) -> impl Iterator<Item = &Piece> + Clone {
+        let holding = self.facts.ledger.groups.get(&self.names[group]);
+        holding.into_iter().flat_map(|it| it.pieces())
+    }
+
+    /// The group with the buyers' orders.
     pub fn holder(&self) -> usize {
-        self.holder
+        usize::from(self.pieces_of(1).any(|it| it.prefix.is_empty()))
     }
 
     pub fn is_halted(&self, group: usize) -> bool {
-        self.groups[group].is_halted
+        self.reports[group]
+            .as_ref()
+            .is_some_and(|it| it.0.is_halted && it.0.awaits_pieces.is_none())
     }
 
-    /// Whether no move is open, and each group has been seen to serve what it should.
+    /// Whether no move is planned, and each group has been seen to hold just what it should.
     pub fn is_at_rest(&self) -> bool {
-        let is_done = |it: &Group| {
-            it.answer.is_some() && it.unanswered.is_none() && it.owes.is_none() && !it.is_halted
+        let is_done = |group: usize| {
+            let Some((report, false)) = &self.reports[group] else { return false };
+            let (recorded, served) = (self.pieces_of(group), report.served());
+            report.awaits_pieces.is_none()
+                && !report.is_halted
+                && report.record.under_way.is_none()
+                && served.clone().all(|it| it.without(recorded.clone()).is_empty())
+                && recorded.clone().all(|it| it.without(served.clone()).is_empty())
         };
-        self.open.is_none() && self.groups.iter().all(is_done)
+        !self.facts.needs_audit && self.facts.ledger.plans().next().is_none() && (0..2).all(is_done)
     }
 
-    fn publish(&mut self) -> Serial {
-        self.version.count += 1;
-        self.version
+    fn publish(&mut self, ledger: Ledger) {
+        if ledger != self.facts.ledger || self.facts.needs_audit {
+            self.earlier.push(self.facts.clone());
+            (self.facts.ledger, self.facts.needs_audit) = (ledger, false);
+            self.facts.version.count += 1;
+            self.reports.iter_mut().flatten().for_each(|it| it.1 = true);
+            tell!("** version {}: {:?}", self.facts.version, self.facts.ledger);
+        }
     }
 
-    /// It need not wait until the last move's keys are erased.
-    pub fn begin_move(&mut self) {
-        if self.open.is_none() && self.groups.iter().all(|it| it.answer.is_some()) {
-            let serial = self.publish();
-            tell!("** the directory begins move {}, from g{}", serial.count, self.holder);
-            self.open = Some(OpenMove { serial, is_cancelled: false, has_given: false });
+    /// Plans to move the buyers' orders or, given some slots, whatever seats of theirs one group has.
+    pub fn begin_move(&mut self, seats: Option<(usize, [u16; 2])>) {
+        let from = seats.map_or(self.holder(), |it| it.0);
+        let part = |it: &Piece| match seats {
+            None => it.prefix.is_empty().then(|| it.clone()),
+            Some((_, [start, end])) => {
+                let part = it.in_slots(it.slots.start.max(start)..it.slots.end.min(end));
+                (it.prefix == "seat:" && !part.slots.is_empty()).then_some(part)
+            }
+        };
+        let (pieces, mut ledger) =
+            (self.pieces_of(from).filter_map(part).collect(), self.facts.ledger.clone());
+        if !self.facts.needs_audit
+            && ledger.begin(&self.names[from], &self.names[1 - from], pieces).is_ok()
+        {
+            self.publish(ledger);
         }
     }
 
     pub fn cancel_move(&mut self) {
-        self.open.iter_mut().for_each(|it| it.is_cancelled = true);
+        let mut ledger = self.facts.ledger.clone();
+        ledger.cancel(&self.names[0], "the dice say so");
+        if !self.facts.needs_audit {
+            self.publish(ledger);
+        }
     }
 
-    /// Any of these may be sent to the group now.
-    pub fn instructions(&self, group: usize, other: Name) -> Vec<Instruction> {
-        let has_lost = |group: usize| self.groups[group].unanswered.is_some();
-        let of_move = self.open.as_ref().and_then(|it| match group == self.holder {
-            true if it.is_cancelled || has_lost(1 - group) => Some(Instruction::Keep(it.serial)),
-            true => Some(Instruction::Send(it.serial, moving_piece(), other)),
-            false => has_lost(self.holder).then_some(Instruction::Close(it.serial)),
-        });
-        let all =
-            [Some(Instruction::Report(self.version)), self.groups[group].owes.clone(), of_move];
-        all.into_iter().flatten().collect()
+    /// The directory has a new controller.
+    pub fn restart(&mut self) {
+        self.mover = Mover::default();
     }
 
-    pub fn hear(
+    /// An adoption loses so many versions.
+    pub fn go_back(&mut self, versions: usize) {
+        let mut generation = self.facts.version.generation;
+        generation.number += 1;
+        for _ in 0..versions {
+            self.facts = self.earlier.pop().unwrap_or(self.facts.clone());
+        }
+        (self.facts.version.generation, self.facts.needs_audit) = (generation, true);
+        tell!("** the record goes back to {}", self.facts.version);
+        self.restart();
+    }
+
+    pub fn hear(&mut self, group: usize, asked: &Instruction, report: Report) {
+        self.reports[group] = Some((report.clone(), false));
+        self.mover.handle_report(&self.names[group], asked, report);
+    }
+
+    /// Returns the instructions to send, and how long the mover may then be left alone.
+    pub fn poll(
         &mut self,
-        group: usize,
-        asked: &Instruction,
-        report: &Report,
+        now: Time,
         history: &mut History,
-    ) {
-        let (Report { record, awaits_pieces, .. }, it) = (report, &mut self.groups[group]);
-        let answer = it.answer.as_ref();
-        if matches!(asked, Instruction::Report(at) if answer.is_none_or(|it| *at >= it.serial)) {
-            let is_new = |epoch: &Epoch| answer.is_none_or(|it| it.epoch != *epoch);
-            it.unanswered = awaits_pieces.filter(is_new).or(it.unanswered);
-        }
-        it.is_halted = report.is_halted && awaits_pieces.is_none();
-        it.owes.take_if(|owed| match owed {
-            Instruction::Assign(answer) => record.assigned_in == Some(answer.epoch),
-            Instruction::Close(serial) => record.closed >= *serial,
-            _ => unreachable!("nothing else is owed"),
-        });
-        self.follow_move(group, report);
-        for group in (0..2).filter(|_| self.open.is_none()).collect::<Vec<_>>() {
-            self.answer(group, history);
-        }
-    }
-
-    fn follow_move(&mut self, group: usize, Report { record, awaits_pieces, .. }: &Report) {
-        let Some(open) = &mut self.open else { return };
-        let (serial, source, target) = (open.serial, self.holder, 1 - self.holder);
-        if group == source && awaits_pieces.is_some() {
-            return;
-        }
-        let mut present = record.under_way.iter().filter(|it| it.progress.serial == serial);
-        open.has_given |= present.any(|it| matches!(it.role, Role::Given(_)));
-        let has_moved = group == target && record.gained == serial
-            || open.has_given && self.groups[target].unanswered.is_some();
-        if has_moved || record.closed >= serial {
-            let (keeper, other) = if has_moved { (target, source) } else { (source, target) };
-            tell!("** the directory records that move {} ends at g{keeper}", serial.count);
-            (self.open, self.holder, self.last_move) = (None, keeper, Some(serial));
-            self.moves += usize::from(has_moved);
-            let owes = &mut self.groups[other].owes;
-            if !matches!(owes, Some(Instruction::Assign(_))) {
-                *owes = Some(Instruction::Close(serial));
-            }
-            self.publish();
+    ) -> (Vec<(Name, Instruction)>, Duration) {
+        loop {
+            let ledger = match self.mover.poll(now, &self.facts) {
+                (Step::Instruct(all), rest) => return (all, rest),
+                (Step::Record(ledger), _) => ledger,
+                (Step::Yield(_), _) => unreachable!("generations only rise here"),
+            };
+            let source =
+                self.facts.ledger.plans().find(|it| it.1.open.is_some()).map(|it| it.0.clone());
+            self.moves += usize::from(source.is_some_and(|it| {
+                !self.facts.needs_audit
+                    && !ledger.groups[&it].pieces().eq(self.facts.ledger.groups[&it].pieces())
+            }));
+            self.publish(ledger);
+            (0..2).for_each(|group| self.note_answer(group, history));
         }
     }
 
-    fn answer(&mut self, group: usize, history: &mut History) {
-        let Some(epoch) = self.groups[group].unanswered.take() else { return };
-        let (serial, is_holder) = (self.publish(), group == self.holder);
-        let pieces = self.pieces_of(group).1.into_iter().map(Arc::unwrap_or_clone).collect();
-        let answer =
-            Assignment { epoch, serial, pieces, last_move: self.last_move.filter(|_| is_holder) };
-        tell!("** the directory answers g{group} for {epoch}; it has the piece: {is_holder}");
-        let it = &mut self.groups[group];
-        (it.owes, it.answer) = (Some(Instruction::Assign(answer.clone())), Some(answer));
-        // Only this may cost buyers anything. So a loss at the other group must not.
-        if is_holder && std::mem::replace(&mut self.has_assigned_the_piece, true) {
+    /// Only an answer to a loss may cost buyers anything. So one at a group without their keys must not.
+    fn note_answer(&mut self, group: usize, history: &mut History) {
+        let holding = self.facts.ledger.groups.get(&self.names[group]);
+        let Some((epoch, _)) = holding.and_then(|it| it.assigned) else { return };
+        let is_first = self.answered[group].is_none();
+        if self.answered[group].replace(epoch) != Some(epoch)
+            && !is_first
+            && self.pieces_of(group).any(|it| is_the_buyers(&it))
+        {
             history.era += 1;
             history.resumed(history.era);
         }

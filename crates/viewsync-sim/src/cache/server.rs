@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use viewsync_owners::Stage;
 use viewsync_proto::{Configuration, Epoch, Name, Time};
-use viewsync_replica::{GroupSettings, Instruction, Moment, Report, Route};
+use viewsync_replica::{GroupSettings, Instruction, Moment, Report, Route, Share};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::{Action, FiledGroup, Router};
 
@@ -44,8 +44,9 @@ pub struct CacheServer {
     consoles: BTreeMap<usize, Console>,
 }
 
-fn settings(answer_at: Stage, is_managed: bool) -> Result<GroupSettings, String> {
-    Ok(GroupSettings { answer_at, is_managed, ..GroupSettings::default() })
+fn settings(answer_at: Stage, is_movable: bool) -> Result<GroupSettings, String> {
+    let share = if is_movable { Share::none() } else { Share::default() };
+    Ok(GroupSettings { answer_at, is_movable, share, ..GroupSettings::default() })
 }
 
 impl CacheServer {
@@ -93,8 +94,7 @@ impl CacheServer {
 
     pub fn read_files(&mut self, servers: Vec<Name>, files: Vec<Option<Configuration>>) {
         let filed = |(member, file): (&Member, Option<Configuration>)| {
-            let settings =
-                GroupSettings { is_managed: self.has_moves(), ..GroupSettings::default() };
+            let settings = settings(Stage::default(), self.has_moves()).ok()?;
             Some((member.group.clone(), FiledGroup { roster: file?.roster, settings }))
         };
         let groups = self.members.iter().zip(files).filter_map(filed).collect();
@@ -128,8 +128,7 @@ impl CacheServer {
                 replica.suspect(placement.term());
             }
         }
-        // A move invalidates nothing yet.
-        if self.only_reads && !self.has_moves() {
+        if self.only_reads {
             let mut open = || Console::open(&mut self.router, at.clock, history.connect());
             let near_cache = self.near_cache.take().unwrap_or_else(|| NearCache::new(open()));
             self.near_cache.insert(near_cache).read(seat_on_sale(history) + at.dice.between(0, 2));

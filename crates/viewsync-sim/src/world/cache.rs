@@ -91,7 +91,7 @@ impl World {
         });
         let (again_at, reports) = tended.unwrap_or(Ok((Time::NEVER, Vec::new())))?;
         for (group, asked, report) in reports {
-            self.directory.hear(group, &asked, &report, &mut self.cache_history);
+            self.directory.hear(group, &asked, report);
         }
         Ok(again_at)
     }

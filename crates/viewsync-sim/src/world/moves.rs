@@ -1,6 +1,8 @@
-//! Drives the stand-in [directory](crate::cache::Directory), in a world whose cache moves keys.
+//! Drives the [directory](crate::cache::Directory), in a world whose cache moves keys.
 
-use super::{Task, World, group_name};
+use viewsync_proto::Time;
+
+use super::{Task, World};
 use crate::agenda::{MS, SECOND};
 use crate::expectations::await_that;
 use crate::violation::Checked;
@@ -13,7 +15,17 @@ impl World {
 
     /// Begins to move the buyers' keys to the group that lacks them, unless a move is open.
     pub fn begin_move(&mut self) {
-        self.directory.begin_move();
+        self.directory.begin_move(None);
+    }
+
+    /// The same for the seats that this group has from one slot until another, if the layout has them apart.
+    pub fn begin_to_move_seats(&mut self, from: usize, slots: [u16; 2]) {
+        self.directory.begin_move(Some((from, slots)));
+    }
+
+    /// An adoption loses so many versions of the record.
+    pub fn set_record_back(&mut self, versions: usize) {
+        self.directory.go_back(versions);
     }
 
     /// How many moves have been recorded as done.
@@ -31,27 +43,34 @@ impl World {
         self.directory.holder()
     }
 
-    /// One turn of the directory's controller, which is at any server. It also tells one of its record.
+    /// One turn of the directory's controller, which may be at another server each time. It also tells one of its record.
     pub(super) fn direct(&mut self) {
         let is_busy = !self.directory.is_at_rest();
         let pause = self.dice.spread(MS, if is_busy { 40 * MS } else { 400 * MS });
         self.agenda.after(pause, Task::Direct);
-        match self.dice.below(40) {
-            0 if self.is_restless => self.directory.cancel_move(),
-            1..9 if self.is_restless => self.directory.begin_move(),
+        match if self.is_restless { self.dice.below(400) } else { 400 } {
+            0 => self.directory.go_back(self.dice.below(8)),
+            1..4 => self.directory.restart(),
+            4..10 => self.directory.cancel_move(),
+            10..50 => self.directory.begin_move(None),
+            50..110 => {
+                let mut slots = [0; 2].map(|_| self.dice.below(9) as u16 * 2048);
+                slots.sort_unstable();
+                self.directory.begin_move(Some((self.dice.below(2), slots)));
+            }
             _ => {}
         }
+        let now = Time::from_micros(self.now());
         let (server, group) = (self.dice.below(self.servers.len()), self.dice.below(2));
-        let mut choices = self.directory.instructions(group, group_name(1 - group));
-        let instruction = choices.swap_remove(self.dice.below(choices.len()));
-        let record = [0, 1].map(|it| (group_name(it), self.directory.pieces_of(it)));
+        let (instructions, _) = self.directory.poll(now, &mut self.cache_history);
+        let (version, claims) = self.directory.record();
         let latest = self.latest_view(group).map(|it| it.id.epoch);
         let to_resume = latest.filter(|_| self.directory.is_halted(group) && self.dice.one_in(8));
         let directed = self.with_cache(server, |cache, at, _, history| {
-            for (name, (serial, pieces)) in record {
-                cache.router.hear_of_pieces(&name, serial, pieces);
+            cache.router.hear_of_record(at.clock, version, &claims);
+            for (group, instruction) in instructions {
+                cache.router.instruct(at.clock, &group, instruction);
             }
-            cache.router.instruct(at.clock, &group_name(group), instruction);
             to_resume.into_iter().for_each(|epoch| cache.resume(at, history, group, epoch));
         });
         directed.into_iter().for_each(|()| self.touched(server));

@@ -112,3 +112,77 @@ fn the_power_is_cut_at_every_step() {
         });
     }
 }
+
+/// The slots of `seat:b` and `seat:c` are on either side of the cut.
+#[test]
+fn listings_and_commands_of_several_keys_are_whole_at_every_step_of_a_cut_and_a_move() {
+    let keys = ["seat:{b}", "seat:{c}", "g1:x"];
+    let groups = GROUPS.map(|it| (it.into(), Delivery::OnReceipt)).into();
+    let plain = Layout::plain(7, Delivery::OnReceipt);
+    let cache = Some(AnswerAt::Stable);
+    let mut stage =
+        Stage::boot(Layout { cache, moves: true, has_seats_apart: true, groups, ..plain });
+    stage.await_moves().unwrap();
+    stage.wait(5 * SECOND);
+    keys.iter().for_each(|key| stage.say((6, 0), &format!("SET {key} x")));
+    stage.wait(SECOND);
+    let lines = format!("DBSIZE\nEXISTS {}\nKEYS seat:{{c*", keys.join(" "));
+    for from in [0, 1] {
+        stage.begin_to_move_seats(from, [5000, 9000]);
+        for step in 1..300 {
+            stage.say((step % 7, 1000 * from + step), &lines);
+            stage.wait(STEP);
+        }
+        stage.await_moves().unwrap();
+        stage.wait(SECOND);
+        for step in 1..300 {
+            assert_eq!(
+                stage.heard((step % 7, 1000 * from + step)),
+                ":3\r\n:3\r\n*1\r\n$8\r\nseat:{c}\r\n"
+            );
+        }
+    }
+    assert!(stage.moves() == 2 && stage.count("sent a request on to its piece's new group") > 0);
+}
+
+#[test]
+fn the_record_goes_back_to_before_the_move_at_every_step() {
+    for step in 0..40 {
+        let mut stage = moving(AnswerAt::Stable, false);
+        stage.wait(step * 2 * STEP);
+        stage.set_record_back(3);
+        stage.wait(SECOND);
+        stage.set_load(Some(Load::LIGHT));
+        stage.await_moves().unwrap();
+        stage.await_buyers().unwrap();
+        assert_eq!(
+            (stage.holder(), stage.eras_of_keys()),
+            (stage.count(OPENS) as usize, 0),
+            "at step {step}"
+        );
+    }
+}
+
+/// Both groups have the same epoch, and the key's version at the target is one that the source has had.
+#[test]
+fn a_key_that_is_watched_before_a_move_and_written_during_it_fails_its_transaction() {
+    let groups = GROUPS.map(|it| (it.into(), Delivery::OnReceipt)).into();
+    let (cache, plain) = (Some(AnswerAt::Stable), Layout::plain(6, Delivery::OnReceipt));
+    let mut stage = Stage::boot(Layout { cache, moves: true, groups, ..plain });
+    stage.await_moves().unwrap();
+    stage.wait(5 * SECOND);
+    let mut say = |console, lines: &str| {
+        stage.say((0, console), lines);
+        stage.wait(SECOND);
+    };
+    say(0, &"INCR g0:filler\n".repeat(100));
+    say(1, "WATCH watched");
+    say(0, "SET watched ann");
+    stage.begin_move();
+    stage.await_moves().unwrap();
+    stage.say((0, 0), &"INCR g1:filler\n".repeat(200));
+    stage.wait(SECOND);
+    stage.say((0, 1), "MULTI\nSET watched bob\nEXEC");
+    stage.wait(SECOND);
+    assert_eq!(stage.heard((0, 1)), "+OK\r\n+OK\r\n+QUEUED\r\n*-1\r\n");
+}

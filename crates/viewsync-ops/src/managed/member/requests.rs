@@ -129,6 +129,9 @@ impl Member {
             Command::Create(groups, mark) => {
                 controller.create(now, directory, groups, *mark, |it| judge(it))
             }
+            Command::Entrust(based_on, custody) => {
+                controller.entrust(now, directory, *based_on, custody)
+            }
             Command::Remove(group, mark) => controller.remove(now, directory, group, *mark),
             Command::Join(server, entry) => {
                 controller.join(now, directory, server, entry, |it| judge(it).map(drop))

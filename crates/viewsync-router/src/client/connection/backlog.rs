@@ -25,6 +25,8 @@ pub struct Backlog {
     sent: VecDeque<Sent>,
     /// A run has ended with requests unanswered. Those after it have made no edit, and their replies do not count.
     has_gap: bool,
+    /// How many moves had been heard of when it was last seen that these requests are for this group.
+    pub(super) moves: u64,
 }
 
 /// How many of a run's requests have been given up on, and how many are left.
@@ -65,6 +67,18 @@ impl Request {
 }
 
 impl Backlog {
+    pub fn placed_at(moves: u64) -> Backlog {
+        Backlog { moves, ..Backlog::default() }
+    }
+
+    /// Takes out the requests that are in no batch.
+    pub(super) fn take_unsent(&mut self) -> Vec<(Request, BytesMut)> {
+        let unsent = self.requests.split_off(self.sent_requests());
+        let mut encoded =
+            self.encoded.split_off(self.requests.iter().map(|it| it.encoded_bytes as usize).sum());
+        unsent.into_iter().map(|it| (it, encoded.split_to(it.encoded_bytes as usize))).collect()
+    }
+
     /// Whether it has a run in a batch, none of whose requests has been given up on.
     pub fn awaits_whole_run(&self) -> bool {
         self.sent.front().is_some_and(|it| it.given_up == 0)
@@ -207,7 +221,8 @@ impl Connection {
         request: Request,
         mut reply: &[u8],
     ) {
-        reply = self.listening.end_reads(id, request.slot, net.groups[id].answer_is_after, reply);
+        let seen = net.groups[id].answer_is_after.map(|it| (id, it));
+        reply = self.listening.end_reads(id, request.slot, seen, reply);
         self.queued_bytes -= request.memory_bytes();
         self.unanswered_bytes -= request.sent_bytes as usize;
         self.unanswered_writes -= usize::from(request.writes);

@@ -1,10 +1,10 @@
 //! What is different on the cluster port: `CLUSTER`, `MOVED`, and the refusal of listings.
 //!
 //! Every server can forward, so the first `MOVED` is only advice, and is given before a request is sent anywhere.
-//! But **a connection that has been redirected for a group is never again forwarded to it**. Nothing tells when its
+//! But **a connection that has been redirected for a range of slots is never again forwarded for it**. Nothing tells when its
 //! client has read the `MOVED`, and until then a forwarded request would overtake the one that has to be sent again.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use viewsync_engine::{CROSS_SLOT, Command, slot};
 use viewsync_resp::Value;
@@ -17,8 +17,8 @@ use crate::timing::OWNER_IS_STEADY_AFTER;
 /// What a connection to the cluster port remembers.
 #[derive(Default)]
 pub struct Redirects {
-    /// The groups that it has been redirected for, each with the last pipeline in which it was.
-    groups: BTreeMap<GroupId, u64>,
+    /// The slots that it has been redirected for, each with the last pipeline in which it was. They outlast a move.
+    ranges: Vec<(Range<u16>, u64)>,
     pipeline: u64,
     /// It has sent `READONLY`, so it means to read at replicas.
     pub reads_anywhere: bool,
@@ -28,9 +28,22 @@ impl Redirects {
     pub fn end_pipeline(&mut self) {
         self.pipeline += 1;
     }
+
+    fn last(&self, slot: u16) -> Option<u64> {
+        self.ranges.iter().find(|it| it.0.contains(&slot)).map(|it| it.1)
+    }
+
+    fn set(&mut self, range: Range<u16>, is_redirected: bool) {
+        let rest = |(old, last): &(Range<u16>, u64)| {
+            [old.start..old.end.min(range.start), old.start.max(range.end)..old.end]
+                .map(|it| (it, *last))
+        };
+        self.ranges = self.ranges.iter().flat_map(rest).filter(|it| !it.0.is_empty()).collect();
+        self.ranges.extend(is_redirected.then_some((range, self.pipeline)));
+    }
 }
 
-/// Whether to send this group's clients to another server. While an owner is new, servers may still differ about
+/// Whether to send this group's clients to another server. While an owner or a piece is new, servers may still differ about
 /// it, and would send a client back and forth.
 fn has_steady_owner_elsewhere(net: &Net, id: GroupId) -> bool {
     let group = &net.groups[id];
@@ -54,17 +67,17 @@ impl Connection {
         let mut keys = command.keys(words);
         let Some(key) = keys.next() else { return Ok(()) };
         let (slot, slots) = (slot(key), cx.net.groups.slots());
-        let Some(id) = slots.group_of(slot) else { return Ok(()) };
+        let Some((range, id)) = slots.range_of(slot) else { return Ok(()) };
         // `MOVED` names one server, and only the first key's.
         let is_redirected_apart = |key| {
-            let other = slots.group_of(viewsync_engine::slot(key));
-            other.is_some_and(|it| it != id && redirects.groups.contains_key(&it))
+            let other = viewsync_engine::slot(key);
+            !range.contains(&other) && redirects.last(other).is_some()
         };
-        if !redirects.groups.is_empty() && keys.any(is_redirected_apart) {
+        if !redirects.ranges.is_empty() && keys.any(is_redirected_apart) {
             return fail(CROSS_SLOT.text());
         }
-        let master = match redirects.groups.get(&id) {
-            Some(&last) => self.redirect_again(cx, id, last == redirects.pipeline)?,
+        let master = match redirects.last(slot) {
+            Some(last) => self.redirect_again(cx, id, last == redirects.pipeline)?,
             None => {
                 // Not every client can follow `MOVED` from inside a transaction.
                 let is_plain = command.name != "watch" && !self.transaction.has_begun();
@@ -75,13 +88,12 @@ impl Connection {
                 is_moved.then(|| Node::master_of(cx.net, id)).flatten()
             }
         };
-        let Some(Redirects { groups, pipeline, .. }) = &mut self.redirects else { return Ok(()) };
-        let Some(master) = master else {
-            groups.remove(&id);
-            return Ok(());
-        };
-        groups.insert(id, *pipeline);
-        fail(format!("MOVED {slot} {}", master.address()))
+        if let Some(redirects) = &mut self.redirects
+            && (master.is_some() || redirects.last(slot).is_some())
+        {
+            redirects.set(range, master.is_some());
+        }
+        master.map_or(Ok(()), |it| fail(format!("MOVED {slot} {}", it.address())))
     }
 
     /// `None` once this server is itself the group's master, from the next pipeline on.

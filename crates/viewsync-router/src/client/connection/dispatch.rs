@@ -1,16 +1,18 @@
 //! Where each command goes.
 
-use bytes::Bytes;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
 use viewsync_engine::{CROSS_SLOT, Command, Route, Wait};
-use viewsync_replica::request;
+use viewsync_replica::{Piece, request};
 use viewsync_resp::Step;
 
 use super::backlog::Kind;
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
-use crate::net::{Extent, GroupId, UNHEARD_PIECES};
+use crate::net::{Extent, GroupId};
 use crate::timing::{CENSUS_EVERY, TIMEOUT};
 
-const NO_GROUP: &str = "ERR the fleet file has no group";
+pub const NO_GROUP: &str = "ERR the fleet file has no group";
 const TOO_FEW_ANSWERS: &str = "CLUSTERDOWN too few servers answer to tell which groups there are";
 
 /// The groups that some keys are in.
@@ -34,14 +36,18 @@ impl Span {
     /// A command with no key always goes to the same group.
     pub fn group(self, cx: &Context) -> Outcome<GroupId> {
         match self {
-            Span::Any => match cx.net.groups.in_order() {
-                Some([(first, _), ..]) => Ok(*first),
-                Some([]) => fail(NO_GROUP),
-                None => fail(UNHEARD_PIECES),
-            },
+            Span::Any => cx.net.groups.first_piece().map_or_else(|| fail(NO_GROUP), |it| Ok(it.0)),
             Span::One(id) => Ok(id),
             Span::Several => fail(CROSS_SLOT.text()),
         }
+    }
+}
+
+/// A command, which is about this piece if there is one.
+pub fn encode_for(out: &mut BytesMut, piece: Option<Arc<Piece>>, words: &Words) {
+    match piece {
+        Some(piece) => request::in_piece(out, &piece, words),
+        None => request::command(out, words),
     }
 }
 
@@ -65,6 +71,7 @@ impl Connection {
         if self.moves != cx.net.groups.moves() {
             self.once_settled()?;
             self.moves = cx.net.groups.moves();
+            self.transaction.follow_pieces(cx.net);
         }
         self.check_not_cluster_listing(command)?;
         self.check_not_moved(cx, command, words)?;
@@ -111,8 +118,9 @@ impl Connection {
             }
             Route::EveryGroup if cx.net.groups.holders().len() > 1 => Span::Several,
             Route::EveryGroup
-                if command.name == "scan"
-                    && !matches!(cx.net.groups.in_order(), Some([] | [(_, None)])) =>
+                if command.is_listing()
+                    && !self.transaction.is_open()
+                    && cx.net.groups.first_piece().is_some_and(|it| it.1.is_some()) =>
             {
                 Span::Several
             }
@@ -133,8 +141,12 @@ impl Connection {
             _ => {
                 let (id, kind) = (span.group(cx)?, Kind::Command(command));
                 if !self.refuses_unread(cx, id) {
+                    let first = cx.net.groups.first_piece().filter(|_| span == Span::Any);
+                    let piece = first
+                        .and_then(|it| it.1.clone())
+                        .filter(|_| command.name.starts_with("eval"));
                     self.send(cx, id, kind, command.writes, words, |out| {
-                        request::command(out, words)
+                        encode_for(out, piece, words)
                     });
                     Wait::of(command, words).into_iter().for_each(|it| self.block(cx, command, it));
                 }

@@ -106,6 +106,14 @@ impl Listening {
         }
     }
 
+    /// A request has gone to a group that may not be followed, so its client must not keep what it reads.
+    pub fn move_reads(&mut self, slot: u64, from: GroupId, to: GroupId) {
+        let Some(old) = self.reads.remove(&(slot, from)) else { return };
+        let new = self.reads.entry((slot, to)).or_default();
+        new.named.extend(old.named);
+        (new.touched, new.is_uncovered) = (old.touched, true);
+    }
+
     /// Whether the owner should say which keys this connection's scripts touch.
     pub fn has_tracked_reads(&self) -> bool {
         self.reads.values().any(|it| !self.is_broadcast() || it.touched.is_some())

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use viewsync_engine::Command;
 use viewsync_proto::Time;
 
 use super::scatter::Gather;
@@ -117,6 +118,16 @@ impl Outbox {
     pub fn reserve(&mut self, gather: Option<Gather>) -> u64 {
         self.slots.push_back(gather.map_or(Slot::Waiting, |it| Slot::Gathering(Box::new(it))));
         self.first + self.slots.len() as u64 - 1
+    }
+
+    /// That of a command which is still to be answered. If it went to one group, it had so many keys.
+    pub fn gather_at(&mut self, number: u64, command: &Command, keys: usize) -> &mut Gather {
+        let slot = &mut self.slots[(number - self.first) as usize];
+        if let Slot::Waiting = slot {
+            *slot = Slot::Gathering(Box::new(Gather::of_keys(command, vec![0; keys], 1)));
+        }
+        let Slot::Gathering(gather) = slot else { unreachable!("it has yet to be answered") };
+        gather
     }
 
     /// Adds a reply that is already known.

@@ -1,12 +1,12 @@
 //! Commands that go to several groups, each of which answers for itself alone.
 
-use viewsync_engine::{CURSOR_BITS, Command, MAX_REPLY_BYTES};
-use viewsync_replica::request;
+use viewsync_engine::{CURSOR_BITS, Command, MAX_REPLY_BYTES, order_of_name};
 
 use super::backlog::{Kind, Request};
+use super::dispatch::{NO_GROUP, encode_for};
 use super::{Connection, Context, Outcome, Words, fail, number};
 use crate::limits::{SHARED_BYTES, SPARE_BYTES};
-use crate::net::{GroupId, UNHEARD_PIECES};
+use crate::net::{GroupId, Scanned};
 
 const TOO_LARGE: &[u8] = b"-ERR reply is larger than 16 MiB\r\n";
 /// What a word takes at least, once it is encoded.
@@ -33,7 +33,7 @@ enum Join {
     AnySuccess,
     /// `SCRIPT EXISTS`.
     AllTrue,
-    /// `SCAN`, of the piece with this number, out of so many.
+    /// `SCAN`, of the share with this number, out of so many.
     Page(u64, u64),
 }
 
@@ -52,12 +52,9 @@ impl Connection {
             parts[part].1.push(key);
             order.push(part as u16);
         }
-        let join = match command.name {
-            "mget" => Join::Values(order),
-            _ if command.writes => Join::Deleted,
-            _ => Join::Count,
-        };
-        self.scatter(cx, command, words, join, &parts);
+        let gather = Gather::of_keys(command, order, parts.len());
+        let parts = parts.iter().map(|(id, words)| ((*id, None), &words[..]));
+        self.scatter(cx, command, words, gather, parts);
         Ok(())
     }
 
@@ -69,7 +66,13 @@ impl Connection {
     ) -> Outcome {
         let is_script =
             |verb: &[u8]| command.name == "script" && words[1].eq_ignore_ascii_case(verb);
-        let mut groups = cx.net.groups.holders().to_vec();
+        let mut groups = match command.is_listing() {
+            true => cx.net.groups.shares().concat(),
+            false => cx.net.groups.holders().iter().map(|id| (*id, None)).collect(),
+        };
+        if groups.is_empty() {
+            return fail(NO_GROUP);
+        }
         let join = match command.name {
             "scan" => return self.scan(cx, command, words),
             "keys" => Join::List,
@@ -87,8 +90,8 @@ impl Connection {
             return fail("ERR a command for every group is larger than 512 KiB");
         }
         self.await_room_for_copies(cx, bytes * groups.len())?;
-        let parts = Vec::from_iter(groups.into_iter().map(|id| (id, words)));
-        self.scatter(cx, command, words, join, &parts);
+        let gather = Gather::new(join, groups.len());
+        self.scatter(cx, command, words, gather, groups.into_iter().map(|it| (it, words)));
         Ok(())
     }
 
@@ -103,35 +106,19 @@ impl Connection {
         self.await_turn(cx)
     }
 
-    /// The pieces are listed one after another. A cursor has the piece's number above its group's own cursor.
+    /// The shares are listed one after another, and all the pieces of one together. A cursor has the share's number
+    /// above the next hash, so neither a move nor a cut changes what it means.
     fn scan(&mut self, cx: &mut Context, command: &'static Command, words: &Words) -> Outcome {
-        let cursor = number::<u64>(words[1]).unwrap_or(u64::MAX);
-        let Some(pieces) = cx.net.groups.in_order() else { return fail(UNHEARD_PIECES) };
+        let (cursor, shares) =
+            (number::<u64>(words[1]).unwrap_or(u64::MAX), cx.net.groups.shares());
         let (index, own) = (cursor >> CURSOR_BITS, (cursor % (1 << CURSOR_BITS)).to_string());
-        let Some((id, piece)) = pieces.get(index as usize).cloned() else {
+        let Some(pieces) = shares.get(index as usize).cloned() else {
             return fail("ERR invalid cursor");
         };
         let part = [&[words[0], own.as_bytes()], &words[2..]].concat();
-        let whole = self.gather(cx, command, words, Join::Page(index, pieces.len() as u64), 1);
-        self.enqueue(cx, id, whole, |out| match &piece {
-            Some(piece) => request::scan(out, piece, &part),
-            None => request::command(out, &part),
-        });
+        let gather = Gather::new(Join::Page(index, shares.len() as u64), pieces.len());
+        self.scatter(cx, command, words, gather, pieces.into_iter().map(|it| (it, &part[..])));
         Ok(())
-    }
-
-    /// Makes room for so many replies, and gives the request for the first.
-    fn gather(
-        &mut self,
-        cx: &Context,
-        command: &'static Command,
-        words: &Words,
-        join: Join,
-        count: usize,
-    ) -> Request {
-        let gather = Gather { join, parts: vec![Vec::new(); count], missing: count, bytes: 0 };
-        self.last_slot = self.outbox.reserve(Some(gather));
-        self.request(cx, Kind::Command(command), command.writes, words)
     }
 
     fn scatter<'a>(
@@ -139,20 +126,46 @@ impl Connection {
         cx: &mut Context,
         command: &'static Command,
         words: &Words,
-        join: Join,
-        parts: &[(GroupId, impl AsRef<Words<'a>>)],
+        gather: Gather,
+        parts: impl Iterator<Item = (Scanned, &'a Words<'a>)>,
     ) {
-        let mut whole = self.gather(cx, command, words, join, parts.len());
-        for (part, (id, words)) in (0..).zip(parts) {
-            self.enqueue(cx, *id, Request { part, ..whole }, |out| {
-                request::command(out, words.as_ref())
-            });
+        self.last_slot = self.outbox.reserve(Some(gather));
+        let mut whole = self.request(cx, Kind::Command(command), command.writes, words);
+        for (part, ((id, piece), words)) in (0..).zip(parts) {
+            self.enqueue(cx, id, Request { part, ..whole }, |out| encode_for(out, piece, words));
             whole.sent_bytes = 0;
         }
     }
 }
 
 impl Gather {
+    fn new(join: Join, parts: usize) -> Gather {
+        Gather { join, parts: vec![Vec::new(); parts], missing: parts, bytes: 0 }
+    }
+
+    /// `order` has the part of each key.
+    pub fn of_keys(command: &Command, order: Vec<u16>, parts: usize) -> Gather {
+        let join = match command.name {
+            "mget" => Join::Values(order),
+            _ if command.writes => Join::Deleted,
+            _ => Join::Count,
+        };
+        Gather::new(join, parts)
+    }
+
+    /// Makes so many parts of one, and returns their numbers. `order` says which of them each of its keys is in.
+    pub fn split(&mut self, part: u16, count: usize, order: &[usize]) -> Vec<u16> {
+        let numbers =
+            Vec::from_iter([part].into_iter().chain(self.parts.len() as u16..).take(count));
+        self.parts.resize(self.parts.len() + count - 1, Vec::new());
+        self.missing += count - 1;
+        if let Join::Values(all) = &mut self.join {
+            let own = all.iter_mut().filter(|it| **it == part);
+            own.zip(order).for_each(|(it, &new)| *it = numbers[new]);
+        }
+        numbers
+    }
+
     /// Returns the command's reply, with the last part.
     pub fn add(&mut self, part: u16, reply: &[u8]) -> Option<Vec<u8>> {
         let reply = if self.bytes + reply.len() > MAX_REPLY_BYTES { TOO_LARGE } else { reply };
@@ -201,18 +214,35 @@ impl Gather {
             Join::AllTrue => (0..parts[0].len())
                 .map(|at| parts.iter().map(|it| it.get(at).copied()).min()?)
                 .collect::<Option<_>>()?,
-            Join::Page(index, pieces) => {
-                let page = &mut parts[0];
-                take_number(page).and(take_number(page))?;
-                let cursor = match number::<u64>(take_line(page)?.trim_ascii_end()).ok()? {
-                    0 => ((index + 1) % pieces) << CURSOR_BITS,
-                    own => index << CURSOR_BITS | own,
-                };
-                [format!("*2\r\n${}\r\n{cursor}\r\n", cursor.to_string().len()).as_bytes(), page]
-                    .concat()
-            }
+            Join::Page(index, shares) => join_pages(parts, *index, *shares)?,
         })
     }
+}
+
+/// The page ends where the shortest part does.
+fn join_pages(mut parts: Vec<&[u8]>, index: u64, shares: u64) -> Option<Vec<u8>> {
+    let mut end = u64::MAX;
+    for page in &mut parts {
+        take_number(page).and(take_number(page))?;
+        match number::<u64>(take_line(page)?.trim_ascii_end()).ok()? {
+            0 => {}
+            own => end = end.min(own),
+        }
+    }
+    let (is_alone, mut keys) = (parts.len() == 1, Vec::new());
+    for page in &mut parts {
+        for _ in 0..take_number(page)? {
+            let item = take_item(page)?;
+            let key = item.splitn(2, |it| *it == b'\n').nth(1)?.strip_suffix(b"\r\n")?;
+            keys.extend((is_alone || order_of_name(key) < end).then_some(item));
+        }
+    }
+    let cursor = match end {
+        u64::MAX => ((index + 1) % shares) << CURSOR_BITS,
+        own => index << CURSOR_BITS | own,
+    };
+    let head = format!("*2\r\n${}\r\n{cursor}\r\n*{}\r\n", cursor.to_string().len(), keys.len());
+    Some([head.into(), keys.concat()].concat())
 }
 
 fn take_line<'a>(reply: &mut &'a [u8]) -> Option<&'a [u8]> {

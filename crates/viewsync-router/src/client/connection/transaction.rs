@@ -11,7 +11,7 @@ use super::backlog::Kind;
 use super::dispatch::Span;
 use super::{Connection, Context, Halt, Outcome, Words, fail};
 use crate::limits::{REQUEST_BYTES, TRANSACTION_COMMANDS};
-use crate::net::GroupId;
+use crate::net::{GroupId, Net};
 
 const TOO_LARGE: &str = "ERR transaction is larger than 16 MiB";
 const WATCH_OVERHEAD_BYTES: usize = 64;
@@ -62,6 +62,23 @@ impl Transaction {
             Some(queued) => *queued = Queued { is_doomed: true, ..Queued::default() },
             None => self.has_watch_failed |= name.eq_ignore_ascii_case(b"watch"),
         }
+    }
+
+    /// Pieces have moved since its keys were placed. No `WATCH` may be under way.
+    pub fn follow_pieces(&mut self, net: &Net) {
+        let follow = |span: &mut Span, keys: Vec<&[u8]>| {
+            let homes = keys.into_iter().filter_map(|it| net.groups.place(it));
+            let now = homes.map(|it| Span::One(it.group)).reduce(Span::and);
+            *span = now.filter(|_| *span != Span::Several).unwrap_or(*span);
+        };
+        follow(&mut self.watched_span, self.watched.iter().map(|it| &it.0[..]).collect());
+        let Some(Queued { commands, span, .. }) = &mut self.queued else { return };
+        let (mut rest, mut words, mut keys) = (&commands[..], Vec::new(), Vec::new());
+        while split_command(&mut rest, &mut words).is_some() {
+            let own = Command::resolve(&words).into_iter().flat_map(|it| it.keys(&words));
+            keys.extend(own.map(Vec::from));
+        }
+        follow(span, keys.iter().map(Vec::as_slice).collect());
     }
 
     /// Returns the reply for the client.

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use viewsync::{Fleet, Name, Origin};
+use viewsync_moves::Ledger;
 use viewsync_ops::{Client, GroupOverview, Health, Overview};
 use viewsync_plan::settings;
 use viewsync_replica::{GroupSettings, OnLoss};
 
 use crate::commands::force::Forced;
 use crate::commands::target::LOOK_EVERY;
-use crate::commands::text::{say, say_problems};
+use crate::commands::text::{few, say, say_problems};
 
 /// For a group that has just been forced to halt, choose an owner, and take a `RESUME`.
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
@@ -77,7 +78,7 @@ pub async fn reopen(
 }
 
 /// Says what a halted group needs, and returns whether it is halted.
-pub fn say_refill(group: &GroupOverview, fleet: &Fleet) -> bool {
+pub fn say_refill(group: &GroupOverview, fleet: &Fleet, ledger: &Ledger) -> bool {
     let name = &group.group;
     let member =
         group.figures.owner.as_ref().or(group.view.as_ref().and_then(|it| it.members.first()));
@@ -105,7 +106,10 @@ pub fn say_refill(group: &GroupOverview, fleet: &Fleet) -> bool {
                     first line, and then one SET or DEL for each of those keys:\n     REFILL {name} {epoch}\n\
                  2. {cli} --pipe <FILE\n   After any error but NOTHALTED, send the whole file again.\n\
                  3. {cli} RESUME {name} EPOCH {epoch}",
-                settings.share
+                ledger
+                    .groups
+                    .get(name)
+                    .map_or(settings.share.to_string(), |it| few(it.pieces(), usize::MAX))
             ));
         }
         _ => say(format_args!(

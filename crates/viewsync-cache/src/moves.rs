@@ -1,0 +1,112 @@
+//! In a managed fleet: tells the router where the record has each piece, and runs the [`Mover`] beside the controller.
+
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use viewsync::directory::Record;
+use viewsync_moves::{Facts, Mover, Step};
+use viewsync_ops::managed::{Command, Custodian, Mandate};
+use viewsync_plan::pieces;
+
+use crate::clients::{Exchange, SharedRouter};
+use crate::clock;
+
+/// A step that has failed is found again after this long.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Never returns.
+pub async fn run(custodian: Custodian, router: SharedRouter) {
+    let (mover, reports) = mpsc::unbounded_channel();
+    router.lock().mover = Some(mover);
+    tokio::join!(tell_router(&custodian, &router), move_keys(&custodian, &router, reports));
+}
+
+async fn tell_router(custodian: &Custodian, router: &SharedRouter) {
+    let (mut known, mut told) = (None, Default::default());
+    loop {
+        let record = custodian.record_after(known).await;
+        known = Some(record.version());
+        if *record.custody() == told {
+            continue;
+        }
+        told = record.custody().clone();
+        match pieces::ledger(&record) {
+            Ok(it) => router
+                .tell(|router| router.hear_of_record(clock::now(), record.version(), &it.claims())),
+            Err(error) => tracing::error!("{error:#}"),
+        }
+    }
+}
+
+async fn move_keys(
+    custodian: &Custodian,
+    router: &SharedRouter,
+    mut reports: mpsc::UnboundedReceiver<Exchange>,
+) {
+    let mut mover = Mover::default();
+    loop {
+        if !custodian.is_controller() {
+            mover = Mover::default();
+        }
+        let Mandate { record, strays } = custodian.mandate_after(None).await;
+        let read = record.clone();
+        let facts = match spawn_blocking(move || pieces::facts(&read, &strays)).await {
+            Ok(Ok(facts)) => facts,
+            failure => {
+                tracing::error!(?failure, "no keys can move");
+                custodian.mandate_after(Some(record.version())).await;
+                continue;
+            }
+        };
+        while custodian.version_to_act_on() == Some(facts.version) {
+            let rest = step(custodian, router, &mut mover, &record, &facts).await;
+            tokio::select! {
+                Some((group, exchange)) = reports.recv() => {
+                    mover.handle_report(&group, &exchange.0, exchange.1);
+                    // A step reads every group's last report.
+                    sleep(Duration::from_micros(10) * facts.groups.len() as u32).await;
+                }
+                _ = custodian.mandate_after(Some(facts.version)) => {}
+                () = sleep(rest) => {}
+            }
+            while let Ok((group, exchange)) = reports.try_recv() {
+                mover.handle_report(&group, &exchange.0, exchange.1);
+            }
+        }
+    }
+}
+
+/// Returns how long to wait for news.
+async fn step(
+    custodian: &Custodian,
+    router: &SharedRouter,
+    mover: &mut Mover,
+    record: &Record,
+    facts: &Facts,
+) -> Duration {
+    // An adoption may have lost the setting of a group whose keys have moved.
+    let lapsed = facts.ledger.groups.keys().filter(|it| !facts.movable.contains(*it));
+    let outcome = match (pieces::enrolment(record, lapsed), mover.poll(clock::now(), facts)) {
+        (Some(edit), _) => custodian.command(Command::Apply(edit)).await,
+        (_, (Step::Record(ledger), _)) => {
+            custodian.entrust(facts.version, ledger.changes(record.custody())).await
+        }
+        (_, (Step::Instruct(all), rest)) => {
+            for (group, instruction) in all {
+                router.tell(|it| it.instruct(clock::now(), &group, instruction));
+            }
+            return rest;
+        }
+        (_, (Step::Yield(generation), rest)) => {
+            custodian.yield_to(generation).await;
+            return rest;
+        }
+    };
+    if let Err(why) = outcome {
+        tracing::debug!(why, "a step of a move is not recorded");
+        sleep(RETRY_AFTER).await;
+    }
+    Duration::ZERO
+}

@@ -1,0 +1,12 @@
+#![doc = include_str!("../README.md")]
+
+mod audit;
+mod ledger;
+mod mover;
+mod step;
+#[cfg(test)]
+mod tests;
+
+pub use ledger::{Holding, Ledger, Plan};
+pub use mover::{Mover, STALLED_AFTER};
+pub use step::{Facts, Step};

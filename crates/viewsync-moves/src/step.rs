@@ -1,0 +1,39 @@
+//! What the mover is given, and what it gives back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use viewsync_directory::Generation;
+use viewsync_proto::Name;
+use viewsync_replica::{Instruction, Piece, Serial};
+
+use crate::ledger::Ledger;
+
+/// How often a group is asked while something is wanted of it.
+pub(crate) const BUSY_EVERY: Duration = Duration::from_millis(20);
+
+/// One published version of the record, which is not in doubt.
+#[derive(Debug, Clone, Default)]
+pub struct Facts {
+    /// Which it is.
+    pub version: Serial,
+    /// Its ledger.
+    pub ledger: Ledger,
+    /// An adoption may have lost some of that.
+    pub needs_audit: bool,
+    /// Every cache group that has started, with the pieces that it began with.
+    pub groups: BTreeMap<Name, Vec<Piece>>,
+    /// Those of them whose settings say so.
+    pub movable: BTreeSet<Name>,
+}
+
+/// What the driver is to do.
+#[derive(Debug, PartialEq)]
+pub enum Step {
+    /// Make this the ledger of the very next version, which then needs no audit. If another comes first, drop it.
+    Record(Ledger),
+    /// Take each to its group's owner, in place of the last.
+    Instruct(Vec<(Name, Instruction)>),
+    /// A group has heeded this later directory, so the fleet must be adopted again.
+    Yield(Generation),
+}

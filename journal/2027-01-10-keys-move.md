@@ -1,0 +1,53 @@
+# Keys move: the mover, turning back, cuts, and the commands
+
+## The problem
+
+[Pieces and the handover](2027-01-10-moving-keys.md) were built, and no user could reach them. This entry is stage 3 and most of stage 4. [The manual](../docs/moving-keys.md) says what users get, and the pages of [the replica](../crates/viewsync-replica/README.md) and [the mover](../crates/viewsync-moves/README.md) have the rules.
+
+## Decisions
+
+| Question | Options | Choice, and why |
+| --- | --- | --- |
+| Which groups hold pieces? | Every group of a managed fleet. Only those that have been in a move. | The latter, by the setting `app.movable`, which the commands set. A fleet that never moves keys then needs no directory after a loss. It is an ordinary setting, so `force`, `show` and restarts carry it with no new code. It costs one view change before a group's first move. |
+| Where is the controller? | In `viewsync-directory`. In a crate of its own, with opaque bytes in the record. | The latter. Pieces are the engine's, and the library must not link Lua. The record has, for each group, the cache's bytes and an objection to removal. The simulator runs the same `Mover`. |
+| Who checks a move? | The controller. The command. | The command, which then writes a plan into exactly the version that it read. The mover opens one move for each piece, so a merge outlives its command. |
+| How does a router hear of a gift? | From the record. By asking the source. With the answer. | With the answer that turns a request back, and in the source's feed. So no request waits for the directory, and there is no extra round trip. |
+| How is a request sent on? | Note its piece when it is first sent. Parse it again. | Parse it, so that no other request pays. An `MGET` or a listing whose keys have parted is divided then. |
+| `SCAN` | A cursor counts pieces, as designed. It counts shares, and asks all pieces of one at once. | The latter. With the first, a client that went from a server that knew of a cut to one that did not would skip a piece. A slot in the cursor would pass 2^53, which JavaScript clients round. The cost is one request for each piece of the share on every page. |
+| Cuts | One edit. A copy that filters. Steps, with a second tree. | Steps of 1,024 keys. One edit would silence every member for seconds, and a filter still leaves the source to divide its tree. Only the narrower half's keys move. `Send` cuts by itself, and so does an `Assign` after a loss has undone a cut, so the record needs no state for cuts. |
+| Who may cut? | `together = "tag"`, and a minute of counting. Each member remembers the last request across slots. | The latter. It needs no setting and no wait, and looks back to the member's start. It costs a CRC for each key of a script or a transaction. |
+| Removing a group that has one slot | Give the slot, empty, to a neighbour, as the review asks. Refuse. | Refuse, and name `merge`. A tag's slot also has other events' seats, which would sell again. |
+| Backups | Begin again if the record changed. Begin again unless the copies have each piece exactly once. | The latter, which is also right while the directory is down. A backup of movable groups has format 3, and any other is as before. |
+| `MOVED` | Remembered by group. By range of slots. | By range. A connection that had been redirected for the target would otherwise be sent there at the gift, before the target has opened, and be sent back. |
+
+`SCRIPT FLUSH` can still cross with a copy of scripts. A script is named by its digest, so the worst is that one outlives the flush, or a client gets `NOSCRIPT`.
+
+## A record that goes back
+
+The review's rule is that nothing is assigned until every group has reported, and the highest serial wins. Three things had to be added.
+
+- **Reports come at different times**, and the old directory may still be running. So a question also fences out earlier generations, and the audit waits for two rounds that agree.
+- **A move may be open that the record lacks.** To rebuild it in the record was the first plan, but a target does not know its source. The audit ends such moves instead.
+- **Nobody may remember the piece.** It then goes to a group that may have lost data, and never back to a sure group that has passed it on.
+
+No model has the audit. It rests on the mover's tests, the seeds and one script.
+
+## What the checks found
+
+The first 1,700 seeds of `--moves`, with the real mover, cuts and the near cache, had three failures.
+
+| Seeds | Cause | Cure |
+| --- | --- | --- |
+| 504 | A near cache kept a sold seat. Both groups had the same epoch, so a position in the source's history passed for one in the target's. Groups that are created together share a mark, so it is not only the simulator's. | A position names its group. `WATCH` had the same hole, which could have lost an update, and its token now has the group's name in it. |
+| 1016, 1541 | A first part reached the target after an audit had found it idle, and its hidden keys stayed for ever. | The fence covers parts too. |
+
+
+## What is left
+
+- A group that may have lost data waits for the other group of its open move. The review wants only that piece to wait.
+- Pieces are never joined, so keys that a cut has parted get `CROSSSLOT` together even after a merge.
+- A member that restarts forgets the requests across slots that it has seen, so a rare program can be missed.
+- A running group that an adoption has dropped from the record keeps its pieces, but no command can move them.
+- One part is under way at a time, which carries 2.6 MB/s at 25 ms a round. A large hash stalls its source while it is sorted, and a request is compared with each piece of its group.
+- `split` takes keys to be spread evenly over a piece's slots, and so does the check for room.
+- A backup begins again whenever a piece moves between two groups' copies, so one that takes longer than a series of moves fails after 20 tries.
