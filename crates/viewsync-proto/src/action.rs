@@ -42,7 +42,8 @@ pub enum Action {
     },
     /// Drop a connection, or the attempt to make it.
     Close(ConnectionId),
-    /// `poll_transmit` has bytes. Not repeated until it has returned false.
+    /// `poll_transmit` has bytes, or `look_for_loss` wants the kernel's counts. For bytes, it is not repeated until
+    /// `poll_transmit` has returned false.
     Transmit(ConnectionId),
     /// `poll_event` has an event. Not repeated until it has returned `None`.
     Readable(GroupId),

@@ -8,7 +8,8 @@ use std::time::Duration;
 use crate::name::Name;
 use crate::time::Uptime;
 use crate::timing::{
-    BORNE_LATENESS, LATENESS_HALVES_IN, PAUSE_REMEMBERED_FOR, TIMER_PERIOD, USUAL_LATENESS,
+    BORNE_LATENESS, LATENESS_HALVES_IN, PAUSE_REMEMBERED_FOR, STALLED_AFTER, TIMER_PERIOD,
+    USUAL_LATENESS,
 };
 
 /// A peer that says that it is this late is starved of CPU, and no other way to it would be quicker.
@@ -105,6 +106,40 @@ impl Slowness {
     }
 }
 
+/// One peer's pongs that were much later than the one before. A machine whose packets queue now and then sees little of that in its own
+/// timers, and forgets it between one time and the next.
+#[derive(Default)]
+pub(crate) struct Delays {
+    longest: Duration,
+    /// Each puts this off by [`PAUSE_REMEMBERED_FOR`].
+    forgotten_at: Uptime,
+    is_habit: bool,
+}
+
+impl Delays {
+    pub fn record(&mut self, now: Uptime, late: Duration) {
+        if !self.are_recent(now) {
+            *self = Delays::default();
+        }
+        if late >= STALLED_AFTER {
+            let remembered = self.forgotten_at - now;
+            self.is_habit |= remembered > 2 * PAUSE_REMEMBERED_FOR;
+            self.forgotten_at =
+                now + remembered.min(2 * PAUSE_REMEMBERED_FOR) + PAUSE_REMEMBERED_FOR;
+            self.longest = late.max(self.longest).min(MOST_LATENESS);
+        }
+    }
+
+    pub fn are_recent(&self, now: Uptime) -> bool {
+        now < self.forgotten_at
+    }
+
+    /// Nothing until there have been four. It then earns a timeout of five times the longest, and a relay is sought after twice that.
+    pub fn lateness(&self, now: Uptime) -> Duration {
+        if self.is_habit && self.are_recent(now) { self.longest / 8 } else { Duration::ZERO }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -146,6 +181,19 @@ mod tests {
         };
         assert_eq!(steady_micros(|it| if it % 20 == 0 { 10 * MS } else { MS / 10 }), (0, false));
         assert_eq!(steady_micros(|_| MS), (500, true));
+    }
+
+    #[test]
+    fn a_peer_is_starved_only_while_its_pongs_keep_coming_late() {
+        let (mut delays, start) = <(Delays, Uptime)>::default();
+        let found = [(0, 240), (1, 90), (2, 1), (3, 60), (4, 60), (30, 1), (40, 1), (41, 400)].map(
+            |(at, late)| {
+                let now = start + Duration::from_secs(at);
+                delays.record(now, late * MS);
+                delays.lateness(now).as_millis()
+            },
+        );
+        assert_eq!(found, [0, 0, 0, 0, 30, 30, 0, 0]);
     }
 
     /// The same after these answers: whose each is, when it comes, and how long it took.

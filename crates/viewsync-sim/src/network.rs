@@ -8,6 +8,7 @@ mod congestion;
 mod datagrams;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use viewsync_proto::Closed;
@@ -203,7 +204,27 @@ impl Network {
         self.ends[socket.peer().0].congestion.counts
     }
 
-    /// The same, summed over every connection that one server has had with another.
+    /// The same as a driver reports it. Nothing is acknowledged on a path that is dead in either direction, or by a
+    /// machine that is off. On a slow one, a running peer's answer comes with the acknowledgement.
+    pub fn tcp_info(&self, socket: Socket) -> viewsync_proto::TcpCounts {
+        let (from, to) = (self.server_at(socket), self.server_at(socket.peer()));
+        let (there, back, end) =
+            (self.path(from, to), self.path(to, from), &self.ends[socket.peer().0]);
+        let is_unacknowledged = self.hosts[to] == Host::Vanished
+            || !back.passes() && back != Path::Narrow
+            || end.inbound.iter().any(|(_, packet)| !there.carries(packet))
+            || self.hosts[to] == Host::Running && there.extra() + back.extra() > 0
+            || end.congestion.is_retransmitting();
+        viewsync_proto::TcpCounts {
+            sent: end.congestion.counts.segments as u32,
+            lost: end.congestion.counts.retransmissions as u32,
+            in_flight: is_unacknowledged.into(),
+            last_acknowledged: Duration::from_secs(is_unacknowledged.into()),
+            is_retransmitting: is_unacknowledged,
+        }
+    }
+
+    /// The counts, summed over every connection that one server has had with another.
     pub fn tcp_counts_between(&self, from: usize, to: usize) -> TcpCounts {
         let sockets = self.sockets_of(from).into_iter();
         let counts =

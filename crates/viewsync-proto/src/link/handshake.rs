@@ -411,6 +411,7 @@ impl Links {
 
     pub fn handle_closed(&mut self, now: Uptime, id: ConnectionId, how: Closed) {
         self.relaying.splices.remove(&id);
+        self.inspections.end(id);
         let Some(Connection { peer: Some(server), process, stage, deadline, .. }) =
             self.connections.remove(&id)
         else {

@@ -36,13 +36,19 @@ const LARGE_PING_EARNED_IN: Duration = Duration::from_millis(500);
 /// It is lossy from twice as much. The gap keeps a member from coming and going.
 const BORNE_LOSS: f32 = 0.04;
 
-/// The kernel's running totals for one connection. They may wrap.
+/// What the kernel knows of one connection. Its running totals may wrap.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct TcpCounts {
     /// Segments of data that this end has sent, retransmissions included.
     pub sent: u32,
     /// Retransmissions, less those that the peer has reported as needless. So it may fall.
     pub lost: u32,
+    /// Segments that have been sent and not yet acknowledged.
+    pub in_flight: u32,
+    /// How long ago the peer's kernel last acknowledged anything.
+    pub last_acknowledged: Duration,
+    /// Whether the oldest segment in flight has timed out, and been sent again.
+    pub is_retransmitting: bool,
 }
 
 /// What all of a server's paths share.
@@ -69,8 +75,7 @@ fn next_test(peer: &Peer, pace: Pace) -> Uptime {
         Quality::Sound if packets_due == 0 => Uptime::NEVER,
         _ => {
             // Time spent in a queue shows a thin path before it overflows.
-            let round_trip = peer.round_trip.min(peer.earlier_round_trip);
-            let queued = round_trip.saturating_sub(peer.fastest.unwrap_or_default());
+            let queued = peer.steady_round_trip().saturating_sub(peer.fastest.unwrap_or_default());
             let shared = WATCH_INTERVAL * pace.watched_paths.max(1);
             peer.pinged_at + shared.max(4 * queued).min(LONGEST_REST)
         }
@@ -104,7 +109,7 @@ impl Links {
         let lost = counts.lost.wrapping_sub(connection.counted.lost).cast_signed().max(0) as u32;
         if sent > 0 {
             connection.counted =
-                TcpCounts { sent: counts.sent, lost: connection.counted.lost.wrapping_add(lost) };
+                TcpCounts { lost: connection.counted.lost.wrapping_add(lost), ..counts };
             peer.loss.count(now, sent, lost);
             self.judge_path(now, &server);
         }
@@ -255,6 +260,7 @@ mod tests {
             *counts = TcpCounts {
                 sent: counts.sent.wrapping_add(sent),
                 lost: counts.lost.wrapping_add_signed(lost),
+                ..*counts
             };
             self.now = self.now + SAMPLE_INTERVAL;
             self.links.sample(self.now, *id, || Some(*counts));

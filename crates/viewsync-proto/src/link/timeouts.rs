@@ -50,12 +50,12 @@ impl Links {
         // TCP, TLS, the hello and the question each take a round trip, and the loss must first be noticed.
         let to_reconnect = 5 * peer.connected_in.unwrap_or_default().min(LONGEST_ROUND_TRIP);
         let for_relay = if is_relayed { RELAYED_TIMEOUT.max(to_reconnect) } else { Duration::ZERO };
-        timing.timeout(peer.lateness, Duration::ZERO).max(for_relay)
+        timing.timeout(peer.lateness(now), Duration::ZERO).max(for_relay)
     }
 
-    /// As a peer has last said it, or this server's own.
+    /// That of a peer, or this server's own.
     pub fn lateness_of(&self, now: Uptime, server: &Name) -> Duration {
-        self.peers.get(server).map_or_else(|| self.slowness.lateness(now), |peer| peer.lateness)
+        self.peers.get(server).map_or_else(|| self.slowness.lateness(now), |it| it.lateness(now))
     }
 
     /// Whether that server says that it is stalled for about a tick or more, and this one is little better off.
@@ -74,7 +74,7 @@ impl Links {
     }
 
     pub fn is_starting(&self, now: Uptime, server: &Name) -> bool {
-        self.peers.get(server).is_some_and(|peer| now - peer.met_at < SETTLES_IN)
+        self.peers.get(server).is_some_and(|peer| peer.is_starting(now))
     }
 
     /// The silence that load alone may cause.
@@ -123,7 +123,7 @@ impl Links {
             Some(Slow::Distant)
         } else {
             let is_held_up = peer.owed_for(now).max(peer.round_trip) > 2 * peer.fastest?;
-            (peer.round_trip.min(peer.earlier_round_trip) > LONGEST_ROUND_TRIP
+            (peer.steady_round_trip() > LONGEST_ROUND_TRIP
                 || peer.is_frame_moving(now) && is_held_up)
                 .then_some(Slow::Congested)
         }

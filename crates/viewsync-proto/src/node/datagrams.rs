@@ -7,13 +7,15 @@ use crate::link::datagrams::Salt;
 use crate::time::Time;
 
 impl Node {
-    /// Call before [`Node::poll_transmit`]. The counts are `read` at most fifty times a second.
+    /// Call before [`Node::poll_transmit`]. The counts are seldom `read`: at most fifty times a second for loss, and
+    /// while a ping is late. Without them, a dead machine gets as long as a paused process.
     pub fn look_for_loss(
         &mut self,
         now: Time,
         connection: ConnectionId,
         read: impl FnOnce() -> Option<TcpCounts>,
     ) {
+        self.touched |= self.links.is_inspection_due(connection);
         self.links.look_for_loss(self.uptime(now), connection, read);
     }
 

@@ -122,6 +122,10 @@ impl Congestion {
         None
     }
 
+    pub fn is_retransmitting(&self) -> bool {
+        self.losses > 1
+    }
+
     fn is_full(&self) -> bool {
         self.sent_in_round + 1.0 > self.window
     }

@@ -22,12 +22,10 @@ impl World {
         let Some(Some(handle)) = self.handles.get_mut(socket.index()) else { return };
         let Some(process) = &mut self.servers[server].process else { return };
         // Half of the connections begin with a loss, so that datagrams meet every other fault.
-        let first_loss = u64::from(self.layout.lossy && socket.index() & 2 == 0);
-        let kernel = self.network.tcp_counts(socket);
-        let [sent, lost] =
-            [kernel.segments, kernel.retransmissions + first_loss].map(|it| it as u32);
+        let first_loss = u32::from(self.layout.lossy && socket.index() & 2 == 0);
         process.node.look_for_loss(process.clock(now), handle.connection, || {
-            Some(TcpCounts { sent, lost })
+            let kernel = self.network.tcp_info(socket);
+            Some(TcpCounts { lost: kernel.lost + first_loss, ..kernel })
         });
         if !process.node.wants_datagrams(handle.connection) {
             return;

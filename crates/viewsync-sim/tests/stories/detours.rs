@@ -424,7 +424,7 @@ fn a_slow_relay_delays_no_commit() {
 #[test]
 fn no_slow_member_delays_the_commits_of_any_other_however_seldom_it_sends() {
     for (slow, delay) in [(0, 10 * MS), (0, 80 * MS), (1, 10 * MS), (1, 40 * MS)] {
-        let (mut stage, ranks) = Stage::of::<12>();
+        let (mut stage, ranks) = Stage::bearing_freezes::<12>();
         stage.set_paths(&[ranks[slow]], &ranks, Path::Slow(delay));
         for sender in [2, 4, 5, 11].map(|it| ranks[it]) {
             for _ in 0..3 {

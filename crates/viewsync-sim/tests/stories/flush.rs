@@ -335,7 +335,7 @@ fn chunks_that_are_offered_with_the_votes_spare_a_flush_any_fetch() {
 
 #[test]
 fn members_too_far_away_to_finish_a_ballot_leave_it_to_the_others() {
-    let (mut stage, everyone @ [a, b, c, d, sender, .., dead]) = Stage::of::<11>();
+    let (mut stage, everyone @ [a, b, c, d, sender, .., dead]) = Stage::bearing_freezes::<11>();
     // Paths that grow slow by degrees lengthen the timeout, so nobody finds these four silent.
     for delay in (20..=300).step_by(20) {
         stage.set_paths(&[a, b, c, d], &everyone, Path::Slow(delay * MS));

@@ -8,6 +8,7 @@ mod acceptors;
 mod black_holes;
 mod broadcast;
 mod committed;
+mod dead_machines;
 mod detours;
 mod distant_members;
 mod durable;

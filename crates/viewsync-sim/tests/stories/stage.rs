@@ -23,6 +23,13 @@ impl Stage {
         Stage::from(Layout::plain(N, delivery))
     }
 
+    /// As it is once a machine has frozen and woken: one that stops acknowledging gets the whole timeout.
+    pub fn bearing_freezes<const N: usize>() -> (Stage, [usize; N]) {
+        let mut layout = Layout::plain(N, Delivery::OnReceipt);
+        layout.timeouts = vec![Configuration::EVICT_AFTER.as_micros() as Micros + 1];
+        Stage::from(layout)
+    }
+
     /// Its connections are slow to notice that a cut has healed, as TCP's are.
     pub fn backing_off<const N: usize>() -> (Stage, [usize; N]) {
         Stage::backing_off_with(Configuration::EVICT_AFTER.as_micros() as Micros)

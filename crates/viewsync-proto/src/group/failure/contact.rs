@@ -52,6 +52,10 @@ impl Contact {
         self.heard_at.replace(now).is_none()
     }
 
+    pub fn is_unheard_for(&self, now: Time, span: Duration) -> bool {
+        self.heard_at.is_none_or(|at| now - at > span)
+    }
+
     fn is_still_heard(&self, now: Time, timing: Timing) -> bool {
         self.heard_at.is_some_and(|at| now - at < timing.break_in_hearing())
     }

@@ -32,11 +32,20 @@ pub(super) struct Alarm {
     /// When this member may next raise it, and when it next asks its successor.
     raise_at: Time,
     ring_at: Option<Time>,
+    /// Those whose machines have been in doubt in this view.
+    doubted: Ranks,
 }
 
 impl Alarm {
     pub fn hear(&mut self, overdue: Ranks) {
         self.heard = Some(self.heard.unwrap_or_default() | overdue);
+    }
+
+    /// The first doubt of each machine need not wait for the interval between alarms.
+    pub fn hurry(&mut self, doubted: Ranks) {
+        if !(doubted - self.doubted).is_empty() {
+            (self.doubted, self.raise_at) = (self.doubted | doubted, Time::default());
+        }
     }
 
     pub fn is_on(&self) -> bool {
@@ -78,7 +87,10 @@ impl Detector {
         // A short timeout brings the probe no sooner, but it does bring the accusation.
         let awaited_after = timing.awaited_after(self.timeout);
         let counted = (2 * awaited_after).saturating_sub(timing.overdue_after(self.timeout));
-        self.ask_late(cx, awaited, awaited_after, counted);
+        for rank in awaited.iter() {
+            let gap = timing.awaited_after(self.patience_with(cx, rank));
+            self.ask_late(cx, Ranks::only(rank), gap, counted);
+        }
         let owes = |&rank: &Rank| self.contacts[rank].owed_since.is_some();
         self.ask(cx, self.others().iter().filter(owes).collect(), interval);
     }
@@ -107,9 +119,11 @@ impl Detector {
     /// them, unless they have been heard meanwhile.
     pub fn ask_late(&mut self, cx: &mut Context, ranks: Ranks, gap: Duration, counted: Duration) {
         self.ask(cx, ranks, gap);
-        for rank in (ranks & self.unheard_for(cx, counted)).iter() {
-            let since = &mut self.contacts[rank].owed_since;
-            *since = since.map(|since| since.min(cx.uptime() - counted));
+        for rank in ranks.iter() {
+            let contact = &mut self.contacts[rank];
+            if contact.is_unheard_for(cx.now, counted) {
+                contact.owed_since = contact.owed_since.map(|it| it.min(cx.uptime() - counted));
+            }
         }
     }
 

@@ -65,7 +65,9 @@ impl Links {
         id: ConnectionId,
         read: impl FnOnce() -> Option<TcpCounts>,
     ) {
-        if let Some(Connection { datagrams, output, .. }) = self.connections.get_mut(&id)
+        if self.is_inspection_due(id) {
+            self.inspect(now, id, read());
+        } else if let Some(Connection { datagrams, output, .. }) = self.connections.get_mut(&id)
             && output.has_waves()
             && datagrams.trigger.finds_loss(now, read)
         {

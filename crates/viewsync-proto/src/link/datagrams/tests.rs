@@ -135,7 +135,9 @@ impl Pair {
             links.send_bulk(peer, Lane::Data(1), frame);
             *sent += 1;
         }
-        links.look_for_loss(self.now, *id, || Some(TcpCounts { sent: 1000, lost: self.lost }));
+        links.look_for_loss(self.now, *id, || {
+            Some(TcpCounts { sent: 1000, lost: self.lost, ..Default::default() })
+        });
         links.offer_datagrams(self.now, *id, [0; 2], 1448);
         links.poll(self.now);
         links.notices.retain(|it| !matches!(it, Notice::Drained));

@@ -5,7 +5,6 @@ use std::time::Duration;
 use crate::link::TcpCounts;
 use crate::time::Uptime;
 
-/// A needless retransmission counts as a loss until the peer has said that it was needless. That takes less than this.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Rarer loss hardly shows in the slowest sends, and TCP causes as much by looking for bandwidth.
 const MOST_SEGMENTS_FOR_A_LOSS: u32 = 10_000;
@@ -26,8 +25,12 @@ impl Trigger {
     pub fn finds_loss(&mut self, now: Uptime, read: impl FnOnce() -> Option<TcpCounts>) -> bool {
         let Some(counts) = (now >= self.sample_at).then(read).flatten() else { return false };
         self.sample_at = now + SAMPLE_INTERVAL;
+        let (sent, lost) = growth(self.last, counts);
+        // A needless retransmission counts as a loss until the peer has said so, which it has once it acknowledges later data.
+        if growth(self.confirmed, self.last).1 > 0 && sent.saturating_sub(lost) < counts.in_flight {
+            return false;
+        }
         let last = std::mem::replace(&mut self.last, counts);
-        let (sent, lost) = growth(last, counts);
         // In an outage, little is sent but what was lost.
         if lost > 0 && (lost - 1).saturating_mul(4) >= sent.saturating_sub(lost) {
             self.outage_until = now + OUTAGE_LASTS;
@@ -56,7 +59,7 @@ mod tests {
         let (mut trigger, mut now) = (Trigger::default(), Uptime::default());
         totals.map(|(sent, lost)| {
             now = now + OUTAGE_LASTS * 2 / 3;
-            trigger.finds_loss(now, || Some(TcpCounts { sent, lost }))
+            trigger.finds_loss(now, || Some(TcpCounts { sent, lost, ..Default::default() }))
         })
     }
 
@@ -66,6 +69,18 @@ mod tests {
         assert_eq!(found([(100, 3), (200, 0), (300, 0)]), [false; 3]);
         let rare_and_then_not = [(50_000, 1), (50_010, 1), (51_000, 2), (51_010, 2)];
         assert_eq!(found(rare_and_then_not), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_retransmission_is_no_loss_while_the_peers_word_on_it_may_be_in_a_queue() {
+        let (mut trigger, mut now) = (Trigger::default(), Uptime::default());
+        for (sent, lost, in_flight) in
+            [(100, 0, 0), (110, 1, 9), (115, 1, 14), (120, 1, 11), (125, 0, 2)]
+        {
+            now = now + SAMPLE_INTERVAL;
+            let counts = TcpCounts { sent, lost, in_flight, ..Default::default() };
+            assert!(!trigger.finds_loss(now, || Some(counts)));
+        }
     }
 
     #[test]
