@@ -8,15 +8,19 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::watch;
 use viewsync_proto::Name;
 
 /// How long such a refusal waits for a new answer.
 const SECOND_OPINION_WAIT: Duration = Duration::from_millis(100);
+/// How long an address may be silent before the next is tried beside it, or another's refusal is believed.
+const ADDRESS_WAIT: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(super) struct Resolver(Mutex<HashMap<Name, Arc<Host>>>);
@@ -24,9 +28,11 @@ pub(super) struct Resolver(Mutex<HashMap<Name, Arc<Host>>>);
 struct Host {
     address: String,
     lookup: watch::Sender<Lookup>,
-    /// Which address to try first. It moves on with each attempt that does not succeed, so an
-    /// address that swallows a whole dial does not hide the others.
+    /// Which address to try first: the last to connect, unless the wrong server was there.
     first: AtomicUsize,
+    /// Whether the last dial reported a refusal while an address was silent. That one may only be far away,
+    /// so the next dial waits for it.
+    has_been_hasty: AtomicBool,
 }
 
 #[derive(Default)]
@@ -74,6 +80,7 @@ impl Resolver {
     /// This server has connected from that address.
     pub fn note_call(&self, server: &Name, from: IpAddr) {
         if let Some(host) = self.0.lock().unwrap_or_else(PoisonError::into_inner).get(server) {
+            host.has_been_hasty.store(false, Relaxed);
             host.lookup.send_modify(|lookup| {
                 lookup.is_in_doubt |= lookup.found.iter().all(|it| it.ip() != from.to_canonical());
             });
@@ -85,8 +92,8 @@ impl Resolver {
         if let Some(host) = hosts.get(server).filter(|host| host.address == address) {
             return host.clone();
         }
-        let (lookup, first) = Default::default();
-        let host = Arc::new(Host { address: address.to_owned(), lookup, first });
+        let (lookup, first, has_been_hasty) = Default::default();
+        let host = Arc::new(Host { address: address.to_owned(), lookup, first, has_been_hasty });
         hosts.insert(server.clone(), host.clone());
         host
     }
@@ -104,20 +111,34 @@ impl Host {
         // Also covers a dial that the node gives up on, which simply drops this future.
         let mut unconfirmed = Unconfirmed { host: Some(self.clone()), index: None };
         let mut failure = io::Error::from(ErrorKind::HostUnreachable);
-        for _ in &addresses {
-            let index = self.first.fetch_add(1, Relaxed);
-            match connect(addresses[index % addresses.len()]).await {
-                Ok(connection) => {
+        let (first, is_patient) =
+            (self.first.load(Relaxed), self.has_been_hasty.swap(false, Relaxed));
+        let mut untried = (0..addresses.len()).map(|step| (first + step) % addresses.len());
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            if let Some(index) = untried.next() {
+                let attempt = connect(addresses[index]);
+                attempts.push(async move { (index, attempt.await) });
+            }
+            let is_refused = failure.kind() == ErrorKind::ConnectionRefused;
+            let may_go_on = untried.len() > 0 || is_refused && !is_patient;
+            let wait = if may_go_on { ADDRESS_WAIT } else { Duration::MAX };
+            match tokio::time::timeout(wait, attempts.next()).await {
+                Ok(Some((index, Ok(connection)))) => {
                     self.first.store(index, Relaxed);
                     unconfirmed.index = Some(index);
                     return Ok((connection, unconfirmed));
                 }
                 // A refusal at one address says more than having no route to another.
-                Err(_) if failure.kind() == ErrorKind::ConnectionRefused => {}
-                Err(error) => failure = error,
+                Ok(Some((_, Err(error)))) if !is_refused => failure = error,
+                Ok(None) => return Err(failure),
+                Err(_) if untried.len() == 0 && is_refused => {
+                    self.has_been_hasty.store(true, Relaxed);
+                    return Err(failure);
+                }
+                Ok(Some(_)) | Err(_) => {}
             }
         }
-        Err(failure)
     }
 
     /// Whether an answer that is in doubt turns out to be outdated. Its addresses may swallow a dial.
@@ -253,6 +274,27 @@ mod tests {
             tokio::time::timeout(Duration::from_secs(10), dial).await.unwrap().unwrap().0,
             3
         );
+    }
+
+    #[tokio::test]
+    async fn a_silent_address_hides_no_refusal_and_is_waited_for_by_the_next_dial() {
+        for ports in [[1, 2], [2, 1]] {
+            let (resolver, server) = (Resolver::default(), "a".parse().unwrap());
+            let connect = |address: SocketAddr| async move {
+                if address.port() == 1 {
+                    return Err(ErrorKind::ConnectionRefused.into());
+                }
+                tokio::time::sleep(40 * ADDRESS_WAIT).await;
+                Ok(())
+            };
+            for is_refused in [true, false] {
+                let host = resolver.host(&server, "localhost:3");
+                host.lookup.subscribe().wait_for(|it| !it.running).await.unwrap();
+                let found = ports.map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+                host.lookup.send_modify(|it| it.found = found.into());
+                assert_eq!(host.try_each(connect).await.is_err(), is_refused);
+            }
+        }
     }
 
     #[tokio::test]
