@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
@@ -14,7 +14,7 @@ use tokio::io::{AsyncWriteExt, ReadBuf};
 
 use crate::admission::{Admission, LINGER};
 use crate::line::{Line, Socket};
-use crate::scheduler::Task;
+use crate::scheduler::{Task, wake_after_others};
 
 /// The most that one connection is read of before every other task has had a turn.
 const READ_BYTES: usize = 64 << 10;
@@ -249,11 +249,6 @@ impl<'a, S: Socket, C: Conversation> Pump<'a, S, C> {
         }
         Poll::Ready(())
     }
-}
-
-/// Unlike a plain wake, this lets the runtime look at its sockets and timers first.
-pub(crate) fn wake_after_others(cx: &mut Context<'_>) {
-    let _ = pin!(tokio::task::yield_now()).poll(cx);
 }
 
 #[cfg(test)]

@@ -17,9 +17,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use crate::conversation::{Conversation, Flow, wake_after_others};
+use crate::conversation::{Conversation, Flow};
 use crate::handshake::Handshake;
-use crate::scheduler::Task;
+use crate::scheduler::{Task, wake_after_others};
 
 /// Each message of a group may wait for one of each. A request has two prompt visits.
 const SLICE: Duration = Duration::from_micros(200);

@@ -9,15 +9,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use tokio::task::unconstrained;
-
-use crate::conversation::wake_after_others;
 
 /// With a quarter of this, a few deep pipelines made smaller batches, and lost a seventh of their rate.
 const SLICE: Duration = Duration::from_millis(1);
@@ -265,6 +263,11 @@ impl<F> Drop for Scheduler<F> {
         self.connections.iter().flatten().for_each(|it| it.task.is_queued.store(true, Relaxed));
         drop(std::mem::take(&mut *lock(&self.queues)));
     }
+}
+
+/// Unlike a plain wake, this lets the runtime look at its sockets and timers first.
+pub(crate) fn wake_after_others(cx: &mut Context<'_>) {
+    let _ = pin!(tokio::task::yield_now()).poll(cx);
 }
 
 fn lap(since: &mut Instant) -> Duration {
