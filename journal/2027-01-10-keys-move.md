@@ -41,6 +41,9 @@ The first 1,700 seeds of `--moves`, with the real mover, cuts and the near cache
 | 504 | A near cache kept a sold seat. Both groups had the same epoch, so a position in the source's history passed for one in the target's. Groups that are created together share a mark, so it is not only the simulator's. | A position names its group. `WATCH` had the same hole, which could have lost an update, and its token now has the group's name in it. |
 | 1016, 1541 | A first part reached the target after an audit had found it idle, and its hidden keys stayed for ever. | The fence covers parts too. |
 
+With real processes, `keys-move-through-crashes` was linearizable in three runs: 31,208 requests beside 88 moves with kills, 24,804 beside 40 with disks that lose what was not synced, and 9,120 beside 23 with no fault and no error. Each of 13 backups during moves had all 3,100 keys.
+
+**The pause is measured only roughly**, on four cores that other work kept full. In two runs of `bench/move-pause`, a writer's longest wait was 64 and 70 ms in the median move, and at most 140 ms. With no move it was 41 and 42 ms, and at most 69 ms. `bench/moving-keys` has had no run that means anything, so 80,000 requests a second with 1 GiB, and the comparison with Valkey, are not shown.
 
 ## What is left
 
