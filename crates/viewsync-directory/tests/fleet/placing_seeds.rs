@@ -103,6 +103,11 @@ impl Run {
         let old = &groups[group].roster;
         assert!(!before.is_held(), "{group} moves under a hold");
         assert!(now - self.ran_at[group] <= LAG, "{group} moves with no primary");
+        let after = self.world.record();
+        assert!(
+            new.iter().all(|it| after.site(group, it) == Some(Site::Present)),
+            "{group} may move to a server that is no site"
+        );
         let (added, dropped) = (lacking(new, old), lacking(old, new));
         let is_unfinished = |it: &Name| !lacking(&groups[it].roster, &agreed[it]).is_empty();
         if *new == agreed[group]
