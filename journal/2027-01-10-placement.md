@@ -27,6 +27,7 @@ This entry is the design's third stage, and `rebalance` from its fourth. [The ma
 - **A directory that grows undid the review's sixth mend.** It took idle servers, which then could not be parked as they stopped, so a power cut after a scale-in waited for them. This was found by reading. Such a server now hands the directory over as it stops.
 - **Parking wore a dead zone down.** Its idle servers were parked, and the one busy server left was then no "rack of several". No server of a rack that is down is parked.
 - **An erased server held up `recover`.** With the directory down it ran its original file, and so waited for a server that had long been replaced. A server whose file says `managed` now asks its peers for a copy until it has one. Asking once as it started was not enough, since after a power cut they start together.
+- **`init --absent` started its groups in format 7**, since a silent server might be old, and then could not adopt them. A managed fleet's orders now allow format 8.
 - **`drain` gave up too soon**, in 1 of 58 power cuts in mid-move. The only spare was rejoining another group at that moment. An obstacle must now stand for five seconds.
 - **The first plan for a rebalancing looked at every rack for every choice.** It took 2.2 s at 6,000 servers and 42 s at 20,000. Keeping each rack's lightest server in one ordered set made that 0.17 s and 0.64 s (`cargo bench -p viewsync-directory`, on a busy machine). A controller's whole step takes 4 ms at 600 servers, and 70 ms at 6,000.
 
@@ -39,7 +40,17 @@ This entry is the design's third stage, and `rebalance` from its fourth. [The ma
 
 - **The model** (`spec/restarts/src/lives`) has D4 to D7 and `retire`, and catches ten planted mistakes. An eleventh, forcing a group that nobody has seen start, broke nothing there, because the forced server's copy has then gone forward and a start needs its whole roster. The rule stays. The model's controller suspects anybody at any time, so the brakes are not needed for safety.
 - **Seeds** run the controller among crashes, deaths, failed disks, cut zones, new controllers and commands. An oracle judges each roster by what really happened, and every group must then heal with no operator. The older seeds accepted any refusal once a server was retired. They now demand exactly the refusal of a roster that names one.
-- **Real caches.** `a-fleet-heals-under-an-on-sale` plays the four steps, with a power cut in mid-sale after each.
+- **Planted mistakes.** Ten new ones in the real code are all caught: seven by the 50 seeds, and three only by stories (the tenth's brake, parking a zone, and choosing a failed newcomer again). The 32 older ones were not run again.
+- **Real caches.** `a-fleet-heals-under-an-on-sale` plays the four steps, with a power cut in mid-sale after each. The table is one run of `CASE=long`: 12 servers that become 24, with 16 groups of three, in a debug build on four cores of a busy machine. Each healthy server has one buyer, who claims every 20 ms, so this is a test of faults and not of load. No request failed outside the power cuts, and none of 13,156 seats was sold twice or lost.
+
+| The fleet | Longest wait | All ready after the power cut |
+| --- | --: | --: |
+| Doubles, in 24 moves | 0.23 s | 4.2 s |
+| Loses a machine | 0.18 s | 4.7 s |
+| Loses a zone for 40 s | 0.49 s | 5.7 s |
+| Shrinks | 0.22 s | 6.5 s |
+
+Other scripts have replaced servers return during a power cut, cut the power in mid-move, and give a group a newcomer that cannot join.
 
 ## What is left
 

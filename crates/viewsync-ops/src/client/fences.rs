@@ -24,6 +24,10 @@ impl Client {
         for plan in plans.values_mut() {
             let has_a_past = is_upgraded || matches!(plan.order, Some(Order::Force { .. }));
             plan.format_limit = format_limit.or(plan.format_limit).or(has_a_past.then_some(oldest));
+            // No server of an earlier build can be in a managed fleet, however many are silent.
+            if self.fleet.is_managed() {
+                plan.format_limit = plan.format_limit.map(|it| it.max(Format::V8));
+            }
         }
         let fences = Vec::from_iter(plans.iter_mut().map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();

@@ -127,6 +127,11 @@ fn plaintext(fleet: &Fleet) -> Option<String> {
 /// Why one failure would stop this group, if it would.
 fn fragility(fleet: &Fleet, group: &GroupSpec) -> Option<String> {
     let (name, size) = (&group.name, group.roster.len());
+    if let Some(replicas) = group.replicas.filter(|it| fleet.servers().len() < usize::from(*it)) {
+        return Some(format!(
+            "group {name} asks for {replicas} replicas, which is more than there are servers"
+        ));
+    }
     if size < 3 {
         let servers = count(size, "server");
         return Some(format!("one failure would stop group {name}: it has {servers}, and needs 3"));
