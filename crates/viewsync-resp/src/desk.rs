@@ -2,10 +2,6 @@
 //!
 //! A connection's two halves share a [`Mailbox`]. To the conversation it is only more of the socket: it holds one read,
 //! and the output that is being written. So the conversation still says what is taken in, and when.
-//!
-//! A request costs mostly misses of the processor's cache. So the later steps of a small one are *prompt*: they go ahead
-//! of new input, while their connection is still in that cache. Those of a large read keep their place, since a
-//! conversation learns of an overload from how much of its output is waiting.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -19,12 +15,11 @@ use bytes::Bytes;
 
 use crate::conversation::{Conversation, Flow};
 use crate::handshake::Handshake;
-use crate::scheduler::{Task, wake_after_others};
+use crate::scheduler::wake_after_others;
 
-/// Each message of a group may wait for one of each. A request has two prompt visits.
+/// Each message of a group may wait for one.
 const SLICE: Duration = Duration::from_micros(200);
-const PROMPT_SLICE: Duration = Duration::from_micros(400);
-/// A read of this size is small, and needs no room in the next.
+/// A read of this size needs no room in the next.
 const SMALL_READ_BYTES: usize = 2 << 10;
 /// The larger reads that conversations have yet to take.
 const UNTAKEN_BYTES: usize = 16 << 20;
@@ -39,30 +34,22 @@ pub(crate) struct Desk {
     untaken_bytes: AtomicUsize,
 }
 
-type Line = VecDeque<Arc<Mailbox>>;
-
 #[derive(Default)]
 struct Queue {
-    ordinary: Line,
-    prompt: Line,
+    mailboxes: VecDeque<Arc<Mailbox>>,
     idle_desk: Option<Waker>,
 }
 
 /// The mailboxes that one front has written to. They go to the desk together, which wakes it once.
 pub(crate) struct Tray {
     desk: Arc<Desk>,
-    /// Each with whether it is prompt.
-    mailboxes: Mutex<Vec<(Arc<Mailbox>, bool)>>,
+    mailboxes: Mutex<Vec<Arc<Mailbox>>>,
 }
 
 /// As a waker, it has the desk visit its conversation.
 struct Mailbox {
     desk: Arc<Desk>,
     is_queued: AtomicBool,
-    /// Whether the last read was.
-    is_small: AtomicBool,
-    /// The connection, on its front.
-    task: Arc<Task>,
     mail: Mutex<Mail>,
 }
 
@@ -97,6 +84,7 @@ struct ForFront {
     must_be_kept: bool,
     /// The socket will not wake it.
     waits_to_read: bool,
+    waker: Option<Waker>,
 }
 
 /// One read.
@@ -128,7 +116,7 @@ struct Seats<C> {
     all: Vec<Option<Seat<C>>>,
     free: Vec<usize>,
     /// The connections to wake at the end of the slice, so that a front is woken once for all of its own.
-    to_wake: Vec<Arc<Mailbox>>,
+    to_wake: Vec<Waker>,
 }
 
 impl Desk {
@@ -143,51 +131,39 @@ impl Desk {
         given_up: &AtomicUsize,
     ) {
         let mut seats = Seats { all: Vec::new(), free: Vec::new(), to_wake: Vec::new() };
-        let (mut home, mut due) = (pin!(home), Queue::default());
+        let (mut home, mut due) = (pin!(home), VecDeque::new());
         poll_fn(|cx| {
-            if due.ordinary.is_empty() {
+            if due.is_empty() {
                 let _ = home.as_mut().poll(cx);
+                self.refill(cx, &mut due);
             }
-            if !self.refill(cx, &mut due) {
+            if due.is_empty() {
                 return Poll::Pending;
             }
-            for (line, slice) in [(&mut due.prompt, PROMPT_SLICE), (&mut due.ordinary, SLICE)] {
-                let began = Instant::now();
-                while !line.is_empty() {
-                    for mailbox in line.drain(..line.len().min(VISITS_UNTIMED)) {
-                        seats.visit(mailbox, &begin, given_up);
-                    }
-                    if began.elapsed() >= slice {
-                        break;
-                    }
+            let (began, mut is_over) = (Instant::now(), false);
+            while !due.is_empty() && !is_over {
+                for mailbox in due.drain(..due.len().min(VISITS_UNTIMED)) {
+                    seats.visit(mailbox, &begin, given_up);
                 }
-                for mailbox in seats.to_wake.drain(..) {
-                    mailbox.task.queue(mailbox.is_small.load(Relaxed));
-                }
+                is_over = began.elapsed() >= SLICE;
             }
+            seats.to_wake.drain(..).for_each(Waker::wake);
             wake_after_others(cx);
             Poll::Pending
         })
         .await
     }
 
-    /// Returns whether any are due. If not, the task is woken for the next.
-    fn refill(&self, cx: &Context<'_>, due: &mut Queue) -> bool {
+    /// If there are none, the task is woken for the next.
+    fn refill(&self, cx: &Context<'_>, empty: &mut VecDeque<Arc<Mailbox>>) {
         let mut queue = lock(&self.queue);
-        due.prompt.append(&mut queue.prompt);
-        if due.ordinary.is_empty() {
-            std::mem::swap(&mut due.ordinary, &mut queue.ordinary);
-        }
-        let is_idle = due.ordinary.is_empty() && due.prompt.is_empty();
-        queue.idle_desk = is_idle.then(|| cx.waker().clone());
-        !is_idle
+        std::mem::swap(&mut queue.mailboxes, empty);
+        queue.idle_desk = empty.is_empty().then(|| cx.waker().clone());
     }
 
-    fn add(&self, mailboxes: impl IntoIterator<Item = (Arc<Mailbox>, bool)>) {
+    fn add(&self, mailboxes: impl IntoIterator<Item = Arc<Mailbox>>) {
         let mut queue = lock(&self.queue);
-        for (mailbox, is_prompt) in mailboxes {
-            if is_prompt { &mut queue.prompt } else { &mut queue.ordinary }.push_back(mailbox);
-        }
+        queue.mailboxes.extend(mailboxes);
         let idle_desk = queue.idle_desk.take();
         drop(queue);
         idle_desk.into_iter().for_each(Waker::wake);
@@ -215,7 +191,7 @@ impl Wake for Mailbox {
 
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_queued.swap(true, Relaxed) {
-            self.desk.add([(self.clone(), self.is_small.load(Relaxed))]);
+            self.desk.add([self.clone()]);
         }
     }
 }
@@ -259,15 +235,13 @@ impl<C: Conversation> Seats<C> {
             self.all[at] = None;
             return self.free.push(at);
         }
-        if seat.converse(&mailbox, news, may_write) {
-            self.to_wake.push(mailbox);
-        }
+        self.to_wake.extend(seat.converse(&mailbox, news, may_write));
     }
 }
 
 impl<C: Conversation> Seat<C> {
-    /// Returns whether the front has anything new to do.
-    fn converse(&mut self, mailbox: &Mailbox, news: ForDesk, may_write: bool) -> bool {
+    /// Gives the connection's waker, if it has anything new to do.
+    fn converse(&mut self, mailbox: &Mailbox, news: ForDesk, may_write: bool) -> Option<Waker> {
         let ForDesk { input, has_ended, mut written, unread, .. } = news;
         (self.input, self.has_ended) = (self.input.take().or(input), self.has_ended | has_ended);
         if let Some((bytes, has_hung_up)) = unread {
@@ -310,7 +284,7 @@ impl<C: Conversation> Seat<C> {
         (front.is_full, front.must_be_kept) = (front.is_full && !had_input, must_be_kept);
         front.must_measure |= must_measure;
         let may_read = front.may_read() && std::mem::take(&mut front.waits_to_read);
-        is_news || has_output || must_measure || may_read
+        front.waker.as_ref().filter(|_| is_news || has_output || must_measure || may_read).cloned()
     }
 
     fn read(&mut self) {
@@ -331,22 +305,18 @@ impl ForFront {
 }
 
 impl Proxy {
-    pub fn new(handshake: Handshake, task: Arc<Task>, tray: Arc<Tray>) -> Proxy {
-        let (is_queued, is_small, mail) = Default::default();
-        let mailbox =
-            Arc::new(Mailbox { desk: tray.desk.clone(), is_queued, is_small, task, mail });
+    pub fn new(handshake: Handshake, tray: Arc<Tray>) -> Proxy {
+        let (is_queued, mail) = Default::default();
+        let mailbox = Arc::new(Mailbox { desk: tray.desk.clone(), is_queued, mail });
         let proxy = Proxy { mailbox, tray, is_listening: false };
         proxy.post(|mail| mail.for_desk.opening = Some(Box::new(handshake)));
         proxy
     }
 
     fn post(&self, write: impl FnOnce(&mut Mail)) {
-        let mut mail = lock(&self.mailbox.mail);
-        write(&mut mail);
-        let is_prompt = self.mailbox.is_small.load(Relaxed) && mail.for_desk.input.is_none();
-        drop(mail);
+        write(&mut lock(&self.mailbox.mail));
         if !self.mailbox.is_queued.swap(true, Relaxed) {
-            lock(&self.tray.mailboxes).push((self.mailbox.clone(), is_prompt));
+            lock(&self.tray.mailboxes).push(self.mailbox.clone());
         }
     }
 }
@@ -355,7 +325,6 @@ impl Conversation for Proxy {
     fn receive(&mut self, input: &[u8], is_behind: bool) {
         self.is_listening = !is_behind;
         let desk = (input.len() > SMALL_READ_BYTES).then(|| self.tray.desk.clone());
-        self.mailbox.is_small.store(desk.is_none() && !is_behind, Relaxed);
         desk.iter().for_each(|it| _ = it.untaken_bytes.fetch_add(input.len(), Relaxed));
         let input = Input { bytes: input.into(), taken: 0, is_behind, desk };
         self.post(|mail| {
@@ -388,11 +357,12 @@ impl Conversation for Proxy {
         self.post(|mail| mail.for_desk.has_ended = true);
     }
 
-    fn poll_flow(&mut self, _: &mut Context<'_>, written: usize, output: &mut Bytes) -> Flow {
+    fn poll_flow(&mut self, cx: &mut Context<'_>, written: usize, output: &mut Bytes) -> Flow {
         if written > 0 {
             self.post(|mail| mail.for_desk.written += written);
         }
         let front = &mut lock(&self.mailbox.mail).for_front;
+        front.waker.get_or_insert_with(|| cx.waker().clone());
         if output.is_empty() {
             *output = front.output.pop_front().unwrap_or_default();
         }

@@ -21,7 +21,7 @@ use crate::connection::{self, Caller};
 use crate::conversation::Conversation;
 use crate::desk::{Desk, Proxy, Tray};
 use crate::handshake::Handshake;
-use crate::scheduler::{self, Task};
+use crate::scheduler;
 
 /// Up to so many connections need no front. Another front starts once each has so many.
 const FEW: usize = 64;
@@ -88,8 +88,7 @@ pub(crate) async fn serve<C: Conversation>(
         desk: Arc::default(),
     });
     let (_door, mut alone) = (ClosesTheDoor(crew.clone()), JoinSet::new());
-    let begin_here = begin.clone();
-    let home = crew.clone().run_station(HOME, move |handshake, _| begin_here(handshake));
+    let home = crew.clone().run_station(HOME, begin.clone());
     alone.spawn(async move { crew.desk.run(home, begin, &crew.admission.given_up).await });
     alone.join_all().await;
 }
@@ -98,7 +97,7 @@ impl Crew {
     async fn run_station<C: Conversation>(
         self: Arc<Self>,
         at: usize,
-        begin: impl FnOnce(Handshake, Arc<Task>) -> C + Clone,
+        begin: impl FnOnce(Handshake) -> C + Clone,
     ) {
         let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
         *lock(&self.stations[at].scheduler) = Some(waker);
@@ -166,7 +165,7 @@ impl Crew {
         let thread = std::thread::Builder::new().name(format!("front-{at}")).spawn(move || {
             let Ok(runtime) = given.recv() else { return };
             let tray = Arc::new(Tray::new(crew.desk.clone()));
-            let begin = |handshake, task| Proxy::new(handshake, task, tray.clone());
+            let begin = |handshake| Proxy::new(handshake, tray.clone());
             let mut station = pin!(crew.run_station(at, begin));
             let mut closed = pin!(open.changed());
             runtime.block_on(poll_fn(|cx| {

@@ -27,8 +27,6 @@ const LATE: Duration = Duration::from_millis(40);
 const OTHERS_SHARE_WHEN_LATE: u32 = 4;
 /// The oldest newcomer has a turn after so many of the newest, so that a flood locks nobody out.
 const NEWEST_PER_OLDEST: usize = 9;
-/// So many prompt connections have a turn for each of the others.
-const PROMPT_PER_REGULAR: usize = 3;
 
 /// A connection's handle on its scheduler, and its waker.
 #[derive(Default)]
@@ -46,11 +44,7 @@ pub(crate) struct Task {
 #[derive(Default)]
 struct Queues {
     regulars: VecDeque<Woken>,
-    /// Regulars that go ahead of the others.
-    prompt: VecDeque<Woken>,
     newcomers: BTreeMap<u64, Woken>,
-    /// Since another last had a turn.
-    prompt_served: usize,
     /// It runs only while some connection is waiting.
     clock: Duration,
     idle_scheduler: Option<Waker>,
@@ -93,22 +87,6 @@ impl Task {
     pub fn settle_in(&self) {
         self.has_settled_in.store(true, Relaxed);
     }
-
-    /// Wakes it. One that is prompt goes ahead, unless it is waiting already.
-    pub fn queue(self: &Arc<Self>, is_prompt: bool) {
-        let mut queues = lock(&self.queues);
-        if !self.is_queued.swap(true, Relaxed) {
-            let woken = Woken { task: self.clone(), at: queues.clock };
-            match self.has_settled_in.load(Relaxed) {
-                true if is_prompt => queues.prompt.push_back(woken),
-                true => queues.regulars.push_back(woken),
-                false => _ = queues.newcomers.insert(self.number, woken),
-            }
-            let idle_scheduler = queues.idle_scheduler.take();
-            drop(queues);
-            idle_scheduler.into_iter().for_each(Waker::wake);
-        }
-    }
 }
 
 impl Wake for Task {
@@ -117,17 +95,17 @@ impl Wake for Task {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.queue(false);
-    }
-}
-
-impl Queues {
-    /// With whether it is prompt.
-    fn next_regular(&mut self) -> Option<(Woken, bool)> {
-        let may_go_ahead = self.prompt_served < PROMPT_PER_REGULAR || self.regulars.is_empty();
-        let prompt = may_go_ahead.then(|| self.prompt.pop_front()).flatten();
-        self.prompt_served = if prompt.is_some() { self.prompt_served + 1 } else { 0 };
-        prompt.map(|it| (it, true)).or_else(|| Some((self.regulars.pop_front()?, false)))
+        let mut queues = lock(&self.queues);
+        if !self.is_queued.swap(true, Relaxed) {
+            let woken = Woken { task: self.clone(), at: queues.clock };
+            match self.has_settled_in.load(Relaxed) {
+                true => queues.regulars.push_back(woken),
+                false => _ = queues.newcomers.insert(self.number, woken),
+            }
+            let idle_scheduler = queues.idle_scheduler.take();
+            drop(queues);
+            idle_scheduler.into_iter().for_each(Waker::wake);
+        }
     }
 }
 
@@ -165,9 +143,10 @@ impl<F: Future<Output = ()>> Scheduler<F> {
         let (mut now, mut has_newcomers) = (began, true);
         while now - began < SLICE {
             let is_newcomers_turn = has_newcomers && self.owed.is_zero();
-            let regular = if is_newcomers_turn { None } else { lock(&self.queues).next_regular() };
-            if let Some((woken, is_prompt)) = regular {
-                self.are_regulars_late = self.poll(woken) || is_prompt && self.are_regulars_late;
+            let regular =
+                if is_newcomers_turn { None } else { lock(&self.queues).regulars.pop_front() };
+            if let Some(woken) = regular {
+                self.are_regulars_late = self.poll(woken);
                 self.owed = self.owed.saturating_sub(lap(&mut now));
             } else if has_newcomers {
                 has_newcomers = self.serve_a_newcomer(accept);
@@ -175,7 +154,7 @@ impl<F: Future<Output = ()>> Scheduler<F> {
                 self.owed = share * lap(&mut now).min(2 * LONGEST_STEP);
             } else {
                 let mut queues = lock(&self.queues);
-                if queues.regulars.len() + queues.prompt.len() + queues.newcomers.len() == 0 {
+                if queues.regulars.is_empty() && queues.newcomers.is_empty() {
                     (self.owed, self.are_regulars_late) = Default::default();
                     queues.idle_scheduler = Some(cx.waker().clone());
                     return Poll::Pending;
