@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, oneshot};
@@ -30,8 +29,8 @@ const LEAST_FREE_BYTES: u64 = 4 * RING_BYTES;
 const WRITERS: usize = 2;
 /// A disk that is slower than this seldom overlaps two writes.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
-/// A shorter sleep would be mostly the timer's slack.
-const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
+/// One write counts towards the usual time for at most twice that, and this much.
+const LEAST_COUNTED_WRITE: Duration = Duration::from_micros(200);
 /// How long a writer keeps its thread for the next append. The runtime would give each append to another of its idle
 /// threads, so that under a steady load none would ever end.
 const WRITER_LINGERS: Duration = Duration::from_millis(200);
@@ -97,14 +96,6 @@ impl Writers {
         if self.last_write > SLOW_WRITE { 1 } else { WRITERS }
     }
 
-    /// Writes that begin together end together, and are then no better than one.
-    fn stagger(&self) -> Duration {
-        let since = self.last_began.filter(|_| self.writing > 0).map(|it| it.elapsed());
-        since.map_or(Duration::ZERO, |it| {
-            (self.usual_write.min(SLOW_WRITE) / WRITERS as u32).saturating_sub(it)
-        })
-    }
-
     fn can_spare_a_sync(&self, since_the_last: Duration) -> bool {
         let is_idle = self.writing == 0
             && self.last_began.is_none_or(|it| it.elapsed() > 3 * self.last_write);
@@ -122,8 +113,8 @@ impl Writers {
     }
 
     fn note_write(&mut self, took: Duration) {
-        // So that one stall does not space out the writes after it.
-        let counted = took.min(2 * self.usual_write + 2 * SHORTEST_SLEEP);
+        // So that one stall does not enlarge a checkpoint's slices.
+        let counted = took.min(2 * self.usual_write + LEAST_COUNTED_WRITE);
         (self.usual_write, self.last_write) = ((7 * self.usual_write + counted) / 8, took);
     }
 }
@@ -206,13 +197,6 @@ impl RingDriver {
         while let Some(ring) = writers.ring.clone().filter(|it| it.has_waiting())
             && writers.writing < writers.limit()
         {
-            let wait = writers.stagger();
-            if wait > SHORTEST_SLEEP {
-                drop(writers);
-                thread::sleep(wait - SHORTEST_SLEEP / 2);
-                writers = lock(&self.writers);
-                continue;
-            }
             let Some(write) = ring.begin_write() else { break };
             let (began, oldest_mark) = (Instant::now(), writers.oldest_mark());
             (writers.writing, writers.last_began) = (writers.writing + 1, Some(began));
