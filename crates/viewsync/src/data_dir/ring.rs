@@ -19,6 +19,7 @@ use viewsync_store::ring::{Ring, Rings};
 
 use super::lock;
 use super::log::GroupLog;
+use super::slices::with_short_slices;
 use super::threads::share_out;
 
 /// It is freed each time that a quarter has been written. The tests of every disk call keep hundreds in memory.
@@ -176,7 +177,9 @@ impl RingDriver {
             }
             drop(writers);
             let this = self.clone();
-            spawn_blocking(move || while this.linger(this.write_while_there_is_work()) {});
+            spawn_blocking(move || {
+                with_short_slices(|| while this.linger(this.write_while_there_is_work()) {})
+            });
         }
     }
 
