@@ -18,7 +18,7 @@ This entry is the design's third stage, and `rebalance` from its fourth. [The ma
 | Does `drain` move a group that has a `roster`? | Yes. No. | No. Its servers may be where its application runs. The command exits with 3, and names it. |
 | Where is a drain or a rebalancing kept? | In the command. In the record. | The record, so that each outlives its terminal and a power cut. The printed plan comes from the same function, but the controller chooses each move afresh. |
 | A directory of four | As adoption had it. Three. | Three. With three zones, one would have had half. |
-| When does `recover` resume a cache? | Never. When only an old disk or an unseen order could have lost anything. | The latter, as the manual already advised, and the one question says so. It resumes only the epoch that its own order began, whose nonce is the order's mark. |
+| When does `recover` resume a cache? | Never. When only an old disk or an unseen order could have lost anything. | Never. The latter was built first, and [sold seats twice](2027-01-10-recover-resumes-nothing.md). |
 | Who is gone? | The operator lists them. The command proposes the silent. | It proposes them at a terminal. With `--yes` it proposes nobody, or a script would force through a partition. |
 | `dev` | Both programs managed. Only the cache. | The cache. The sidecar's groups start when a client joins, and restart by `auto_init`, which a managed fleet lacks. |
 

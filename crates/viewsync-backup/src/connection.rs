@@ -42,16 +42,6 @@ pub fn check_replies(lines: &[String]) -> anyhow::Result<()> {
     }
 }
 
-/// Opens a halted group to clients, through one of its members, unless it has halted again since this epoch.
-pub async fn resume(
-    client: &Client,
-    member: &Name,
-    group: &Name,
-    epoch: &str,
-) -> anyhow::Result<()> {
-    Connection::open(client, member).await?.call(&["RESUME", group, "EPOCH", epoch]).await
-}
-
 pub struct Connection(BufReader<Box<dyn Stream>>);
 
 impl Connection {

@@ -20,6 +20,5 @@ mod source;
 mod target;
 
 pub use backup::Backup;
-pub use connection::resume;
 pub use restore::Restore;
 pub use source::{Moment, answerer};

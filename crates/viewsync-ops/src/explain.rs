@@ -131,10 +131,11 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
     } else if survey.was_halted(group) {
         sentences
             .push("It was already halted, so it may lack data from before this order.".to_owned());
-    } else if survey.is_whole_if_disks_are(group, plan) {
+    } else if participants.only_disks_are_in_doubt(plan) {
         sentences.push(
             "They have every stable message, unless one of those disks was restored from an older \
-             copy, or the group was forced onto other servers while these were down. No server can check that."
+             copy, or the group was forced onto other servers while these were down. No server can check that, \
+             nor whether their logs end in a halt that still needs its refill."
                 .to_owned(),
         );
     }

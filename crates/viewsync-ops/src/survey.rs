@@ -160,15 +160,11 @@ impl Survey {
         if obstacle.waiting_for.is_empty() { verdict } else { Err(obstacle) }
     }
 
+    /// False proves nothing: a server that has restarted has not yet applied the end of its log.
     pub(crate) fn was_halted(&self, group: &Name) -> bool {
         self.answers
             .values()
             .any(|it| matches!(it.app_states.get(group), Some(AppState::Halted(_))))
-    }
-
-    /// Whether a plan that reports a possible loss can have lost something only by an old disk, or by an order that no answer shows.
-    pub fn is_whole_if_disks_are(&self, group: &Name, plan: &Plan) -> bool {
-        self.participants(group).only_disks_are_in_doubt(plan) && !self.was_halted(group)
     }
 
     /// The servers that `force` would have to be told are gone: the silent, and callers that are turned away.

@@ -31,7 +31,7 @@ impl Client {
         }
         let fences = Vec::from_iter(plans.iter_mut().map(|(group, plan)| {
             let silent = survey.passed_over(group, plan).into_iter().cloned().collect();
-            plan.fence(group, plan.mark.unwrap_or_else(|| fastrand::u64(..)), silent)
+            plan.fence(group, fastrand::u64(..), silent)
         }));
         let keepers = survey.answers.keys().filter(|_| !fences.is_empty());
         let patient = Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() };

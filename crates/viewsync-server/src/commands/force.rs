@@ -76,13 +76,6 @@ pub struct Forcing {
     second_look: Instant,
 }
 
-/// An order that has been obeyed.
-pub struct Forced {
-    pub plan: Plan,
-    /// As of the last look before the order.
-    pub is_whole_if_disks_are: bool,
-}
-
 impl Forcing {
     pub async fn show(
         args: &Args,
@@ -112,8 +105,9 @@ impl Forcing {
         Ok(Forcing { client, managed, adoption, plans, survey, second_look })
     }
 
-    pub async fn carry_out(self, args: &Args) -> anyhow::Result<BTreeMap<Name, Forced>> {
-        let Forcing { client, mut managed, adoption, mut plans, second_look, .. } = self;
+    /// Gives the plans that were obeyed.
+    pub async fn carry_out(self, args: &Args) -> anyhow::Result<BTreeMap<Name, Plan>> {
+        let Forcing { client, mut managed, adoption, plans, second_look, .. } = self;
         let (fleet, order, names) =
             (client.fleet(), args.order(), Vec::from_iter(plans.keys().cloned()));
         if let Some(adoption) = adoption {
@@ -133,7 +127,6 @@ impl Forcing {
             bail!("{name} may not start: {why}");
         }
 
-        plans.values_mut().for_each(|it| it.mark = Some(fastrand::u64(..)));
         let mut failures = Vec::new();
         for (name, reply) in client.order(&survey, plans.clone()).await {
             match (reply, plans[&name].origin) {
@@ -163,11 +156,7 @@ impl Forcing {
                 few(&gone, 8)
             ));
         }
-        let forced = |(name, plan): (Name, Plan)| {
-            let is_whole_if_disks_are = survey.is_whole_if_disks_are(&name, &plan);
-            (name, Forced { plan, is_whole_if_disks_are })
-        };
-        Ok(plans.into_iter().map(forced).collect())
+        Ok(plans)
     }
 }
 

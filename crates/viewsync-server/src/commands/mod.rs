@@ -50,7 +50,7 @@ pub enum Command {
     /// Exits with 1 if a server refuses its file or has another one, and otherwise with 3 if a
     /// server cannot be reached or a group has not finished moving.
     Reload(reload::Args),
-    /// After a loss of servers: show one plan, force what needs it, and resume each cache or say what to put back
+    /// After a loss of servers: show one plan, force what needs it, and say how to refill each halted cache
     ///
     /// Exits with 3 unless every group is serving afterwards.
     Recover(recover::Args),

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use viewsync::Name;
+use viewsync::{Name, Plan};
 use viewsync_ops::managed::Command;
 use viewsync_ops::{Client, Overview, Survey};
 
 use super::adopt;
-use super::force::{self, Forced, Forcing};
+use super::force::{self, Forcing};
 use super::status::{asks_for_force, say_remedy};
 use super::target::{RunningFleet, TROUBLE};
 use super::text::{confirm_by, few, say};
@@ -30,9 +30,6 @@ pub struct Args {
     /// plan says CANNOT BE FENCED
     #[arg(long)]
     erased: bool,
-    /// Leave every halted cache halted. Use it if a surviving disk may have been restored from a copy
-    #[arg(long)]
-    no_resume: bool,
     // Gains: runs with no terminal. Off for the same reason as that of `force`. Turn it on only in a script that
     // has made sure that the named servers are gone. Nothing was measured. See journal/2027-01-10-placement.md.
     /// Do not ask for confirmation. Every silent server that matters must then be named
@@ -42,9 +39,7 @@ pub struct Args {
     target: RunningFleet,
 }
 
-pub async fn run(
-    Args { gone, absent, erased, no_resume, yes, target }: Args,
-) -> anyhow::Result<ExitCode> {
+pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Result<ExitCode> {
     let mut orders = force::Args { group: None, all: true, gone, absent, erased, yes, target };
     let (client, managed) = orders.reach().await?;
     let is_managed = managed.is_some();
@@ -62,7 +57,7 @@ pub async fn run(
     let mut forced = BTreeMap::new();
     if !stuck.is_empty() {
         let forcing = Forcing::show(&orders, (client, managed)).await?;
-        forced = force_all(forcing, &mut orders, no_resume).await?;
+        forced = force_all(forcing, &mut orders).await?;
     } else if let Some(fleet) = broken
         && let Some(adoption) = orders.adoption(fleet).await?
     {
@@ -74,8 +69,7 @@ pub async fn run(
         drain_the_gone(&orders).await?;
     }
     let client = orders.target.client().await?;
-    let resumable = forced.iter().filter(|(_, it)| it.is_whole_if_disks_are && !no_resume);
-    let groups = caches::reopen(&client, &forced, &resumable.map(|it| it.0).collect()).await;
+    let groups = caches::settled(&client, &forced).await;
     let stopped = Vec::from_iter(groups.iter().filter(|it| !it.has_primary || it.remedy.is_some()));
     stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
     let ledger =
@@ -116,19 +110,8 @@ fn name_the_silent(
 async fn force_all(
     forcing: Forcing,
     orders: &mut force::Args,
-    no_resume: bool,
-) -> anyhow::Result<BTreeMap<Name, Forced>> {
-    let (plans, survey) = (&forcing.plans, &forcing.survey);
-    let whole =
-        plans.iter().filter(|(it, plan)| !no_resume && survey.is_whole_if_disks_are(it, plan));
-    match few(whole.map(|it| it.0), usize::MAX) {
-        whole if whole.is_empty() => {}
-        whole => say(format_args!(
-            "\nIf {whole} is a cache, it then RESUMES WITH NO REFILL. That is your word that no surviving disk was \
-             restored from a copy, and that it was not forced onto other servers meanwhile. If in doubt, use --no-resume."
-        )),
-    }
-    let fences = orders.check_fences(plans, survey);
+) -> anyhow::Result<BTreeMap<Name, Plan>> {
+    let fences = orders.check_fences(&forcing.plans, &forcing.survey);
     if orders.yes {
         fences?;
     } else if fences.is_err() {

@@ -1,20 +1,21 @@
-//! The end of a cache's recovery: opening it again, or saying what it must be given first.
+//! The end of a cache's recovery: saying what it must be given before it opens.
+//!
+//! Nothing here resumes a group. Its disks cannot show that it lacks no sale, since one of them may be old.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use viewsync::{Fleet, Name, Origin};
+use viewsync::{Fleet, Name, Origin, Plan};
 use viewsync_moves::Ledger;
 use viewsync_ops::{Client, GroupOverview, Health, Overview};
 use viewsync_plan::settings;
 use viewsync_replica::{GroupSettings, OnLoss};
 
-use crate::commands::force::Forced;
 use crate::commands::target::LOOK_EVERY;
-use crate::commands::text::{few, say, say_problems};
+use crate::commands::text::{few, say};
 
-/// For a group that has just been forced to halt, choose an owner, and take a `RESUME`.
+/// For a group that has just been forced to halt and choose an owner.
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 
 fn cache_settings(group: &GroupOverview) -> Option<GroupSettings> {
@@ -30,47 +31,18 @@ fn halt_of(group: &GroupOverview) -> Option<&str> {
     (group.health == Health::Halted && group.app_trouble()?.ends_with(epoch)).then_some(epoch)
 }
 
-/// Waits for the forced groups to serve or halt, and resumes those that are `whole`. Gives every group as it then is.
-pub async fn reopen(
-    client: &Client,
-    forced: &BTreeMap<Name, Forced>,
-    whole: &BTreeSet<&Name>,
-) -> Vec<GroupOverview> {
-    let (deadline, mut resumed, mut refusals) =
-        (Instant::now() + SETTLES_WITHIN, BTreeSet::new(), BTreeMap::new());
+/// Waits for the forced groups to serve or halt. Gives every group as it then is.
+pub async fn settled(client: &Client, forced: &BTreeMap<Name, Plan>) -> Vec<GroupOverview> {
+    let is_settled = |group: &GroupOverview| {
+        let Some(plan) = forced.get(&group.group) else { return true };
+        let will_halt = plan.origin == Origin::MayHaveLost
+            && cache_settings(group).is_some_and(|it| it.on_loss == OnLoss::Halt);
+        halt_of(group).is_some() || group.has_primary && !will_halt
+    };
+    let deadline = Instant::now() + SETTLES_WITHIN;
     loop {
         let groups = Overview::of(client.fleet(), &client.survey().await).groups;
-        let mut is_settled = true;
-        for (group, (name, Forced { plan, .. })) in
-            groups.iter().filter_map(|it| Some((it, forced.get_key_value(&it.group)?)))
-        {
-            let will_halt = plan.origin == Origin::MayHaveLost
-                && cache_settings(group).is_some_and(|it| it.on_loss == OnLoss::Halt);
-            // A later epoch may have lost more than the plan said.
-            let is_ours =
-                |epoch: &str| plan.mark.is_some_and(|it| epoch.ends_with(&format!("-{it:x}")));
-            is_settled &= match halt_of(group) {
-                _ if resumed.contains(name) => group.health != Health::Halted,
-                Some(epoch) if whole.contains(name) && is_ours(epoch) => {
-                    let member = group.figures.owner.as_ref().unwrap_or(&plan.founder);
-                    match viewsync_backup::resume(client, member, name, epoch).await {
-                        Ok(()) => {
-                            say(format_args!("resumed {name}"));
-                            resumed.insert(name);
-                        }
-                        Err(why) => _ = refusals.insert(name, format!("{why:#}")),
-                    }
-                    false
-                }
-                Some(_) => true,
-                None => group.has_primary && !will_halt,
-            };
-        }
-        if is_settled || Instant::now() >= deadline {
-            say_problems(
-                "cannot resume",
-                refusals.into_iter().filter(|(it, _)| !resumed.contains(it)),
-            );
+        if groups.iter().all(is_settled) || Instant::now() >= deadline {
             return groups;
         }
         sleep(LOOK_EVERY).await;
