@@ -205,3 +205,26 @@ impl Routes {
         plan
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::configuration::MAX_MEMBERS;
+
+    #[test]
+    fn a_wave_of_any_shape_reaches_everyone_once_and_a_small_view_has_no_relays() {
+        for (size, root) in (3..=MAX_MEMBERS).flat_map(|size| [(size, 0), (size, size / 2)]) {
+            for shape in [Shape::Tree, Shape::Loop, Shape::Star] {
+                let zones = (0..3).map(|zone| (zone..size).step_by(3).collect()).collect();
+                let (mut routes, mut reached) = (Routes::new(size, root, zones), Ranks::only(root));
+                for (relay, it) in routes.begin_wave(Time::default(), 1, Ranks::NONE, shape) {
+                    let branch = it.awaited | Ranks::only(relay);
+                    assert!((reached & branch).is_empty() && size - branch.len() > size / 2);
+                    assert!(size > DIRECT_UP_TO || it.awaited.is_empty());
+                    reached = reached | branch;
+                }
+                assert_eq!(reached, Ranks::all(size));
+            }
+        }
+    }
+}
