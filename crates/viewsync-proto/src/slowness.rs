@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use crate::name::Name;
 use crate::time::Uptime;
-use crate::timing::{
-    BORNE_LATENESS, LATENESS_HALVES_IN, PAUSE_REMEMBERED_FOR, STALLED_AFTER, TIMER_PERIOD,
-    USUAL_LATENESS,
-};
+use crate::timing::{BORNE_LATENESS, PAUSE_REMEMBERED_FOR, STALLED_AFTER};
 
+/// How soon lateness is forgotten.
+const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
+/// Timers that are late within this long of each other may have met the same stall.
+const TIMER_PERIOD: Duration = Duration::from_millis(50);
+/// A timer or an answer may be this late on a machine that has room to spare.
+const USUAL_LATENESS: Duration = Duration::from_millis(2);
 /// A peer that says that it is this late is starved of CPU, and no other way to it would be quicker.
 pub(crate) const STARVED_LATENESS: Duration = Duration::from_millis(20);
 /// No timeout grows beyond what this much earns, and more would only take longer to forget.
@@ -106,20 +109,23 @@ impl Slowness {
     }
 }
 
-/// One peer's pongs that were much later than the one before. A machine whose packets queue now and then sees little of that in its own
-/// timers, and forgets it between one time and the next.
+/// How late one peer is. A machine whose packets queue now and then sees little of that in its own timers, and
+/// forgets it between one time and the next. So its pongs count too, if they are much later than the one before.
 #[derive(Default)]
-pub(crate) struct Delays {
+pub(crate) struct PeerLateness {
+    /// As it last told us, and ours as we last told it.
+    pub said: Duration,
+    pub told: Duration,
+    /// Of such pongs. Each is remembered for [`PAUSE_REMEMBERED_FOR`] after the one before has been.
     longest: Duration,
-    /// Each puts this off by [`PAUSE_REMEMBERED_FOR`].
     forgotten_at: Uptime,
     is_habit: bool,
 }
 
-impl Delays {
+impl PeerLateness {
     pub fn record(&mut self, now: Uptime, late: Duration) {
-        if !self.are_recent(now) {
-            *self = Delays::default();
+        if !self.has_shown(now) {
+            (self.longest, self.is_habit) = Default::default();
         }
         if late >= STALLED_AFTER {
             let remembered = self.forgotten_at - now;
@@ -130,13 +136,15 @@ impl Delays {
         }
     }
 
-    pub fn are_recent(&self, now: Uptime) -> bool {
+    /// Whether any such pong is remembered.
+    pub fn has_shown(&self, now: Uptime) -> bool {
         now < self.forgotten_at
     }
 
-    /// Nothing until there have been four. It then earns a timeout of five times the longest, and a relay is sought after twice that.
-    pub fn lateness(&self, now: Uptime) -> Duration {
-        if self.is_habit && self.are_recent(now) { self.longest / 8 } else { Duration::ZERO }
+    /// It takes four such pongs. They earn a timeout of five times the longest, and a relay is sought after twice that.
+    pub fn at(&self, now: Uptime) -> Duration {
+        let counts = self.is_habit && self.has_shown(now);
+        self.said.max(if counts { self.longest / 8 } else { Duration::ZERO })
     }
 }
 
@@ -185,12 +193,12 @@ mod tests {
 
     #[test]
     fn a_peer_is_starved_only_while_its_pongs_keep_coming_late() {
-        let (mut delays, start) = <(Delays, Uptime)>::default();
+        let (mut delays, start) = <(PeerLateness, Uptime)>::default();
         let found = [(0, 240), (1, 90), (2, 1), (3, 60), (4, 60), (30, 1), (40, 1), (41, 400)].map(
             |(at, late)| {
                 let now = start + Duration::from_secs(at);
                 delays.record(now, late * MS);
-                delays.lateness(now).as_millis()
+                delays.at(now).as_millis()
             },
         );
         assert_eq!(found, [0, 0, 0, 0, 30, 30, 0, 0]);

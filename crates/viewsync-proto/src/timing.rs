@@ -1,4 +1,4 @@
-//! Every timeout and retry interval of the protocol, and how they add up to promise 5.
+//! The timeouts that several rules share, and how they add up to promise 5.
 //!
 //! - **`evict_after`** says how long to wait for a member before going on without it. A group's
 //!   [**timeout**](Timing::timeout) is that, or more while things are [slow](crate::slowness). The failure
@@ -38,13 +38,6 @@ pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
 /// are made meanwhile, in case the handshake was swallowed.
 pub(crate) const HELLO_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
-/// How long a late dial goes on once one beside it has opened. A peer that has just woken reads both hellos.
-pub(crate) const OVERTAKEN_DIAL_LASTS: Duration = Duration::from_millis(500);
-/// How long a connection that has been turned down stays open, so that its last bytes can leave.
-pub(crate) const LINGER: Duration = Duration::from_millis(200);
-/// How long a caller that was turned away is remembered: several times the longest wait between
-/// its dials.
-pub(crate) const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
 /// The wait between failed dials doubles from the first of these to the second.
 pub(crate) const QUICKEST_REDIAL: Duration = Duration::from_millis(2);
 pub(crate) const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
@@ -68,29 +61,15 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(16);
 /// How long a server may go on starting a group by itself after its neighbours knew nothing of it.
 pub(crate) const START_PERMITTED_FOR: Duration = Duration::from_secs(30);
 
-/// A connection that was made for direct messages is closed this long after the last.
-pub(crate) const CALL_LASTS: Duration = Duration::from_secs(5);
 /// The least time between two dials for them.
 pub(crate) const CALL_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// They are not sent to a server that has been silent for this long, or for `evict_after_ms` if that is more.
 pub(crate) const CALL_UNANSWERED: Duration = Duration::from_millis(500);
 /// Under load that grows up to this. A guest's connection is closed after twice as long.
 pub(crate) const LONGEST_CALL_UNANSWERED: Duration = Duration::from_secs(4);
-/// How often a peer is told that a long frame of its own is still arriving.
-pub(crate) const REASSURE_EVERY: Duration = Duration::from_millis(100);
-
-/// How long a relay honours a pass: longer than a seeker takes to settle on an offer and connect.
-pub(crate) const PASS_LASTS: Duration = Duration::from_secs(5);
-/// How long two processes with one name are reported after they last met. They take each other's
-/// connection about once a second, for as long as both run.
-pub(crate) const DUPLICATES_REPORTED_FOR: Duration = Duration::from_secs(10);
 
 /// For how long a process counts as starting, and a path that has left a relay as unsettled.
 pub(crate) const SETTLES_IN: Duration = Duration::from_secs(4);
-/// How long a process that is starting may take to answer.
-pub(crate) const STARTING_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for one that is behind a relay, or lately was: time to lose it and connect by a slow path.
-pub(crate) const RELAYED_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Beyond this round trip a view may take over five seconds, and `status` says so.
 pub(crate) const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// How late a server must be for its own timer to conclude that it was stalled.
@@ -99,12 +78,6 @@ pub(crate) const STALLED_AFTER: Duration = Duration::from_millis(50);
 pub(crate) const LONGEST_COUNTED_STALL: Duration = Duration::from_millis(250);
 /// For how long a pause that a member came back from makes a server more patient.
 pub(crate) const PAUSE_REMEMBERED_FOR: Duration = Duration::from_secs(10);
-/// A timer or an answer may be this late on a machine that has room to spare.
-pub(crate) const USUAL_LATENESS: Duration = Duration::from_millis(2);
-/// Timers that are late within this long of each other may have met the same stall.
-pub(crate) const TIMER_PERIOD: Duration = Duration::from_millis(50);
-/// How soon lateness is forgotten.
-pub(crate) const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
 /// Timeouts grow in proportion to any lateness beyond this. Saturated hosts whose pongs were 3 to 20 ms
 /// late on average went silent for up to a second.
 pub(crate) const BORNE_LATENESS: Duration = Duration::from_millis(5);
@@ -184,11 +157,6 @@ impl Timing {
 
 /// Links.
 impl Timing {
-    /// How often every link is looked over (500 ms). That may wait for a group's next wake-up.
-    pub fn link_review_interval(self) -> Duration {
-        5 * self.tick
-    }
-
     /// How long a ping may wait before a relay is sought (50 ms more than three times the `lateness`).
     pub fn pong_overdue_after(self, lateness: Duration) -> Duration {
         self.tick / 2 + (3 * lateness).min(SLOWEST_REDIAL)
@@ -197,17 +165,6 @@ impl Timing {
     /// How long most peers may be silent before a server dials them afresh (100 ms).
     pub fn rescue_dial_after(timeout: Duration, round_trip: Duration) -> Duration {
         (timeout / 2).min(REDIAL_UNANSWERED / 2) + 2 * round_trip
-    }
-
-    /// How long a dial may take to connect if it is to replace a connection with this round trip
-    /// (25 ms more). That is sooner than a ping is overdue, so a slow path does not come and go.
-    pub fn prompt_dial(self, round_trip: Duration) -> Duration {
-        self.tick / 4 + round_trip
-    }
-
-    /// How long its handshake may then take (200 ms more than two round trips).
-    pub fn prompt_handshake(self, round_trip: Duration) -> Duration {
-        2 * (self.tick + round_trip)
     }
 
     /// How long a dial through a relay may take, if the offer took `way_round` to come (500 ms more
@@ -221,11 +178,6 @@ impl Timing {
     /// full socket, at 20 KB a second.
     pub fn slowest_frame(self) -> Duration {
         400 * self.tick
-    }
-
-    /// How much older than a seek a relay's ping may be, for its pong to bring an offer (25 ms).
-    pub fn negligible_head_start(self) -> Duration {
-        self.tick / 4
     }
 
     /// How long an offer to relay waits, in case a pong that is so long `owed` is just behind it
@@ -302,12 +254,6 @@ impl Timing {
         3 * self.tick.max(self.probe_interval(load))
     }
 
-    /// A member that is asked each tick, and is not heard for this long, is not merely far away (250 ms).
-    /// One such gap before its last frame and one after it add up to a long wait.
-    pub fn break_in_hearing(self) -> Duration {
-        self.answer_lasts(Duration::ZERO) / 2
-    }
-
     /// How long a member may lack direct paths before that counts against it (500 ms). Relays are
     /// found meanwhile, and mended paths are returned to. A longer timeout does not lengthen it, since
     /// that is for a member that may only be paused.
@@ -319,16 +265,6 @@ impl Timing {
     /// A mended path has been tried by then, and there is still time to avoid a minority.
     pub fn relay_replaced_after(self) -> Duration {
         self.paths_settle_after() / 2
-    }
-
-    /// An application with more lag than this is close to falling behind (25 ms).
-    pub fn strained_lag(self) -> Duration {
-        self.tick / 4
-    }
-
-    /// How long a member that came close to falling behind says so (300 ms).
-    pub fn strain_lasts(self) -> Duration {
-        3 * self.tick
     }
 
     /// An application with more lag than this is behind (100 ms).
@@ -391,12 +327,6 @@ impl Timing {
     /// How long a request that went through relays may be unanswered before it is written directly (10 ms).
     pub fn relayed_answer_due_after(self) -> Duration {
         self.just_answered(Duration::ZERO)
-    }
-
-    /// How much longer than the first a ballot of this round may take over each phase (100 ms for each round
-    /// before it, and at most 3 s). So a delay that nothing measures makes a view late, and does not prevent it.
-    pub fn extra_for_round(self, round: u64) -> Duration {
-        round.saturating_sub(1).min(30) as u32 * self.tick
     }
 
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).

@@ -15,10 +15,11 @@ use super::peer::Peer;
 use crate::action::ConnectionId;
 use crate::name::Name;
 use crate::time::Uptime;
-use crate::timing::{
-    CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT, REDIAL_UNANSWERED,
-};
+use crate::timing::{CALL_AGAIN_AFTER, CALL_UNANSWERED, CONNECT_TIMEOUT, REDIAL_UNANSWERED};
 use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
+
+/// A connection that was made for direct messages is closed this long after the last.
+const CALL_LASTS: Duration = Duration::from_secs(5);
 
 /// Whether a direct message could be sent to a server now.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -5,9 +5,13 @@
 //! hello until it has read ours. So each connection gives two facts: the process had started when its
 //! hello came, and it had not ended when ours was sent. Two such spans that overlap are proof.
 
-use crate::time::Uptime;
-use crate::timing::DUPLICATES_REPORTED_FOR;
+use std::time::Duration;
 
+use crate::time::Uptime;
+
+/// How long two processes with one name are reported after they last met. They take each other's
+/// connection about once a second, for as long as both run.
+const DUPLICATES_REPORTED_FOR: Duration = Duration::from_secs(10);
 const PROCESSES_KEPT: usize = 4;
 
 struct Incarnation {

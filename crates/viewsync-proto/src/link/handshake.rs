@@ -14,11 +14,16 @@ use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId, Relay};
 use crate::name::Name;
 use crate::time::Uptime;
-use crate::timing::{
-    CONNECT_TIMEOUT, HELLO_TIMEOUTS, LINGER, LONGEST_HANDSHAKE, OVERTAKEN_DIAL_LASTS,
-    TURNED_AWAY_FOR,
-};
+use crate::timing::{CONNECT_TIMEOUT, HELLO_TIMEOUTS, LONGEST_HANDSHAKE, Timing};
 use crate::wire::{Hello, MOST_TURNED_AWAY, UNVERIFIED_CALLER};
+
+/// How long a caller that was turned away is remembered: several times the longest wait between
+/// its dials.
+const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
+/// How long a connection that has been turned down stays open, so that its last bytes can leave.
+const LINGER: Duration = Duration::from_millis(200);
+/// How long a late dial goes on once one beside it has opened. A peer that has just woken reads both hellos.
+const OVERTAKEN_DIAL_LASTS: Duration = Duration::from_millis(500);
 
 impl Links {
     pub(super) fn dial(
@@ -354,7 +359,7 @@ impl Links {
         // A new connection on the same path is as far, until a pong says otherwise.
         let is_same_path = via.is_none() && !peer.was_relayed;
         peer.round_trip = peer.round_trip.min(peer.earlier_round_trip) * is_same_path.into();
-        (peer.fastest, peer.lateness, peer.told) = Default::default();
+        (peer.fastest, peer.lateness.said, peer.lateness.told) = Default::default();
         peer.was_relayed = via.is_some();
         (peer.via, peer.search, peer.opened_at) = (via, Default::default(), now);
         (peer.problem, peer.late_hellos, peer.replacement) = Default::default();
@@ -367,7 +372,7 @@ impl Links {
     /// The open connection to this server, if there is one, is about to be lost or replaced.
     fn note_end_of_connection(&mut self, now: Uptime, server: &Name) {
         if let Some(peer) = self.peers.get_mut(server).filter(|it| it.current.is_some()) {
-            (peer.frame_moved_at, peer.has_carried_slow_frame) = Default::default();
+            (peer.frames.moved_at, peer.frames.has_carried_one) = Default::default();
             if peer.via.is_some() {
                 peer.left_relay_at = Some(now);
             }
@@ -469,6 +474,13 @@ impl Links {
                 self.notices.push_back(Notice::Crashed(server));
             }
         }
+    }
+}
+
+impl Timing {
+    /// How long its handshake may then take (200 ms more than two round trips).
+    fn prompt_handshake(self, round_trip: Duration) -> Duration {
+        2 * (self.tick + round_trip)
     }
 }
 

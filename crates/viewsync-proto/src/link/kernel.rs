@@ -13,7 +13,6 @@ use super::peer::Peer;
 use super::{Links, Notice, TcpCounts};
 use crate::action::{Action, ConnectionId};
 use crate::name::Name;
-use crate::slowness::STARVED_LATENESS;
 use crate::time::Uptime;
 
 /// A smaller view cannot spare a member whose machine was only frozen.
@@ -44,6 +43,10 @@ pub(super) struct Inspections {
 impl Inspections {
     pub fn next_at(&self) -> Uptime {
         self.due.iter().map(|it| it.0).min().unwrap_or(Uptime::NEVER)
+    }
+
+    pub fn are_trusted(&self, now: Uptime) -> bool {
+        now >= self.trusted_from
     }
 
     pub fn end(&mut self, id: ConnectionId) {
@@ -108,16 +111,8 @@ impl Links {
             self.inspections.due.push((now + DOUBTED_AFTER, id));
         }
         peer.machine = found;
-        if found > before && now >= self.inspections.trusted_from {
+        if found > before && self.inspections.are_trusted(now) {
             self.notices.push_back(Notice::Unacknowledged);
         }
-    }
-
-    /// The acknowledgements of a machine that has lately been slow may only be waiting in its queues.
-    pub fn machine(&self, now: Uptime, server: &Name) -> Machine {
-        let is_trusted = now >= self.inspections.trusted_from;
-        let peer = self.peers.get(server).filter(|it| is_trusted && !it.is_starting(now));
-        let peer = peer.filter(|it| it.lateness < STARVED_LATENESS && !it.delays.are_recent(now));
-        peer.map_or(Machine::Alive, |it| it.machine)
     }
 }

@@ -199,29 +199,6 @@ impl Links {
         self.ask_for_test(server, PACKETS_IN_A_TEST);
     }
 
-    /// Whether the path is lossy, and has shown that since this time.
-    pub fn is_lossy(&self, server: &Name, since: Uptime) -> bool {
-        let is_lossy = |loss: &Loss| loss.quality == Quality::Lossy && loss.lost_at >= since;
-        self.peers.get(server).is_some_and(|peer| peer.is_direct() && is_lossy(&peer.loss))
-    }
-
-    /// Whether the path stands out and still loses packets, for all that is known. A thin one that a snapshot
-    /// has overfilled stops at once, long before its estimate has fallen.
-    pub fn is_losing(&self, now: Uptime, server: &Name) -> bool {
-        self.peers.get(server).is_some_and(|peer| {
-            let has_stopped = peer.is_direct()
-                && now - peer.loss.lost_at >= 2 * LONGEST_REST
-                && peer.owed_for(now) < LONGEST_REST / 2;
-            peer.loss.quality != Quality::Sound && !has_stopped
-        })
-    }
-
-    /// Whether the path is sound, and has had every test that was asked for.
-    pub fn is_cleared(&self, server: &Name) -> bool {
-        self.quality(server) == Quality::Sound
-            && self.peers.get(server).is_none_or(|peer| peer.loss.packets_due == 0)
-    }
-
     /// As last found, if the server is relayed or has no connection now.
     pub(super) fn quality(&self, server: &Name) -> Quality {
         self.peers.get(server).map_or(Quality::Sound, |peer| peer.loss.quality)

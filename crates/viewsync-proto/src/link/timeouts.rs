@@ -11,8 +11,7 @@ use crate::status::Slow;
 use crate::time::{Time, Uptime};
 use crate::timing::{
     BORNE_LATENESS, CALL_UNANSWERED, LONGEST_CALL_UNANSWERED, LONGEST_COUNTED_STALL,
-    LONGEST_HANDSHAKE, LONGEST_ROUND_TRIP, LONGEST_UNANSWERED, RELAYED_TIMEOUT, SETTLES_IN,
-    STALLED_AFTER, Timing,
+    LONGEST_HANDSHAKE, LONGEST_ROUND_TRIP, LONGEST_UNANSWERED, SETTLES_IN, STALLED_AFTER, Timing,
 };
 
 /// How many times the lateness a peer may be silent before its connection is doubted.
@@ -39,42 +38,6 @@ impl Links {
         let for_slowness =
             timing.timeout(self.slowness.lateness(now), self.slowness.longest_pause(now));
         for_slowness.max(for_distance.min(timing.longest_timeout()))
-    }
-
-    /// How long this one server may need to answer, however quick all the others are: it has said that
-    /// it is late, or its silence may be a relay's.
-    pub fn allowance(&self, now: Uptime, server: &Name, timing: Timing) -> Duration {
-        let Some(peer) = self.peers.get(server) else { return Duration::ZERO };
-        let is_relayed =
-            peer.via.is_some() || peer.left_relay_at.is_some_and(|at| now - at < SETTLES_IN);
-        // TCP, TLS, the hello and the question each take a round trip, and the loss must first be noticed.
-        let to_reconnect = 5 * peer.connected_in.unwrap_or_default().min(LONGEST_ROUND_TRIP);
-        let for_relay = if is_relayed { RELAYED_TIMEOUT.max(to_reconnect) } else { Duration::ZERO };
-        timing.timeout(peer.lateness(now), Duration::ZERO).max(for_relay)
-    }
-
-    /// That of a peer, or this server's own.
-    pub fn lateness_of(&self, now: Uptime, server: &Name) -> Duration {
-        self.peers.get(server).map_or_else(|| self.slowness.lateness(now), |it| it.lateness(now))
-    }
-
-    /// Whether that server says that it is stalled for about a tick or more, and this one is little better off.
-    pub fn shares_stalls(&self, now: Uptime, server: &Name) -> bool {
-        let alike = self.timing.tick * 9 / 10..4 * self.slowness.lateness(now);
-        self.peers.get(server).is_some_and(|peer| alike.contains(&peer.lateness))
-    }
-
-    pub fn slow_frame_moved_at(&self, server: &Name, pinged_by: Uptime) -> Option<Uptime> {
-        let peer = self.peers.get(server)?;
-        peer.frame_moved_at.filter(|_| peer.owed_since.is_some_and(|at| at <= pinged_by))
-    }
-
-    pub fn is_frame_moving(&self, now: Uptime, server: &Name) -> bool {
-        self.peers.get(server).is_some_and(|peer| peer.is_frame_moving(now))
-    }
-
-    pub fn is_starting(&self, now: Uptime, server: &Name) -> bool {
-        self.peers.get(server).is_some_and(|peer| peer.is_starting(now))
     }
 
     /// The silence that load alone may cause.
@@ -124,7 +87,7 @@ impl Links {
         } else {
             let is_held_up = peer.owed_for(now).max(peer.round_trip) > 2 * peer.fastest?;
             (peer.steady_round_trip() > LONGEST_ROUND_TRIP
-                || peer.is_frame_moving(now) && is_held_up)
+                || peer.frames.is_moving(now) && is_held_up)
                 .then_some(Slow::Congested)
         }
     }

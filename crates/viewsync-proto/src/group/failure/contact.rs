@@ -120,3 +120,11 @@ impl Contact {
         self.answered.is_some_and(|asked| now - asked < span)
     }
 }
+
+impl Timing {
+    /// A member that is asked each tick, and is not heard for this long, is not merely far away (250 ms).
+    /// One such gap before its last frame and one after it add up to a long wait.
+    fn break_in_hearing(self) -> Duration {
+        self.answer_lasts(Duration::ZERO) / 2
+    }
+}

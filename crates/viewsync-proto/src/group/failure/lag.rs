@@ -115,3 +115,15 @@ impl LagMeter {
         }
     }
 }
+
+impl Timing {
+    /// An application with more lag than this is close to falling behind (25 ms).
+    fn strained_lag(self) -> Duration {
+        self.tick / 4
+    }
+
+    /// How long a member that came close to falling behind says so (300 ms).
+    fn strain_lasts(self) -> Duration {
+        3 * self.tick
+    }
+}

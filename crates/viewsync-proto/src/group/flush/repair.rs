@@ -100,7 +100,7 @@ impl Repair {
 
     /// Each copy that a search brought would then hold up the rest of the cut, and the votes.
     fn may_be_arriving(&self, cx: &Context) -> bool {
-        self.asked.iter().all(|server| cx.is_frame_moving(server))
+        self.asked.iter().all(|server| cx.health(server).is_frame_moving())
             && self.progressed_at.is_some_and(|at| cx.now - at < cx.timing().unreached_after())
     }
 

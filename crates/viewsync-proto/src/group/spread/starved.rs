@@ -23,7 +23,7 @@ impl Starved {
     pub fn review(&mut self, cx: &Context, view: &View) -> Ranks {
         if cx.now >= self.review_at {
             self.review_at = cx.now + cx.tick() / 2;
-            let lateness = view.members.iter().map(|it| cx.lateness_of(&it.server));
+            let lateness = view.members.iter().map(|it| cx.health(&it.server).lateness());
             let mut ranked = Vec::from_iter(lateness.zip(0..));
             ranked.sort_unstable();
             let limit = STARVED_LATENESS + 2 * ranked[ranked.len() / 2].0;

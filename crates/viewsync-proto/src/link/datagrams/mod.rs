@@ -170,7 +170,7 @@ impl Links {
         let server = self.connections.get(&id)?.peer.as_ref()?;
         let peer = self.peers.get(server)?;
         let is_in_order = peer.loss.quality != Quality::Lossy && !self.is_overdue(server);
-        let lateness = self.slowness.lateness(now).max(peer.lateness);
+        let lateness = self.slowness.lateness(now).max(peer.lateness.said);
         let round_trip = peer.fastest.unwrap_or(peer.round_trip) + 2 * lateness;
 
         let Connection { datagrams, output, .. } = self.connections.get_mut(&id)?;
