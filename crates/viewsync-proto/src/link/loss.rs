@@ -194,7 +194,7 @@ impl Links {
         Uptime::NEVER
     }
 
-    /// Another server finds its own path to this one lossy, or many datagrams are lost. So this path is tested.
+    /// Another server finds its own path to this one lossy. So this path is tested.
     pub fn doubt_path(&mut self, server: &Name) {
         self.ask_for_test(server, PACKETS_IN_A_TEST);
     }

@@ -24,7 +24,9 @@ pub(super) struct Channel {
     /// The time in a probe that has yet to be answered.
     echo: Option<u64>,
     /// When the path last lost a packet of any kind, in either direction.
-    pub lost_at: Uptime,
+    lost_at: Uptime,
+    /// When the connection last lost one of this end's.
+    tcp_lost_at: Uptime,
     /// How long an answer may take. More means that datagrams have stopped, or that they wait in a queue.
     timeout: Duration,
     /// Whether the connection itself is in good order. Datagrams never stand in for one that is not.
@@ -41,9 +43,14 @@ impl Channel {
             last_number: 0,
             echo: None,
             lost_at: now,
+            tcp_lost_at: now,
             timeout: Duration::ZERO,
             is_allowed: false,
         }
+    }
+
+    pub fn handle_tcp_loss(&mut self, now: Uptime) {
+        (self.lost_at, self.tcp_lost_at) = (now, now);
     }
 
     /// Call before [`Channel::poll`]. A `round_trip` includes what load may add to it.
@@ -84,7 +91,9 @@ impl Channel {
 
     /// Appends datagrams of one length, and returns that.
     pub fn poll(&mut self, now: Uptime, output: &mut Output, out: &mut Vec<u8>) -> Option<usize> {
-        let is_wanted = self.is_allowed && now - self.lost_at < LOSS_REMEMBERED_FOR;
+        let is_wanted = self.is_allowed
+            && now - self.lost_at < LOSS_REMEMBERED_FOR
+            && self.tcp_lost_at >= self.sender.loss_counts_from;
         if now >= self.sender.waits_since() + self.timeout {
             self.sender.stop(now, "a report was late", output);
         } else if !is_wanted {

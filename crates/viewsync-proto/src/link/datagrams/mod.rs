@@ -72,7 +72,7 @@ impl Links {
             && datagrams.trigger.finds_loss(now, read)
         {
             datagrams.has_lost = true;
-            datagrams.channel.iter_mut().for_each(|it| it.lost_at = now);
+            datagrams.channel.iter_mut().for_each(|it| it.handle_tcp_loss(now));
         }
     }
 
@@ -109,15 +109,11 @@ impl Links {
         datagram: &[u8],
         deliver: &mut impl Deliver,
     ) {
-        let Some(Connection { datagrams, output, peer, .. }) = self.connections.get_mut(&id) else {
+        let Some(Connection { datagrams, output, .. }) = self.connections.get_mut(&id) else {
             return;
         };
         let Some(channel) = &mut datagrams.channel else { return };
         channel.handle(now, datagram, output);
-        // Parity would otherwise hide a bad cable from the kernel's counts.
-        if std::mem::take(&mut channel.sender.has_lost_too_much) {
-            peer.clone().into_iter().for_each(|server| self.doubt_path(&server));
-        }
         self.review_datagrams_of(now, id);
         if let Err(malformed) = self.deliver_blocks(id, deliver) {
             self.close_over(now, id, malformed);

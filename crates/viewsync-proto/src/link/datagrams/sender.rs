@@ -28,6 +28,10 @@ const FIRST_LOSS: f32 = 0.01;
 const SHORTEST_REST: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_secs(10);
 const REST_HALVES_IN: Duration = Duration::from_millis(250);
+/// Datagrams that stop within this time have failed, and what they caused is over after as long again.
+const TRIAL_LASTS: Duration = Duration::from_millis(500);
+/// A stall may end one or two trials.
+const MOST_FAILED_TRIALS: u8 = 3;
 /// After so many probes in a row, datagrams are said to be blocked.
 const PROBES_OF_A_BLOCKED_PATH: u8 = 5;
 
@@ -54,8 +58,10 @@ pub(super) struct Sender {
     halved_before: Option<u64>,
     /// The share of datagrams that parity allows for.
     loss: f32,
-    /// Whether it has stopped for loss since this was last taken.
-    pub has_lost_too_much: bool,
+    /// How many times in a row datagrams have stopped soon after they began.
+    failed_trials: u8,
+    /// Only a loss on the connection from this time on is a reason to begin.
+    pub loss_counts_from: Uptime,
 }
 
 impl Sender {
@@ -73,7 +79,8 @@ impl Sender {
             window_bytes: LEAST_WINDOW_BYTES,
             halved_before: None,
             loss: FIRST_LOSS,
-            has_lost_too_much: false,
+            failed_trials: 0,
+            loss_counts_from: Uptime::default(),
         }
     }
 
@@ -127,10 +134,20 @@ impl Sender {
             let (block, bytes) = self.cut();
             output.push_block(block, &bytes);
         }
+        let has_failed = now - self.switched_at < TRIAL_LASTS;
+        self.failed_trials = if has_failed { self.failed_trials.saturating_add(1) } else { 0 };
+        if self.failed_trials >= MOST_FAILED_TRIALS {
+            self.give_up(now);
+        }
         let served = (now - self.switched_at).div_duration_f32(REST_HALVES_IN);
         self.rest = self.rest.mul_f32((-served).exp2()).max(SHORTEST_REST);
         (self.switched_at, self.probe_at) = (now, now + self.rest);
         (self.flight_bytes, self.window_bytes, self.halved_before) = (0, LEAST_WINDOW_BYTES, None);
+    }
+
+    /// Parity may be what overfills the path. So it is not tried again unless TCP loses packets without it.
+    fn give_up(&mut self, now: Uptime) {
+        self.loss_counts_from = now + TRIAL_LASTS;
     }
 
     pub fn handle_report(&mut self, now: Uptime, report: Report, output: &mut Output) {
@@ -157,8 +174,8 @@ impl Sender {
         let reported = f32::from(report.lost_per_mille) / 1000.0;
         self.loss = (self.loss + (reported - self.loss) / REPORTS_REMEMBERED).max(reported - NOISE);
         if report.lost_per_mille > MOST_LOST_PER_MILLE && output.is_diverted {
-            self.has_lost_too_much = true;
             self.stop(now, "too many were lost", output);
+            self.give_up(now);
         }
     }
 

@@ -136,7 +136,7 @@ impl Pair {
             *sent += 1;
         }
         links.look_for_loss(self.now, *id, || {
-            Some(TcpCounts { sent: 1000, lost: self.lost, ..Default::default() })
+            Some(TcpCounts { sent: 1000 * self.lost.max(1), lost: self.lost, ..Default::default() })
         });
         links.offer_datagrams(self.now, *id, [0; 2], 1448);
         links.poll(self.now);
@@ -337,6 +337,20 @@ fn heavy_loss_and_a_full_link_are_left_to_tcp() {
             "{udp_bytes} bytes of datagrams, and {tcp_bytes} of TCP"
         );
     }
+}
+
+#[test]
+fn datagrams_that_overfill_a_link_are_not_tried_again_until_tcp_loses_a_packet() {
+    let mut pair = Pair::new(1, 1);
+    pair.stream(100 * MS);
+    pair.weather.thin = Some((Duration::from_nanos(100), MS));
+    pair.stream(2000 * MS);
+    (pair.weather, pair.ends[0].udp_bytes) = (Weather::default(), 0);
+    pair.stream(3000 * MS);
+    assert_eq!(pair.ends[0].udp_bytes, 0);
+    pair.lost += 1;
+    pair.stream(3000 * MS);
+    assert_eq!(pair.transport(), Transport::Datagrams);
 }
 
 #[test]
