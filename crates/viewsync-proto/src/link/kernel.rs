@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::peer::Peer;
+use super::peer::{Machine, Peer};
 use super::{Links, Notice, TcpCounts};
 use crate::action::{Action, ConnectionId};
 use crate::name::Name;
@@ -23,15 +23,6 @@ const DOUBTED_AFTER: Duration = Duration::from_millis(15);
 const MORE_WITHOUT_RETRANSMISSION: Duration = Duration::from_millis(25);
 /// So a fleet that freezes often pays for one needless eviction in this time, at most.
 const FREEZE_REMEMBERED_FOR: Duration = Duration::from_secs(600);
-
-/// What the kernel has found of a peer's machine, since the peer was last heard.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Machine {
-    #[default]
-    Alive,
-    Doubted,
-    Dead,
-}
 
 #[derive(Default)]
 pub(super) struct Inspections {
