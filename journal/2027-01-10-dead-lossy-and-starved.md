@@ -64,3 +64,29 @@ The kernel is asked every 15 ms while a ping is late, and only about members of 
 - Nor is anybody, if over a third of the view is in doubt. A member that is cut off would otherwise declare a minority after 30 ms.
 - Nor in a group whose `evict_after_ms` is above the default.
 
+These are single runs of `deployed-power` on 32 cores, without link-time optimisation. The later ones also have the quicker flush. The limits are 150 for the longest stall and 130 for p99.9, and **it still misses both**.
+
+| build | seconds that the cores waited for their host | new view after 1 and 13 machines, ms | their stalls | longest stall | p99.9 | healthy members evicted |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 25 | 258, 363 | 264, 360 | 360 | 307 | 0 |
+| after | 12 | 118, 138 | 137, 135 | 194 | 150 | 0 |
+| after | 535 | 163, 231 | 215, 232 | 232 | 219 | 0 |
+| after | 676 | 269, 212 | 448, 229 | 1,069 | 1,196 | 0 |
+
+In the calm run both cuts are within the limit. Its longest stall came at another moment, and was not traced. In the last, the emulator was 20 ms late, and servers noted 223 freezes and turned the rule off.
+The lab takes some time to cut a machine off, which these figures include. `deployed-lossy-member` ran only on the starved host: two views, and a stall of 776 ms against a limit of 750.
+
+## Two known issues
+
+**A dead second address** is cured. A name's addresses are tried side by side, 25 ms apart, and a refusal is believed 25 ms later. The next dial waits for every address, in case the silent one is only far away. A write waited 0.03 s after the crash, against 4.3.
+
+**Parity on a thin link** is only eased. Each trial of datagrams overflowed the link, and was followed by a test of large pings, which made the member lossy. That test is gone, and a failed trial is repeated only after TCP has lost a packet without it.
+The script had two evictions and a send of 2.1 s. In three runs it now has 1, 0 and 0, with 0.7, 0.2 and 0.3 s. The first overflow can still make the path doubtful, and its large pings do the rest. They should follow the path's rate.
+
+## Left
+
+- The starved run was not repeated on the final build, and it collapsed twice on a busy host. The target is five runs of five under 350 ms.
+- Perfect links were not timed, and no fresh seeds were run. The datagram parser has still not met libFuzzer.
+- `slow-links` is untouched. [Its record](bugs/2027-01-09-slow-links-behind-a-flood.md) shows a backlog that drains as fast with the slow link as without, so it is the judge that must change.
+- `link/health.rs` puts a peer's three reasons in one place, and twelve of `Context`'s methods became one. But only the test after lost datagrams was removed. The other rules were moved, and there are more of them than before.
+- A root that is itself starved is not replaced for that.
