@@ -340,10 +340,10 @@ fn heavy_loss_and_a_full_link_are_left_to_tcp() {
 }
 
 #[test]
-fn datagrams_that_overfill_a_link_are_not_tried_again_until_tcp_loses_a_packet() {
+fn datagrams_that_were_lost_heavily_are_not_tried_again_until_tcp_loses_a_packet() {
     let mut pair = Pair::new(1, 1);
     pair.stream(100 * MS);
-    pair.weather.thin = Some((Duration::from_nanos(100), MS));
+    pair.weather.loss = 0.2;
     pair.stream(2000 * MS);
     (pair.weather, pair.ends[0].udp_bytes) = (Weather::default(), 0);
     pair.stream(3000 * MS);
