@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use viewsync_proto::{ConnectionId, Direct, Envelope, Name, Node, Reach, Time};
+use viewsync_proto::{ConnectionId, Direct, Envelope, MAX_MESSAGE_BYTES, Name, Node, Reach, Time};
 use viewsync_router::{AskFailure, Router};
 
 const CHANNEL: u64 = 1;
+/// Carries all but the last part of a question or a reply that is too large for one message. The cache splits those too.
+const PARTS: u64 = 0;
 /// How often a connection is tested: while it is being made, and while a reply is awaited on it.
 const TEST_EVERY: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 
@@ -25,12 +27,22 @@ pub struct Questions {
     asked: BTreeMap<u64, Question>,
     in_hand: BTreeMap<u64, (ConnectionId, u64)>,
     taken: u64,
+    /// What has come of the next question or reply on each connection.
+    parts: BTreeMap<ConnectionId, Vec<u8>>,
 }
 
 pub fn tell(node: &mut Node, now: Time, to: &Name, group: usize, notice: &Bytes) {
     if let Reach::Open(on) = node.reach(now, to) {
         node.send_direct(now, on, Envelope::OneWay(CHANNEL + group as u64), notice);
     }
+}
+
+fn send(node: &mut Node, now: Time, on: ConnectionId, envelope: Envelope, payload: &Bytes) {
+    let mut rest = payload.clone();
+    while rest.len() > MAX_MESSAGE_BYTES {
+        node.send_direct(now, on, Envelope::OneWay(PARTS), &rest.split_to(MAX_MESSAGE_BYTES));
+    }
+    node.send_direct(now, on, envelope, &rest);
 }
 
 impl Questions {
@@ -40,7 +52,7 @@ impl Questions {
 
     pub fn reply(&mut self, node: &mut Node, now: Time, ticket: u64, reply: &Bytes) {
         let (on, number) = self.in_hand.remove(&ticket).expect("a question gets one reply");
-        node.send_direct(now, on, Envelope::Reply(number), reply);
+        send(node, now, on, Envelope::Reply(number), reply);
     }
 
     /// Gives the router what has arrived for it, and returns the notices for each group's replica.
@@ -52,7 +64,12 @@ impl Questions {
     ) -> Vec<(usize, Name, Bytes)> {
         let mut notices = Vec::new();
         while let Some(Direct { from, connection, envelope, payload }) = node.poll_direct() {
+            let payload = match self.parts.remove(&connection) {
+                Some(earlier) => [&earlier, &payload[..]].concat().into(),
+                None => payload,
+            };
             match envelope {
+                Envelope::OneWay(PARTS) => _ = self.parts.insert(connection, payload.into()),
                 Envelope::OneWay(channel) => {
                     notices.push(((channel - CHANNEL) as usize, from, payload))
                 }
@@ -88,12 +105,7 @@ impl Questions {
             let reach = if question.on.is_some() { Node::reach } else { Node::reach_for_request };
             let failure = match (reach(node, now, &question.to), question.on) {
                 (Reach::Open(on), None) => {
-                    node.send_direct(
-                        now,
-                        on,
-                        Envelope::Request(CHANNEL, ticket),
-                        &question.payload,
-                    );
+                    send(node, now, on, Envelope::Request(CHANNEL, ticket), &question.payload);
                     question.on = Some(on);
                     return true;
                 }
