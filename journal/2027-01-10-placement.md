@@ -60,3 +60,10 @@ Other scripts have replaced servers return during a power cut, cut the power in 
 - The sidecar's `dev` and its Kubernetes manifest are still fixed fleets. A StatefulSet's new pods need `--seed` and their addresses, which the manifest does not give.
 - In a fixed fleet, `force` still asks for servers that earlier files had. Beside a catch-all, a removed group's keys still get `CLUSTERDOWN`.
 - `status` asks every server, and no fleet of 6,000 processes has been run. The directory and the protocol have still not run together under seeds.
+
+## Two finds by a tester
+
+- **`recover` trusted a stale copy over a newer file, and made a second primary from true statements.** A long dead server came back while the group's new servers were paused. Every command drops the file once a copy answers, and that copy had never heard of them. An adoption, which comes before any order when the directory is down, now refuses a copy that lacks the file's version or one of its servers. The version also covers a server that the old copy has as parked.
+  Letting `--gone` name the unknown servers was rejected: the record could neither park nor fence them, and `recover` would have proposed them by itself. The operator must erase them and edit the file.
+  The tester also proposed that a server refuse a later record that lacks it. That was left as it is, since taking it is what stops a passed-over server from resuming when it next starts. `status` still offers the order that is then refused. With a file as old as the copy, this is [the stated limit](../docs/promises.md#somebody-remembers-a-move).
+- **A move that kept dead servers ended a group's healing.** A group drops a server only for a roster with a running majority, and the controller left a moving group alone. The seeds missed it because their simulated group lacked that rule, which it now has. The controller now goes on placing a group whose wanted roster has no running majority. Choosing only rosters with one would not have been enough, since a server can die just after the choice. The group keeps all its live servers meanwhile.

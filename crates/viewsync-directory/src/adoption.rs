@@ -32,6 +32,31 @@ pub struct Adoption {
     pub gone: BTreeSet<Name>,
     /// The server whose branch the operator has picked.
     pub pick: Option<Name>,
+    /// What the operator's file shows, which the copies that answer may have missed.
+    pub seen: Seen,
+}
+
+/// What a fleet file shows of the record's past.
+#[derive(Debug, Clone, Default)]
+pub struct Seen {
+    /// The version that it was saved at.
+    pub version: Option<Version>,
+    /// The servers that it lists.
+    pub servers: BTreeSet<Name>,
+}
+
+impl Seen {
+    /// A record that is behind the file cannot tell which servers must answer or be named.
+    fn check(&self, base: &Record) -> Result<(), CannotAdopt> {
+        let is_known =
+            |it: &Name| base.description().servers.contains_key(it) || base.is_retired(it);
+        let strangers = Vec::from_iter(self.servers.iter().filter(|it| !is_known(it)).cloned());
+        match self.version.filter(|it| !base.history.supersedes(*it)) {
+            _ if !strangers.is_empty() => Err(CannotAdopt::LacksServers(strangers)),
+            Some(version) => Err(CannotAdopt::LacksVersion(version)),
+            None => Ok(()),
+        }
+    }
 }
 
 /// How sure it is that no published edit is lost.
@@ -59,6 +84,19 @@ pub enum CannotAdopt {
     /// This one was named, and is not in the record.
     #[error("there is no server {0}")]
     Unknown(Name),
+    /// The operator's file lists these servers, and the newest copy has never had them.
+    #[error(
+        "no copy that answers knows of {}, so groups may be running there: start them or, if they \
+         never joined or have been erased, take them out of this file",
+        some_of(.0)
+    )]
+    LacksServers(Vec<Name>),
+    /// The operator's file was saved at this version, which the newest copy lacks.
+    #[error(
+        "no copy that answers has this file's version, {0}, so groups may have moved to any silent \
+         server: start those or, once all of them have been erased, delete the `# version` line"
+    )]
+    LacksVersion(Version),
     /// The copies of these two have branched.
     #[error("{0} and {1} have different edits: look at both, and choose one with --pick")]
     Branched(Name, Name),
@@ -128,6 +166,7 @@ impl Adoption {
         if let Some((rival, _)) = rival.filter(|_| self.pick.is_none()) {
             return Err(CannotAdopt::Branched(source.clone(), rival.clone()));
         }
+        self.seen.check(base)?;
         let has_vote = |it: &Name| self.answers.get(it).is_some_and(|it| it.vote().is_some());
         let assurance = if base.voters.are_met(2, has_vote) {
             Assurance::Quorum

@@ -20,7 +20,7 @@ mod record;
 mod version;
 mod voters;
 
-pub use adoption::{Adoption, Assurance, CannotAdopt, Plan};
+pub use adoption::{Adoption, Assurance, CannotAdopt, Plan, Seen};
 pub use codec::{BadBytes, decode, encode};
 pub use controller::{Barrier, Controller, REPORT_EVERY, Summary};
 pub use copy::{LocalCopy, Rejection, Unsynced};

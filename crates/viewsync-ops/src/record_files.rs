@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync::directory::{Description, Edit, GroupEntry, REPLACE_AFTER_KEY, Record, ServerEntry};
+use viewsync::directory::{
+    Description, Edit, GroupEntry, REPLACE_AFTER_KEY, Record, Seen, ServerEntry, Version,
+};
 use viewsync::toml::{Table, Value};
 use viewsync::{Fleet, Name, ServerSpec};
 
@@ -115,10 +117,21 @@ pub fn to_text(local: &Fleet, settings: Table, record: &Record) -> Result<String
     Ok(format!("{VERSION_LINE}{}\n{}\n", record.version(), lines.join("\n")))
 }
 
+fn version_in(text: &str) -> Result<Option<Version>, String> {
+    let mut lines = text.trim_start_matches('\u{feff}').lines();
+    lines.find_map(|it| it.strip_prefix(VERSION_LINE)).map(|it| it.trim().parse()).transpose()
+}
+
+/// What the text of a fleet file shows of the record's past.
+pub fn seen_in(text: &str) -> Result<Seen, String> {
+    let file = viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?;
+    let servers = file.get("servers").and_then(Value::as_table).into_iter().flat_map(Table::keys);
+    let servers = servers.map(|it| it.parse().map_err(|why| format!("servers.{it}: {why}")));
+    Ok(Seen { version: version_in(text)?, servers: servers.collect::<Result<_, _>>()? })
+}
+
 /// The edit that the text of a file asks for. Each key that it omits keeps the record's value.
 pub fn edit_of(local: &Fleet, record: &Record, text: &str) -> Result<Edit, String> {
-    let mut lines = text.trim_start_matches('\u{feff}').lines();
-    let version = lines.find_map(|it| it.strip_prefix(VERSION_LINE));
     let mut file = file_of(local, record.description())?;
     let edit = viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?;
     if edit.get("managed") == Some(&false.into()) {
@@ -152,7 +165,7 @@ pub fn edit_of(local: &Fleet, record: &Record, text: &str) -> Result<Edit, Strin
             && record.description().groups.contains_key(*name)
     };
     items.groups.iter_mut().filter(is_placed).for_each(|(_, it)| it.roster.clear());
-    Ok(Edit { based_on: version.map(|it| it.trim().parse()).transpose()?, items })
+    Ok(Edit { based_on: version_in(text)?, items })
 }
 
 fn groups_with(file: &Table, key: &str) -> BTreeSet<String> {

@@ -65,6 +65,11 @@ impl<'a> Running<'a> {
         self.wanted.iter().filter(|it| !self.agreed.contains(it))
     }
 
+    /// A group drops a server only for a roster of which a majority is running.
+    fn can_move(&self) -> bool {
+        2 * self.wanted.iter().filter(|it| self.members.contains(it)).count() > self.wanted.len()
+    }
+
     fn absentees(&self) -> impl Iterator<Item = &'a Name> {
         self.agreed.iter().filter(|it| !self.members.contains(it))
     }
@@ -188,6 +193,7 @@ impl Healing {
         let is_leaving = |it: &&Name| record.is_drained(it) || is_scaled_in(it);
         let is_lost =
             |it: &&Name| is_leaving(it) || self.is_overdue(look, group.name, it, self.braked_at);
+        let is_wanted = |it: &&Name| group.wanted.contains(it);
         let is_usable = |it: &&Name| !record.is_parked(it) && !is_lost(it);
         let lacks_servers = || {
             record.description().servers.keys().filter(is_usable).nth(group.replicas - 1).is_none()
@@ -196,7 +202,7 @@ impl Healing {
         let size = if is_small { group.replicas.min(SMALL_DIRECTORY) } else { group.replicas };
         if group.wanted.len() > size {
             Some(Need::Shrink)
-        } else if let Some(server) = group.absentees().find(is_lost) {
+        } else if let Some(server) = group.absentees().filter(is_wanted).find(is_lost) {
             Some(Need::ReplaceAbsent(server))
         } else if group.wanted.len() < size {
             Some(Need::Grow)
@@ -212,8 +218,10 @@ impl Healing {
         let (record, mut changes) = (look.record, Vec::new());
         let is_settled =
             |it: &&Running| it.newcomers().next().is_none() && !record.is_leaving(it.name);
-        let needs =
-            look.groups.iter().filter(is_settled).filter_map(|it| Some((self.need(look, it)?, it)));
+        // A move that cannot end must not hold up the replacement that would let it.
+        let is_stuck = |it: &&Running| it.newcomers().next().is_none() && !it.can_move();
+        let free = look.groups.iter().filter(|it| is_settled(it) || is_stuck(it));
+        let needs = free.filter_map(|it| Some((self.need(look, it)?, it)));
         let mut needs = Vec::from_iter(needs);
         needs.sort_by_key(|(need, group)| (*need, group.members.len()));
         let mut arriving =

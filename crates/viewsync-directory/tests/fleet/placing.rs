@@ -186,6 +186,19 @@ fn servers_that_have_only_the_directory_hand_it_over_as_they_stop_unless_nobody_
 }
 
 #[test]
+fn a_move_that_waits_for_a_dead_server_ends_once_that_is_replaced() {
+    let mut world = World::placed(12, 3, 1);
+    world.crash(&[0]);
+    let smaller = GroupEntry { replicas: Some(2), ..Default::default() };
+    world.apply([Item::Group(name("g0"), smaller)]).unwrap();
+    world.settle();
+    assert_eq!((world.roster("g0"), world.agreed["g0"].len()), (vec![0, 1], 3));
+    world.settle_times(3);
+    assert_eq!(world.agreed["g0"].len(), 2);
+    assert!(!world.agreed["g0"].contains(&server(0)));
+}
+
+#[test]
 fn a_drain_waits_for_a_server_that_can_take_the_group() {
     let mut world = World::placed(4, 3, 1);
     world.crash(&[3]);

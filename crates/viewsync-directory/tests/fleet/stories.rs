@@ -63,6 +63,24 @@ fn a_refused_adoption_leaves_the_directory_running() {
 }
 
 #[test]
+fn a_copy_that_is_behind_the_operators_file_is_not_adopted() {
+    let mut world = World::new(3, &[0]);
+    let old = world.record().version();
+    world.apply([setting("x", 1)]).unwrap();
+    world.settle_among(&[0, 1]);
+    let new = world.record().version();
+    world.crash(&[0, 1]);
+    let mut adopt = |version, servers: &[usize]| {
+        let seen = Seen { version, servers: servers.iter().map(|it| server(*it)).collect() };
+        let gone = [0, 1].map(server).into();
+        world.adopt_among(&[2], Adoption { gone, seen, ..Adoption::default() }).map(drop)
+    };
+    assert_eq!(adopt(Some(new), &[0, 1, 2]), Err(CannotAdopt::LacksVersion(new)));
+    assert_eq!(adopt(None, &[2, 9]), Err(CannotAdopt::LacksServers(vec![server(9)])));
+    assert_eq!(adopt(Some(old), &[0, 1, 2]), Ok(()));
+}
+
+#[test]
 fn a_borrowed_copy_has_no_vote() {
     let mut world = World::new(3, &[0]);
     world.apply([setting("x", 1)]).unwrap();

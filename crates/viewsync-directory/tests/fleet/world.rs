@@ -239,6 +239,7 @@ impl World {
     }
 
     /// A group moves once every running server on its roster wants the same, and its newcomers can join.
+    /// It drops servers only for a roster of which a majority is running.
     pub fn move_groups(&mut self) {
         for (group, agreed) in self.agreed.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
             let members = agreed.iter().filter_map(|it| self.hosts[index_of(it)].process.as_ref());
@@ -248,7 +249,9 @@ impl World {
                 let can_join =
                     |it: usize| self.hosts[it].process.is_some() && !self.broken.contains(&it);
                 if roster.iter().all(|it| agreed.contains(it) || can_join(index_of(it))) {
-                    *agreed = roster.clone();
+                    let running = roster.iter().filter(|it| can_join(index_of(it))).count();
+                    let stays = |it: &&Name| 2 * running <= roster.len() && !roster.contains(it);
+                    *agreed = roster.iter().chain(agreed.iter().filter(stays)).cloned().collect();
                 }
             }
         }

@@ -26,7 +26,9 @@ pub use self::joining::JoinArgs;
 pub(crate) use self::keeper::{Keeper, Reply};
 pub use self::remote::{ManagedFleet, PATIENCE};
 pub use crate::client::directory::{Command, Request};
-pub use crate::record_files::{describe, edit_of, fleet_of, group_table, local_settings, to_text};
+pub use crate::record_files::{
+    describe, edit_of, fleet_of, group_table, local_settings, seen_in, to_text,
+};
 
 /// Does a server's part, from the moment that it has a copy.
 pub(crate) async fn run(keeper: Arc<Keeper>) {

@@ -31,7 +31,7 @@ pub struct Args {
 
 pub async fn run(Args { absent, gone, pick, yes, target }: Args) -> anyhow::Result<ExitCode> {
     let (absent, gone) = (absent.into_iter().collect(), gone.into_iter().collect());
-    let orders = Adoption { absent, gone, pick, ..Adoption::default() };
+    let orders = Adoption { absent, gone, pick, seen: target.file.seen()?, ..Adoption::default() };
     let proposal = Proposal::new(target.client().await?, orders).await?;
     say(&proposal);
     if !yes {

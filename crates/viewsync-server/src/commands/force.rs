@@ -222,6 +222,7 @@ impl Args {
         let orders = Adoption {
             absent: servers(&self.absent),
             gone: servers(&self.gone),
+            seen: self.target.file.seen()?,
             ..Adoption::default()
         };
         let proposal = Proposal::new(fleet.client()?, orders).await;

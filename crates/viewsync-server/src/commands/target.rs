@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use viewsync::directory::Seen;
 use viewsync::{ConfigError, Fleet, Name};
-use viewsync_ops::managed::{ManagedFleet, PATIENCE};
+use viewsync_ops::managed::{ManagedFleet, PATIENCE, seen_in};
 use viewsync_ops::{Client, GroupOverview, Overview, Survey};
 
 /// The exit code for a command that worked and found trouble. 1 is for a command that failed, and
@@ -23,6 +24,10 @@ pub struct FleetFile {
 impl FleetFile {
     pub fn load(&self) -> Result<Fleet, ConfigError> {
         Fleet::load(&self.fleet)
+    }
+
+    pub fn seen(&self) -> anyhow::Result<Seen> {
+        seen_in(&std::fs::read_to_string(&self.fleet)?).map_err(anyhow::Error::msg)
     }
 
     /// A command as it must be typed to be about this same file.
