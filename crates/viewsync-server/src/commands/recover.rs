@@ -129,7 +129,12 @@ async fn force_all(
 fn ask(orders: &force::Args, word: &str) -> anyhow::Result<()> {
     if orders.yes {
         return Ok(());
-    } else if !orders.gone.is_empty() {
+    }
+    if !orders.absent.is_empty() {
+        let absent = few(&orders.absent, usize::MAX);
+        say(format_args!("\nAbsent: {absent}. They must be stopped until this command ends."));
+    }
+    if !orders.gone.is_empty() {
         say(format_args!(
             "\nGone for good: {}. They must be SWITCHED OFF, and not just out of reach.",
             few(&orders.gone, usize::MAX)
