@@ -86,7 +86,9 @@ The script had two evictions and a send of 2.1 s. In three runs it now has 1, 0 
 ## Left
 
 - The starved run was not repeated on the final build, and it collapsed twice on a busy host. The target is five runs of five under 350 ms.
-- Perfect links were not timed, and no fresh seeds were run. The datagram parser has still not met libFuzzer.
+- Perfect links were not timed. The datagram parser has still not met libFuzzer.
+- Only 1,760 fresh seeds were run, from 93,000,000: 1,000 plain, 600 with `--lossy`, and 100 and 60 of those with `--members 11`. None answered wrongly.
+  One failed, `--members 11 --from 93000056`. Six servers crash just after a view is decided. A member that the majority needs then stays silent to the rest for 5 s, and waits only for one of the six. The cause was not found.
 - `slow-links` is untouched. [Its record](bugs/2027-01-09-slow-links-behind-a-flood.md) shows a backlog that drains as fast with the slow link as without, so it is the judge that must change.
 - `link/health.rs` puts a peer's three reasons in one place, and twelve of `Context`'s methods became one. But only the test after lost datagrams was removed. The other rules were moved, and there are more of them than before.
 - A root that is itself starved is not replaced for that.
