@@ -178,7 +178,8 @@ impl<'a, S: Socket, C: Conversation> Pump<'a, S, C> {
             if flow == Flow::Abort {
                 return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
             } else if flow == Flow::Measure {
-                self.conversation.note_unread(self.line.unread_bytes(), self.line.has_hung_up());
+                self.conversation
+                    .note_unread(self.line.unread_bytes(), self.line.has_hung_up_by_now());
                 continue;
             }
             let is_all_out = self.poll_write(cx, room)?.is_ready();

@@ -54,7 +54,7 @@ pub(crate) trait RawSocket: Socket {
         false
     }
 
-    /// How long ago the kernel took the connection, and whether its client has closed it since. Ask before anything
+    /// How long ago the kernel took the connection, and whether its client has closed it since. The age holds until anything
     /// is written. Only TCP can tell.
     fn wait_in_kernel(&self) -> io::Result<(Duration, bool)> {
         Ok((Duration::ZERO, false))
@@ -174,6 +174,12 @@ impl Line {
 
     pub fn has_hung_up(&self) -> bool {
         self.state().socket.has_hung_up()
+    }
+
+    /// The same, but asks the kernel. After a pause, the runtime may have yet to hear.
+    pub fn has_hung_up_by_now(&self) -> bool {
+        let socket = &self.state().socket;
+        socket.has_hung_up() || socket.wait_in_kernel().is_ok_and(|(_, is_closed)| is_closed)
     }
 
     pub fn unread_bytes(&self) -> usize {

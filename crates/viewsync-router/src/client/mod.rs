@@ -99,7 +99,12 @@ impl Clients {
     }
 
     pub fn handle_unread(&mut self, now: Time, id: ClientId, bytes: usize, has_hung_up: bool) {
-        self.connections.entry(id).and_modify(|it| it.note_unread(now, bytes, has_hung_up));
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.note_unread(now, bytes, has_hung_up);
+        if connection.note_presence(has_hung_up) {
+            self.touched.push(id);
+            self.needs_poll = true;
+        }
     }
 
     pub fn may_be_dropped(&self, id: ClientId) -> bool {
@@ -142,8 +147,9 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return Flow::Abort };
         connection.is_woken = false;
         self.turns.recount(net, connection);
+        let must_measure = connection.stage == Stage::Open && connection.take_need_of_measure();
         let flow = match connection.stage {
-            Stage::Open if connection.place.take_need_of_measure() => Flow::Measure,
+            _ if must_measure => Flow::Measure,
             Stage::Open if self.blocked.contains(&id) || !self.memory.may_read(connection) => {
                 self.turns.leave(connection);
                 self.paused.insert(id);

@@ -33,7 +33,7 @@ impl Outsider {
     /// Answers batches until there are none. Each run must have one request.
     fn play(&mut self, len: usize) -> Jobs {
         let mut jobs = Jobs { len, ..Jobs::default() };
-        while let Some((_, batch)) = self.batches.front() {
+        while let Some((_, batch)) = self.measure_sockets(false).batches.front() {
             let replies = Vec::from_iter(batch.runs.iter().map(|run| match &run.requests[3..6] {
                 b"BLP" if jobs.len > 0 => {
                     (jobs.tries, jobs.len) = (jobs.tries + 1, jobs.len - 1);
@@ -58,6 +58,13 @@ impl Outsider {
             self.end(Reply::Answer(Answer::Replies(replies, EraAge::default())));
         }
         jobs
+    }
+
+    fn measure_sockets(&mut self, have_hung_up: bool) -> &Outsider {
+        let asked = Vec::from_iter((1..=200).filter(|&it| self.router.flow(it) == Flow::Measure));
+        asked.iter().for_each(|&it| self.router.handle_unread(it, 0, have_hung_up));
+        self.poll();
+        self
     }
 
     fn tell_of_jobs(&mut self) {
@@ -103,6 +110,7 @@ fn a_timeout_is_on_time_but_never_drops_what_a_try_has_taken() {
 
     let mut it = Outsider::waiting(1, "BLPOP jobs 0.25\n");
     it.tell_of_jobs();
+    it.measure_sockets(false);
     it.wait(500);
     it.play(1);
     assert_eq!(it.heard(), JOB);
@@ -112,6 +120,7 @@ fn a_timeout_is_on_time_but_never_drops_what_a_try_has_taken() {
 fn a_change_that_overtakes_an_empty_reply_is_not_lost() {
     let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
     it.tell_of_jobs();
+    it.measure_sockets(false);
     it.tell_of_jobs();
     assert_eq!(it.play(0).tries, 2);
 }
@@ -133,6 +142,14 @@ fn a_client_that_has_hung_up_takes_nothing_and_its_place_passes_on() {
     it.tell_of_jobs();
     assert_eq!(it.play(1).len, 0);
     assert_eq!((it.served(2), it.router.flow(1)), (vec![2], Flow::Finish));
+}
+
+#[test]
+fn nor_does_one_whose_end_of_input_is_still_in_its_socket() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
+    it.tell_of_jobs();
+    it.measure_sockets(true);
+    assert_eq!((it.play(1).len, it.router.flow(1)), (1, Flow::Finish));
 }
 
 #[test]

@@ -39,6 +39,10 @@ enum State {
     FoundNothing,
     /// The probe has found something.
     MustTry,
+    /// A try is due once its socket has been looked at, since the end of its input may be waiting there.
+    Unseen,
+    BeingSeen,
+    Present,
     Answered,
 }
 
@@ -83,7 +87,7 @@ impl Connection {
 
     fn wait(&mut self, cx: &mut Context, waiting: &mut Waiting) -> Outcome {
         let (client, now) = (self.id(), cx.net.clock.running);
-        if !matches!(waiting.state, State::FoundNothing | State::MustTry) {
+        if matches!(waiting.state, State::Trying(_) | State::Probing(_) | State::Answered) {
             return Ok(());
         } else if self.stage > Stage::Open {
             // As in Redis, it gets no reply. Nor may a later command take anything for it.
@@ -98,9 +102,16 @@ impl Connection {
         } else if !cx.feeds.waiters.has(client) && !cx.feeds.add_waiter(client, &waiting.wait) {
             return fail(NO_ROOM);
         }
-        let cue =
-            if waiting.state == State::MustTry { Cue::Try } else { cx.feeds.waiters.cue(client) };
+        let cue = match waiting.state {
+            State::FoundNothing => cx.feeds.waiters.cue(client),
+            _ => Cue::Try,
+        };
         match cue {
+            Cue::Try if matches!(waiting.state, State::Unseen | State::BeingSeen) => {}
+            Cue::Try if waiting.state != State::Present => {
+                waiting.state = State::Unseen;
+                crate::client::wake(cx.net, self);
+            }
             Cue::Sleep => cx.feeds.waiters.sleep(client, now, waiting.ends_at),
             _ => waiting.state = self.look_again(cx, waiting, cue)?,
         }
@@ -130,6 +141,24 @@ impl Connection {
         } else {
             State::Probing(self.last_slot)
         })
+    }
+
+    /// Whether its driver is to measure its socket now.
+    pub fn take_need_of_measure(&mut self) -> bool {
+        let unseen = self.waiting.as_mut().filter(|it| it.state == State::Unseen);
+        unseen.map(|it| it.state = State::BeingSeen).is_some() | self.place.take_need_of_measure()
+    }
+
+    /// Its socket has been measured. Returns whether a try was waiting for that.
+    pub fn note_presence(&mut self, has_hung_up: bool) -> bool {
+        let Some(waiting) = self.waiting.as_mut().filter(|it| it.state == State::BeingSeen) else {
+            return false;
+        };
+        waiting.state = State::Present;
+        if has_hung_up {
+            self.give_up();
+        }
+        true
     }
 
     /// It has asked to wait, so its requests count as arriving now.
