@@ -125,14 +125,21 @@ async fn an_adoption_that_was_cut_short_is_reported_and_can_be_repeated() {
     let cluster = adopted("abcdef", "");
     let client = Client::new(Fleet::load(cluster.path("fleet.toml")).unwrap(), TIMEOUT).unwrap();
     let mut fleet = ManagedFleet::find(&client, &[]).await.unwrap();
-    let looks = client.fleet().servers().iter().map(|it| (it.name.clone(), Request::Look(None)));
-    let answers = client.ask_directories::<Answer>(looks).await.into_iter();
-    let answers = BTreeMap::from_iter(answers.map(|(server, it)| (server, it.unwrap())));
-    let adoption = Adoption { answers, ..Adoption::default() };
-    let (source, _) = adoption.source().unwrap().unwrap();
-    let base = client.ask_directories::<Option<_>>([(source.clone(), Request::Fetch)]).await;
-    let base = base.into_values().next().unwrap().unwrap().unwrap();
-    let plan = adoption.plan(adoption.next_generation(1), &base).unwrap();
+    let plan = loop {
+        let looks =
+            client.fleet().servers().iter().map(|it| (it.name.clone(), Request::Look(None)));
+        let answers = client.ask_directories::<Answer>(looks).await.into_iter();
+        let answers = BTreeMap::from_iter(answers.map(|(server, it)| (server, it.unwrap())));
+        let adoption = Adoption { answers, ..Adoption::default() };
+        let (source, _) = adoption.source().unwrap().unwrap();
+        let base = client.ask_directories::<Option<_>>([(source.clone(), Request::Fetch)]).await;
+        let base = base.into_values().next().unwrap().unwrap().unwrap();
+        // The controller may still be making its first edits.
+        match adoption.plan(adoption.next_generation(1), &base) {
+            Err(viewsync_directory::CannotAdopt::WrongBase) => {}
+            plan => break plan.unwrap(),
+        }
+    };
     let offer = Request::Take(plan.offer(&Answer::default()));
     assert_eq!(client.ask_directories::<()>([(name("f"), offer)]).await[&name("f")], Ok(()));
 
