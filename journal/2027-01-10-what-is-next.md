@@ -1,19 +1,18 @@
 # What is built of 0.4.0, and what is next
 
-This replaces [the earlier list](2027-01-09-what-is-next.md). Each part has its own entry. This names what is missing or unshown, so that nobody takes it for done.
+This replaces [the earlier list](2027-01-10-what-was-next-after-marks.md). Each part has its own entry. This names what is missing or unshown, so that nobody takes it for done.
 
-| Part | Built | Missing or unshown |
+| Part | Built lately | Missing or unshown |
 | --- | --- | --- |
-| The main job | [Posts share a sync, and a steadier beat](2027-01-10-the-slowest-sends-as-deployed.md) | It misses its limits on latency and CPU. The root's thread is the bottleneck. The bare program and JGroups have not been run beside it, nor `judge harder`, nor any cluster |
-| Disks | [A majority of disks, and a bound on a log](2027-01-10-a-majority-of-disks.md). [Several batches for a connection](2027-01-10-where-a-claim-waits.md) | A few slow disks still hold up a view of ten or more. The bound can keep a server out of a group that stops being durable. A claim's median is about 3 ms, against 1.6 and 2.5. Small groups take 12 cores, against 8. The rule for batches has no model. About 10,000 fresh seeds of 200,000. Not compared with Redis |
-| Networks | [Datagrams with parity](2027-01-10-datagrams-with-parity.md) | Parity overfills a thin link. The kernel's word on dead machines, starved members and `slow-links`. The parser has not met libFuzzer. NAT is untried |
-| One hot event | [Marks](2027-01-10-marks.md), and Sentinel's replicas | Fronts. No target for speed is shown, and writers may lose up to 6%. Not compared with Valkey |
-| The directory | [Stages 1 and 2](2027-01-10-a-managed-fleet.md), and [revocation](2027-01-10-revoking-a-key.md) | Stages 3 and 4. No model covers D4 to D6. A retired server that hears of it does not stop. `fleet.record` has no stored sample |
-| Keys | [Pieces and the handover](2027-01-10-moving-keys.md), which users cannot reach | Stages 3 and 4. Listings, flushes, backups and tracking would be wrong across a move |
-| Moving in | [Memory](2027-01-10-memory-is-what-it-says.md), [users](2027-01-10-users.md), [names and shares](2027-01-10-names-and-shares.md) | Values just over 80 KiB exceed the promised memory. Java, eviction, streams, import and the hot keys |
-| The manual | | `docs/` has about 41,000 words, against 32,500 in 0.3.0, and should have no more |
-
-**One known bug answers wrongly:** [a wholly absent fleet omits a new group](2027-01-10-the-wholly-absent-fleet.md).
+| The main job | [A flush takes the waves' way](2027-01-10-a-flush-takes-the-waves-way.md) | [The manual](../docs/performance.md#as-deployed) has its misses. The slowest of 40 syncs is the largest part of a send. `judge harder` has not been run, and perfect links have not been timed since the detector and the flush changed |
+| Many machines | [Three runs on 100](2027-01-10-the-tail-on-100-machines.md) | The tail is three to seven times that of bare servers, against two. So the density of `tenfold` is untried, and 1,000 machines must wait. Try an owner's gap that follows its members' lateness |
+| Disks | [Cheaper commits](2027-01-10-what-a-commit-costs.md), and 1,070 power cuts | Cores, a claim's median and three times Redis are all missed. About 15,000 fresh seeds of 200,000. The rule for batches has no model |
+| Networks | [Dead, lossy and starved](2027-01-10-dead-lossy-and-starved.md) | The starved run collapsed twice, and the detector has more rules than before. No tester has timed the rule for dead machines. Thin links, `slow-links`, libFuzzer and NAT |
+| One hot event | [Fronts](2027-01-10-fronts.md), for sockets and TLS | Reads and parsing are still on the group's thread, which is the limit: about 400,000 a second of 500,000. Depth 16 loses to Valkey. 600 servers, eight members and a mass reconnection are unmeasured |
+| The directory | [Placement, replacement and `rebalance`](2027-01-10-placement.md), and [`recover`](2027-01-10-recover-resumes-nothing.md) | 6,000 servers. `recover` resumes nothing, and offers nothing if all of a group's servers are gone. `init --absent` starts format 7 and cannot adopt. The sidecar's `dev` and manifest are fixed fleets. `fleet.record` has no stored sample |
+| Keys | [Moves, splits and merges](2027-01-10-keys-move.md) | The move at 80,000 requests a second, beside Valkey. Copying is slow. Pieces never rejoin. Six planted mistakes were not run |
+| Moving in | [Java](2027-01-10-a-java-library.md), [eviction](2027-01-10-evicting-sessions.md) and [streams](2027-01-10-streams.md) | Import and export, the hot keys, and the page on moving in. The simulator has no eviction or blocked clients |
+| The manual | | `docs/` has about 42,000 words, against 32,500 in 0.3.0, and should have no more. Nobody new has followed it |
 
 ## Seeds that failed, and are not cured
 
@@ -21,7 +20,7 @@ None showed a wrong answer. A seed moves with any change of traffic, so one that
 
 | Where | Seed | What |
 | --- | --- | --- |
-| addb325b | `--moves --durable --from 91` | A learner that is ready is never admitted, in a group that has stopped being durable. It is the known issue of a long log: a learner at the log's bound takes in nothing, and checkpoints only in a durable view. **Cured since:** the bound holds a learner back only in a durable view |
+| the detector's changes | `--members 11 --from 93000056` | After six crashes, a member that the majority needs is silent for 5 s |
 | [a patch](2027-01-10-the-slowest-sends-as-deployed.md#what-failed) | `--durable --from 563` | A roster of one is called a second primary, and is not primary again |
 | the first commits of marks | `--cache --from 852` | After a false `force`, the group waits for a choice |
 | the first commits of datagrams | `--lossy --from 81000034` | A lone founder that stops gracefully needs `force` for ever |
@@ -30,10 +29,8 @@ None showed a wrong answer. A seed moves with any change of traffic, so one that
 
 ## Checks that are owed
 
-- No new tester has tried the cures for the testers' finds, or the changes to posts, the beat and the gate. Those last have no planted mistake.
-- Second readers found three tests weaker: the pinned cache seed 16,912,049,558 may no longer reach its case, the directory's seeds accept any refusal once a server is retired, and `surge.rs`'s deadlines do not cover lost datagrams.
-  The tests that the cures for marks and `retire` changed have had no second reader.
-- The planted mistakes have not been replayed as a whole since the ring was built.
-- Four lanes of `tests/bugs` failed once on a fresh machine. [The likely causes](2027-01-10-tests-on-a-busy-machine.md) are cured, but which scripts failed is not known.
-- **`buyers-who-hang-up-and-dial-again-get-no-answers` is a known issue again, so it guards nothing for now.** On the same programs it had 9,626 answers a second in one run, and none in the next. It had also failed once on shared cores.
-  Its load and limit are unchanged. Nobody has traced the collapse, or tried it without marks.
+- **No new tester has tried the cures** for `recover`, moves and waiters that hang up, or the limit on trials of datagrams. Testers found four ways to sell a seat twice in the first two parts, in half an hour each, so expect more there.
+- [A review](2027-01-10-a-review-of-changed-tests.md) found eight checks weaker without reason, of which one is mended. Three stories run with the rule for dead machines off. The three weaker tests of the earlier list still include the pinned cache seed and `surge.rs`.
+- These changes have had no second reader: `a-rush-of-clients…` and `an_adoption_that_was_cut_short…` now try again after a refusal that is allowed, the router's tests of blocking answer a measure, and whatever the cures for moves changed.
+- The changes to the flush and to answers have no planted mistake, and the planted mistakes have not been replayed as a whole since the ring was built.
+- The tests take about half an hour, against 18 minutes.

@@ -5,6 +5,8 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Broadcast and its speed
 
+- [A flush takes the way that waves go](2027-01-10-a-flush-takes-the-waves-way.md)
+- [Waves follow zones, overlap, and keep their root](2027-01-09-waves-follow-zones.md)
 - [Where the slowest sends go, as deployed](2027-01-10-the-slowest-sends-as-deployed.md)
 - [Waves that any member may begin](2027-01-08-any-member-as-root.md)
 - [Cheaper waves: where the cycles go, and what was won back](2027-01-08-cheaper-waves.md)
@@ -34,6 +36,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Failure detection and links
 
+- [Dead, lossy and starved](2027-01-10-dead-lossy-and-starved.md)
 - [One timeout, one clock, and paths that prove themselves](2027-01-08-one-timeout.md)
 - [A member left a minority on the strength of old answers](2027-01-05-old-answers-after-a-suspension.md)
 - [A failure detector with one question](2027-01-05-one-question.md)
@@ -67,6 +70,12 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Rosters and recovery
 
+- [Placement, replacement and recovery](2027-01-10-placement.md)
+- [`recover` resumes nothing](2027-01-10-recover-resumes-nothing.md)
+- [Testing placement and `recover`](2027-01-10-testing-placement.md)
+- [A recorded order is irrevocable](2027-01-09-irrevocable-orders.md)
+- [One ordering of founders](2027-01-09-one-ordering-of-founders.md)
+- [Making many groups cheap](2027-01-09-many-groups.md)
 - [A managed fleet: creating, removing, joining and retiring](2027-01-10-a-managed-fleet.md)
 - [Retiring a server that still runs](2027-01-10-retiring-a-running-server.md)
 - [Revoking a key by a list that the authority signs (S302)](2027-01-10-revoking-a-key.md)
@@ -89,6 +98,8 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Stops, disks and formats
 
+- [What a commit costs, and where it waits](2027-01-10-what-a-commit-costs.md)
+- [Checkpoints use what the disk has to spare](2027-01-09-checkpoints-share-the-disk.md)
 - [The end of mixed fleets with 0.2.0](2027-01-09-the-end-of-mixed-fleets.md)
 - [A copy of one second, several logs on one disk, and a start in many groups](2027-01-10-a-copy-of-one-second.md)
 - [Stable waits for a majority of disks](2027-01-10-a-majority-of-disks.md)
@@ -111,6 +122,14 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## The cache
 
+- [Fronts: a crowd's sockets and TLS on other threads](2027-01-10-fronts.md)
+- [Testing fronts, large flushes and checkpoints](2027-01-10-testing-fronts.md)
+- [Keys move: the mover, turning back, cuts, and the commands](2027-01-10-keys-move.md)
+- [Streams, and commands that wait](2027-01-10-streams.md)
+- [Testing streams, waiters, eviction and the Java library](2027-01-10-testing-streams.md)
+- [A group of sessions can evict](2027-01-10-evicting-sessions.md)
+- [Values just over 80 KiB](2027-01-10-values-just-over-80-kib.md)
+- [The cluster port, DUMP and RESTORE](2027-01-09-the-cluster-port.md)
 - [Moving keys between groups: pieces, and the handover](2027-01-10-moving-keys.md)
 - [The cache moves what is left in sparse pages](2027-01-10-memory-is-what-it-says.md)
 - [The wholly absent fleet](2027-01-10-the-wholly-absent-fleet.md)
@@ -145,6 +164,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Clients and operators
 
+- [A Java library](2027-01-10-a-java-library.md)
 - [The clients' and the cache's wrong answers](2027-01-09-the-clients-and-the-caches-wrong-answers.md)
 - [Clients, calls, and traps in the library](2027-01-08-clients-and-calls.md)
 - [No log reader or file holds up a running server](2027-01-08-nothing-blocks-a-server.md)
@@ -161,6 +181,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Many machines
 
+- [The cache's tail on 100 machines](2027-01-10-the-tail-on-100-machines.md)
 - [A file of 6,000 servers](2027-01-08-a-file-of-6000.md)
 - [Why a large fleet was slow to start](2027-01-08-slow-starts.md)
 - [Senders keep a shared root while load slows its waves](2027-01-08-starved-waves.md)
@@ -213,6 +234,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Independent checks and reviews
 
+- [A review of changed tests](2027-01-10-a-review-of-changed-tests.md)
 - [Testing a majority of disks, and batches that follow others](2027-01-10-testing-disks-and-batches.md)
 - [The release, tried as a new user would](2027-01-08-a-newcomer.md)
 - [An independent test of durable groups, the new cache and the waves](2027-01-08-independent-test-2.md)
@@ -248,7 +270,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
 - [Tests on a busy machine](2027-01-10-tests-on-a-busy-machine.md)
-- [What is built of 0.4.0, and what is next](2027-01-10-what-is-next.md)
+- [What is built of 0.4.0, and what is next](2027-01-10-what-is-next.md), and [the list before it](2027-01-10-what-was-next-after-marks.md)
 - [One rig for the bugs' scripts, and playing them side by side](2027-01-09-one-rig.md)
 - [Zones, lost packets and cloud disks on one machine](2027-01-09-conditions-in-the-lab.md)
 - [One harness, imports that run one way, and the field's words](2027-01-08-structure.md)

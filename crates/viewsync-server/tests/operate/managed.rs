@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use viewsync::directory::{Adoption, Answer};
+use viewsync::directory::{Adoption, Answer, CannotAdopt};
 use viewsync::{Event, Fleet, Name, Outcome, Server};
 use viewsync_harness::Signal;
 use viewsync_ops::managed::{ManagedFleet, Request};
@@ -136,7 +136,7 @@ async fn an_adoption_that_was_cut_short_is_reported_and_can_be_repeated() {
         let base = base.into_values().next().unwrap().unwrap().unwrap();
         // The controller may still be making its first edits.
         match adoption.plan(adoption.next_generation(1), &base) {
-            Err(viewsync_directory::CannotAdopt::WrongBase) => {}
+            Err(CannotAdopt::WrongBase) => {}
             plan => break plan.unwrap(),
         }
     };
