@@ -45,8 +45,18 @@ With real processes, `keys-move-through-crashes` was linearizable in three runs:
 
 **The pause is measured only roughly**, on four cores that other work kept full. In two runs of `bench/move-pause`, a writer's longest wait was 64 and 70 ms in the median move, and at most 140 ms. With no move it was 41 and 42 ms, and at most 69 ms. `bench/moving-keys` has had no run that means anything, so 80,000 requests a second with 1 GiB, and the comparison with Valkey, are not shown.
 
+## What testers found
+
+| Find | Options | Cure, and why |
+| --- | --- | --- |
+| A group that was forced from a note older than its first move took `RESUME` for some seconds, until a view had `movable`. It then kept its whole old share, and 100 of 100 seats were sold again. | Found it with the record's settings. Refuse at the router. Refuse at the owner. | The last. Such a group always halts, since its settings are in doubt, so `RESUME` is the only way in. The first would change recovery for every application, and a router may remember an earlier epoch's settings. It rests on the owner's copy of the record. |
+| `backup` replaced the only copy of lost sales, once the group that had lost them was merged. | Doubt every group that has vanished. Doubt every move. Let a gift say whether its giver has ever had a loss. | The last. The first misses a group that comes and goes between two backups, and both stop the nightly backup after an ordinary merge. The target notes the move's serial, which is part of its lineage, and passes the doubt on. |
+| Once a target was removed, routers gave its piece back to the emptied origin, and every listing failed. | Refuse the removal. A group that the record lists has only what it claims. | The latter. An objection is stored, and would outlive the origin. |
+| `create --tag` was refused if an evicting group's name came first. | | The new group follows the source that promises most. |
+
 ## What is left
 
+- A group that has ever had a loss makes one backup careful after each of its gifts, even if the loss was before the last backup. A group that is removed, created again and merged counts as emptied on purpose.
 - A group that may have lost data waits for the other group of its open move. The review wants only that piece to wait.
 - Pieces are never joined, so keys that a cut has parted get `CROSSSLOT` together even after a merge.
 - A member that restarts forgets the requests across slots that it has seen, so a rare program can be missed.

@@ -183,7 +183,9 @@ impl Backup {
         let may_have_lost = |name: &Name| {
             let Some(now) = now.get(name) else { return false };
             match (before.get(name).map(|it| it.lineage), now.lineage) {
-                (None, lineage) => lineage.is_none_or(|it| it.last_loss.0.is_some()),
+                (None, lineage) => {
+                    lineage.is_none_or(|it| it.last_loss.0.is_some() || it.inherited_loss.is_some())
+                }
                 (Some(Some(before)), Some(now)) => before != now,
                 // A file of release 0.2.0 does not say. An epoch's round is no lower than the time at which it began.
                 _ => {
@@ -211,10 +213,12 @@ impl Backup {
             let pieces = if new.share.is_none() { &new.pieces } else { &old.pieces };
             let missed =
                 Entries::in_file(draft, name)?.keys_missed(file, giver, pieces, u64::MAX)?;
+            let inherited = now[lost].lineage.and_then(|it| it.inherited_loss);
+            let givers = inherited.map_or("", |_| ", or a group that gave it keys,");
             ensure!(
                 missed == 0,
-                "{lost} may have lost data since, and {missed} keys of that file are missing or \
-                 changed: restore from it, move it away, or give another name"
+                "{lost}{givers} may have lost data since, and {missed} keys of that file are missing \
+                 or changed: restore from it, move it away, or give another name"
             );
         }
         Ok(())
@@ -296,7 +300,8 @@ async fn copy(
     // Release 0.2.0 does not say, so any epoch but the first may follow a loss.
     let at_the_latest = LastLoss(Some(view.id.epoch).filter(|_| view.origin != Origin::FirstStart));
     let last_loss = fetch.first.last_loss.unwrap_or(at_the_latest);
-    let lineage = Some(Lineage { identity: view.identity, last_loss });
+    let inherited_loss = fetch.first.inherited_loss;
+    let lineage = Some(Lineage { identity: view.identity, last_loss, inherited_loss });
     let (was_halted, pieces) = (Some(is_halted), fetch.first.pieces.clone());
     to.write(Record::Group { name: name.clone(), app, was_halted, lineage, format, pieces })?;
     fetch.read(&format!("copying {name}"), |part| Ok(to.write(Record::Part(part))?)).await?;

@@ -83,13 +83,15 @@ pub enum Record {
     Part(#[n(0)] ByteVec),
 }
 
-/// It stays the same for as long as a group loses nothing.
+/// It stays the same for as long as a group loses nothing, and is given nothing by a group that may have.
 #[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
 pub struct Lineage {
     #[n(0)]
     pub identity: Identity,
     #[n(1)]
     pub last_loss: LastLoss,
+    #[n(2)]
+    pub inherited_loss: Option<viewsync_replica::Serial>,
 }
 
 pub struct Writer<W> {

@@ -10,6 +10,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Name};
 use viewsync_engine::{Piece, Snapshot};
+use viewsync_replica::Serial;
 
 /// 2 MiB at most.
 const PARTS_PER_PAGE: usize = 32;
@@ -40,6 +41,8 @@ pub struct Page {
     /// Likewise, from a movable group.
     #[n(4)]
     pub pieces: Option<Vec<Piece>>,
+    #[n(5)]
+    pub inherited_loss: Option<Serial>,
 }
 
 /// One moment of a group, with every write that was confirmed before it was asked for.
@@ -52,6 +55,8 @@ pub struct Moment {
     pub is_halted: bool,
     /// Its latest epoch that may have lost data.
     pub lost_in: Option<Epoch>,
+    /// The last move that gave it a piece which may have lost keys in another group.
+    pub inherited_loss: Option<Serial>,
 }
 
 /// The latest epoch of a group that may have lost data, if any has.
@@ -79,9 +84,13 @@ where
             let request = serde_json::from_value(request).map_err(|it| it.to_string())?;
             let (snapshot, page) = match request {
                 Request::Begin(group) => {
-                    let Moment { snapshot, pieces, is_halted, lost_in } = moment_of(group).await?;
+                    let Moment { snapshot, pieces, is_halted, lost_in, inherited_loss } =
+                        moment_of(group).await?;
                     let last_loss = Some(LastLoss(lost_in));
-                    (snapshot, Page { is_halted, last_loss, pieces, ..Page::default() })
+                    (
+                        snapshot,
+                        Page { is_halted, last_loss, pieces, inherited_loss, ..Page::default() },
+                    )
                 }
                 Request::Next(ticket) => {
                     (unread.take(ticket).ok_or("it has dropped the snapshot")?, Page::default())

@@ -36,6 +36,7 @@ async fn moment(visits: Visits, group: Name) -> Result<Moment, String> {
             pieces: replica.pieces_of_data(),
             is_halted: summary.is_halted,
             lost_in: replica.lost_in(),
+            inherited_loss: replica.inherited_loss(),
         })
     };
     Ok(visit(&visits, &group, moment).await.ok_or(NOT_THE_OWNER)?)

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::task::{spawn_blocking, unconstrained, yield_now};
 use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
-use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
+use viewsync::{AppState, Error, Fleet, JoinError, Name, Server, SnapshotWriter};
 use viewsync_owners::Input;
 use viewsync_replica::{
     Batch, Config, Moment, Replica, Run, SharedLongRequests, Surroundings, Trouble,
@@ -66,6 +66,8 @@ pub struct Common {
 }
 
 struct Process {
+    group: Name,
+    fleet: watch::Receiver<Arc<Fleet>>,
     subscribers: Subscribers,
     common: Arc<Common>,
 }
@@ -85,6 +87,12 @@ impl Surroundings for Process {
 
     fn has_one_group(&self) -> bool {
         self.common.has_one_group.load(Relaxed)
+    }
+
+    fn is_recorded_as_movable(&self) -> bool {
+        let fleet = self.fleet.borrow().clone();
+        let settings = fleet.group(&self.group).and_then(|it| layout::wanted(&fleet, it).ok());
+        settings.is_some_and(|it| it.is_movable)
     }
 }
 
@@ -113,7 +121,12 @@ impl GroupMember {
             seed: fastrand::u64(..),
             read_settings: |agreed| layout::agreed(agreed).map_err(|error| format!("{error:#}")),
             long_requests: common.long_requests.clone(),
-            surroundings: Arc::new(Process { subscribers, common: common.clone() }),
+            surroundings: Arc::new(Process {
+                group: group.clone(),
+                fleet: server.watch_fleet(),
+                subscribers,
+                common: common.clone(),
+            }),
         };
         let budget_bytes = (server.fleet().settings().group_budget_mib as usize) << 20;
         let replica = Some(Box::new(Replica::new(config, budget_bytes, clock::read())));

@@ -272,7 +272,9 @@ impl<'a> Execution<'a> {
                 watched.iter().for_each(|(key, _)| reach.add_key(key));
             }
             Request::Watch(keys) => keys.iter().for_each(|key| reach.add_key(key)),
-            Request::Order(..) if is_unassigned => return refuse(refusal::unassigned),
+            Request::Order(..) if is_unassigned || state.will_await_pieces() => {
+                return refuse(refusal::unassigned);
+            }
             Request::Order(order, epoch) => {
                 return self.check_order(caller, *order, *epoch).map(|()| None);
             }

@@ -40,6 +40,11 @@ pub trait Surroundings: Send + Sync {
 
     /// Whether the fleet has no other group.
     fn has_one_group(&self) -> bool;
+
+    /// Whether this server's copy of the record says that the group is movable, whatever its view says. It may be slow.
+    fn is_recorded_as_movable(&self) -> bool {
+        false
+    }
 }
 
 /// What a replica tells its router, in order.

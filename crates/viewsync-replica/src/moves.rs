@@ -39,9 +39,10 @@ pub enum Instruction {
         #[n(1)] Piece,
         #[cbor(n(2), with = "viewsync_proto::tagged::bytes")] Bytes,
     ),
-    /// From the source: it has given the piece, having sent exactly this much.
+    /// From the source: it has given the piece, having sent exactly this much. The flag is set if the source has ever
+    /// had a possible loss, or has [inherited one](MoveRecord::inherited_loss).
     #[n(6)]
-    Open(#[n(0)] Progress),
+    Open(#[n(0)] Progress, #[n(1)] bool),
 }
 
 /// The directory's answer to a group that [awaits one](Report::awaits_pieces). No move of that group may be open.
@@ -109,6 +110,9 @@ pub struct MoveRecord {
     /// The latest directory that has asked it to report.
     #[n(4)]
     pub heeds: Generation,
+    /// The last move that gave it a piece which may have lost keys in another group. It is for backups.
+    #[n(5)]
+    pub inherited_loss: Option<Serial>,
 }
 
 /// One group's part in a move.

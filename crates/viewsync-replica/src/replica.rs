@@ -258,6 +258,11 @@ impl Replica {
         self.state.engine.settled_pieces()
     }
 
+    /// See [`MoveRecord::inherited_loss`](crate::MoveRecord::inherited_loss).
+    pub fn inherited_loss(&mut self) -> Option<crate::Serial> {
+        self.state.move_record().inherited_loss
+    }
+
     /// What it would report to the directory, but with nothing settled. It is only for operators to look at.
     pub fn report(&mut self) -> Report {
         crate::handover::report(&mut self.state, self.settings.max_memory_bytes())

@@ -123,6 +123,11 @@ impl State {
         Some(since).filter(|it| Some(*it) != self.move_record().assigned_in)
     }
 
+    /// It has been forced from such a note, and will await its pieces once a view has the record's settings.
+    pub fn will_await_pieces(&self) -> bool {
+        self.is_halted && !self.is_movable && self.host.surroundings.is_recorded_as_movable()
+    }
+
     /// Its share, until the engine has pieces.
     pub fn first_piece(&self) -> Option<Piece> {
         self.host.share.get().filter(|_| self.engine.note().is_none())?.first_piece(&self.group)

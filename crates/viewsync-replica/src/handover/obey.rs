@@ -27,7 +27,7 @@ pub fn obey(state: &mut State, context: &Context, instruction: &Instruction) -> 
         Err(why) => Err(why.into()),
     };
     let mut report = report(state, context.max_memory_bytes);
-    if matches!(instruction, Instruction::Part(..) | Instruction::Open(_)) {
+    if matches!(instruction, Instruction::Part(..) | Instruction::Open(..)) {
         report.pieces.clear();
     }
     let took = state.host.stopwatch().saturating_sub(began);
@@ -127,10 +127,13 @@ impl<'a> Step<'a> {
                 self.record.under_way.iter_mut().for_each(|it| it.progress.parts += 1);
                 self.hidden_edits = edits;
             }
-            Instruction::Open(progress) if self.record.receiving() == Some(progress) => {
+            Instruction::Open(progress, had_loss) if self.record.receiving() == Some(progress) => {
                 let opened = self.record.under_way.take();
                 self.changes.extend(opened.map(|it| (PieceChange::Show, it.piece)));
                 (self.record.closed, self.record.gained) = (progress.serial, progress.serial);
+                if had_loss {
+                    self.record.inherited_loss = Some(progress.serial);
+                }
                 tracing::info!(group = %state.group, "opens a piece that it has been given");
             }
             _ => return Ok(false),

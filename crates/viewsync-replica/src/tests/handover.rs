@@ -37,7 +37,7 @@ fn tell(source: &mut Group, report: Report) {
 fn until_given(source: &mut Group, target: &mut Group) -> Instruction {
     for _ in 0..1000 {
         match next(source) {
-            open @ Instruction::Open(_) => return open,
+            open @ Instruction::Open(..) => return open,
             part => tell(source, target.instruct(&part)),
         }
     }
@@ -112,7 +112,9 @@ fn writers_that_outrun_the_copy_are_slowed_until_it_ends() {
     for _ in 0..200 {
         written += (0..3).filter(|_| source.ask(run(&write)) == "+OK").count();
         match next(&mut source) {
-            Instruction::Open(progress) => return assert!(written > 34 && progress.attempt == 1),
+            Instruction::Open(progress, _) => {
+                return assert!(written > 34 && progress.attempt == 1);
+            }
             part => tell(&mut source, target.instruct(&part)),
         }
     }
@@ -128,7 +130,7 @@ fn a_backlog_for_a_silent_target_is_dropped_and_the_piece_is_served() {
     assert_eq!(source.ask(run("SET b 2")), "+OK");
     source.instructions.clear();
     assert!(
-        matches!(until_given(&mut source, &mut target), Instruction::Open(it) if (it.attempt, it.parts) == (2, 1))
+        matches!(until_given(&mut source, &mut target), Instruction::Open(it, _) if (it.attempt, it.parts) == (2, 1))
     );
 }
 
@@ -161,12 +163,14 @@ fn a_new_attempt_erases_the_last_and_no_late_part_or_other_gift_is_taken() {
     source.wait_ms(50);
     assert_eq!(source.ask(run("DEL {b}2; SET b 3")), ":1 +OK");
     source.change_view();
-    let Instruction::Open(given) = until_given(&mut source, &mut target) else { unreachable!() };
+    let Instruction::Open(given, false) = until_given(&mut source, &mut target) else {
+        unreachable!()
+    };
     let others = [Progress { attempt: 1, ..given }, Progress { parts: 2, ..given }];
-    for late in [first, second].into_iter().chain(others.map(Instruction::Open)) {
+    for late in [first, second].into_iter().chain(others.map(|it| Instruction::Open(it, false))) {
         assert_eq!(target.instruct(&late).record.under_way.unwrap().progress, given);
     }
-    target.instruct(&Instruction::Open(given));
+    target.instruct(&Instruction::Open(given, false));
     assert_eq!([target.in_each_piece("KEYS *"), target.ask(run("GET b"))], ["*1 $1 b", "$1 3"]);
 }
 
@@ -211,7 +215,7 @@ fn nothing_goes_to_the_target_before_the_attempt_or_the_gift_is_settled() {
     source.run(&[owner]);
     assert!(source.instructions.is_empty());
     source.run(ALL);
-    assert!(matches!(source.instructions[..], [Instruction::Open(_)]));
+    assert!(matches!(source.instructions[..], [Instruction::Open(..)]));
 
     let (mut source, _) = about_to_move("SET b 1");
     source.instruct(&Instruction::Keep(serial(2)));

@@ -37,6 +37,8 @@ pub struct Directory {
     by_name: BTreeMap<Name, GroupId>,
     /// Movable groups have pieces, and the others have their shares.
     pieces: PieceMap,
+    /// The movable groups of the record. They have only what they claim, even if nobody claims their shares.
+    recorded: BTreeSet<GroupId>,
     by_prefix: BTreeMap<Vec<u8>, Vec<(Arc<Piece>, Place)>>,
     /// For each share that a group has begun with, where its keys are now. They are in the order of those groups' names.
     shares: Vec<Vec<Scanned>>,
@@ -131,8 +133,10 @@ impl Directory {
 
     /// These are all the movable groups in this version of the record.
     pub fn forget_other_pieces(&mut self, version: Serial, claims: &[Claim]) {
-        let kept = BTreeSet::from_iter(claims.iter().map(|it| &it.group));
-        if self.pieces.forget_all_but(version, |id| kept.contains(&self.groups[id.0].name)) {
+        let kept =
+            BTreeSet::from_iter(claims.iter().flat_map(|it| self.named(it.group.as_bytes())));
+        if self.pieces.forget_all_but(version, |id| kept.contains(&id)) || kept != self.recorded {
+            self.recorded = kept;
             self.moves += 1;
             self.sort_keys();
         }
@@ -269,7 +273,7 @@ impl Directory {
                 (it.piece.clone(), Place { group: it.group, is_certain: true, rank: 0 })
             }));
         let mut shares = BTreeMap::<&str, Vec<Scanned>>::new();
-        for (share, place) in claims {
+        for (share, place) in claims.into_iter().filter(|it| !self.recorded.contains(&it.1.group)) {
             let name = &self[place.group].name;
             let claimed = self.pieces.of_origin(name).iter().map(|it| &*it.piece);
             let left = share.first_piece(name).map(|it| it.without(claimed)).unwrap_or_default();
@@ -369,6 +373,12 @@ mod tests {
         assert_eq!(seen(&directory), (c, vec![vec![a, c, a], vec![b], vec![c]]));
         directory.hear_of_pieces(&claim(0, 3, 0..5462));
         assert_eq!(seen(&directory), (a, vec![vec![a], vec![b], vec![c]]));
+
+        // The piece goes to c, which is removed.
+        directory.hear_of_pieces(&claim(2, 4, 0..5462));
+        let empty = Claim { group: names[0].clone(), serial: serial(0), pieces: Vec::new() };
+        directory.forget_other_pieces(serial(5), &[empty]);
+        assert!(directory.place(b"b").is_none());
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Which movable group last got each piece.
 //!
 //! A piece changes groups here only when another claims it with a later serial. So claims may come from any source in
-//! any order. Whatever nobody has claimed is still with the group whose share it is.
+//! any order. Whatever nobody has claimed is still with the group whose share it is, unless the record lists that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

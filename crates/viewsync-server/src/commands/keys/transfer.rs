@@ -101,7 +101,7 @@ impl Transfer {
         Ok(())
     }
 
-    /// The table of the target, unless that exists.
+    /// The table of the target, unless that exists. It follows the first of the sources that promise most.
     fn new_group(&self, fleet: &ManagedFleet) -> anyhow::Result<Option<Table>> {
         let (groups, to) = (&fleet.record().description().groups, &self.to);
         if groups.contains_key(to) {
@@ -111,7 +111,8 @@ impl Transfer {
             );
             return Ok(None);
         }
-        let model = self.selection.keys().next().and_then(|it| groups.get(it));
+        let strengths = |it: &&Name| Promises::in_record(fleet, it).ok().map(|it| it.strengths);
+        let model = self.selection.keys().rev().max_by_key(strengths).and_then(|it| groups.get(it));
         let mut table = app_table(model.map_or("", |it| &it.settings).as_bytes())?;
         let app = |table: &mut Table| {
             table.remove("app").and_then(|it| it.try_into::<Table>().ok()).unwrap_or_default()
