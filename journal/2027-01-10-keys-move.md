@@ -51,6 +51,7 @@ With real processes, `keys-move-through-crashes` was linearizable in three runs:
 | --- | --- | --- |
 | A group that was forced from a note older than its first move took `RESUME` for some seconds, until a view had `movable`. It then kept its whole old share, and 100 of 100 seats were sold again. | Found it with the record's settings. Refuse at the router. Refuse at the owner. | The last. Such a group always halts, since its settings are in doubt, so `RESUME` is the only way in. The first would change recovery for every application, and a router may remember an earlier epoch's settings. It rests on the owner's copy of the record. |
 | `backup` replaced the only copy of lost sales, once the group that had lost them was merged. | Doubt every group that has vanished. Doubt every move. Let a gift say whether its giver has ever had a loss. | The last. The first misses a group that comes and goes between two backups, and both stop the nightly backup after an ordinary merge. The target notes the move's serial, which is part of its lineage, and passes the doubt on. |
+| A controller that outlived an adoption settled the second audit from the first one's reports, and dropped a piece from the ledger. | | The mover forgets everything at a new generation, and an audit once it is over. Its driver had been trusted to, and the simulator has its own driver. |
 | Once a target was removed, routers gave its piece back to the emptied origin, and every listing failed. | Refuse the removal. A group that the record lists has only what it claims. | The latter. An objection is stored, and would outlive the origin. |
 | `create --tag` was refused if an evicting group's name came first. | | The new group follows the source that promises most. |
 

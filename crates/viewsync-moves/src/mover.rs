@@ -25,6 +25,8 @@ pub struct Mover {
     /// By their sources.
     watches: BTreeMap<Name, Watch>,
     audit: Audit,
+    /// The last that it was polled with.
+    version: Option<Serial>,
 }
 
 #[derive(Debug, Default)]
@@ -60,6 +62,11 @@ impl Mover {
 
     /// Call it after each report and each new version, and when it has said to.
     pub fn poll(&mut self, now: Time, facts: &Facts) -> (Step, Duration) {
+        // What an earlier directory has heard may be out of date, and an audit must ask for itself.
+        if self.version.is_some_and(|it| it.generation != facts.version.generation) {
+            *self = Mover::default();
+        }
+        self.version = Some(facts.version);
         self.contacts.retain(|it, _| facts.groups.contains_key(it));
         self.watches
             .retain(|it, _| facts.ledger.groups.get(it).is_some_and(|it| it.plan.is_some()));
@@ -73,6 +80,7 @@ impl Mover {
         if facts.needs_audit {
             return self.audit.poll(now, facts, serial);
         }
+        self.audit = Audit::default();
         let mut next = facts.ledger.clone();
         self.decide(now, facts, serial, &mut next);
         if next != facts.ledger {

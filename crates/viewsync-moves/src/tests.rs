@@ -261,3 +261,16 @@ fn a_directory_that_is_earlier_than_one_which_a_group_has_heeded_does_nothing() 
     fleet.hear(report, idle());
     assert!(fleet.has_yielded && fleet.facts.needs_audit && fleet.told.is_empty());
 }
+
+#[test]
+fn a_second_audit_asks_again() {
+    let mut fleet = Fleet::adopted();
+    fleet.hear(serving(0), idle());
+    assert!(!fleet.facts.needs_audit && fleet.holder() == "a");
+    let (moved, mut target) = (Serial { count: 70, ..fleet.facts.version }, serving(0));
+    target.record.gained = moved;
+    fleet.facts.needs_audit = true;
+    fleet.facts.version.generation.number += 1;
+    fleet.hear(closed(moved, idle()), closed(moved, target));
+    assert!(!fleet.facts.needs_audit && fleet.holder() == "b");
+}
