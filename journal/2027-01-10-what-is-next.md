@@ -29,7 +29,7 @@ None showed a wrong answer. A seed moves with any change of traffic, so one that
 
 ## Checks that are owed
 
-- **No new tester has tried the cures** for `recover`, moves and waiters that hang up, or the limit on trials of datagrams. Testers found four ways to sell a seat twice in the first two parts, in half an hour each, so expect more there.
+- **No new tester has tried the cures** for `recover`, moves and waiters that hang up, or the limit on trials of datagrams. Four ways to sell a seat twice were found in the first two within half an hour, so expect more there. One lead is untried: a record that goes back to before a `merge`, and then a `force` and an early `RESUME`.
 - [A review](2027-01-10-a-review-of-changed-tests.md) found eight checks weaker without reason, of which one is mended. Three stories run with the rule for dead machines off. The three weaker tests of the earlier list still include the pinned cache seed and `surge.rs`.
 - These changes have had no second reader: `a-rush-of-clients…` and `an_adoption_that_was_cut_short…` now try again after a refusal that is allowed, the router's tests of blocking answer a measure, and whatever the cures for moves changed.
 - The changes to the flush and to answers have no planted mistake, and the planted mistakes have not been replayed as a whole since the ring was built.

@@ -127,6 +127,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [Keys move: the mover, turning back, cuts, and the commands](2027-01-10-keys-move.md)
 - [Streams, and commands that wait](2027-01-10-streams.md)
 - [Testing streams, waiters, eviction and the Java library](2027-01-10-testing-streams.md)
+- [Testing moves](2027-01-10-testing-moves.md)
 - [A group of sessions can evict](2027-01-10-evicting-sessions.md)
 - [Values just over 80 KiB](2027-01-10-values-just-over-80-kib.md)
 - [The cluster port, DUMP and RESTORE](2027-01-09-the-cluster-port.md)
