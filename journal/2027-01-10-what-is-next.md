@@ -4,7 +4,7 @@ This replaces [the earlier list](2027-01-10-what-was-next-after-marks.md). Each 
 
 | Part | Built lately | Missing or unshown |
 | --- | --- | --- |
-| The main job | [A flush takes the waves' way](2027-01-10-a-flush-takes-the-waves-way.md) | [The manual](../docs/performance.md#as-deployed) has its misses. The slowest of 40 syncs is the largest part of a send. `judge harder` has not been run, and perfect links have not been timed since the detector and the flush changed |
+| The main job | [A flush takes the waves' way](2027-01-10-a-flush-takes-the-waves-way.md) | [It meets its p99.9 of 25 ms](../docs/performance.md#as-deployed), and misses the goal of 15, the median and the cores. The slowest of 40 syncs is the largest part of a send. Of `judge harder` only `fleet-peak` was run, and misses, and perfect links have not been timed since the detector and the flush changed |
 | Many machines | [Three runs on 100](2027-01-10-the-tail-on-100-machines.md) | The tail is three to seven times that of bare servers, against two. So the density of `tenfold` is untried, and 1,000 machines must wait. Try an owner's gap that follows its members' lateness |
 | Disks | [Cheaper commits](2027-01-10-what-a-commit-costs.md), and 1,070 power cuts | Cores, a claim's median and three times Redis are all missed. About 15,000 fresh seeds of 200,000. The rule for batches has no model |
 | Networks | [Dead, lossy and starved](2027-01-10-dead-lossy-and-starved.md) | The starved run collapsed twice, and the detector has more rules than before. No tester has timed the rule for dead machines. Thin links, `slow-links`, libFuzzer and NAT |

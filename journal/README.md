@@ -5,6 +5,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Broadcast and its speed
 
+- [The deployed figures](2027-01-10-the-deployed-figures.md)
 - [A flush takes the way that waves go](2027-01-10-a-flush-takes-the-waves-way.md)
 - [Waves follow zones, overlap, and keep their root](2027-01-09-waves-follow-zones.md)
 - [Where the slowest sends go, as deployed](2027-01-10-the-slowest-sends-as-deployed.md)
