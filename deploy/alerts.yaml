@@ -1,5 +1,5 @@
 # Prometheus alert rules for one viewsync cluster, scraped as job "viewsync".
-# docs/operations.md says what to do about each; alerts.test.yaml tests them.
+# docs/monitoring.md says what to do about each; alerts.test.yaml tests them.
 groups:
   - name: viewsync
     rules:

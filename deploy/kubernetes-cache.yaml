@@ -1,4 +1,4 @@
-# The seat cache, as one durable group of three pods. See docs/operations.md.
+# The seat cache, as one durable group of three pods. See docs/servers.md.
 # Clients name cache-0.cache, cache-1.cache and cache-2.cache, port 6379, as their Sentinels for `seats`, with TLS
 # and client.token. Needs Kubernetes 1.29 or later. Replace the image, save the fleet file below as
 # fleet/fleet.toml, and then:

@@ -1,4 +1,4 @@
-# A service of three pods, each with viewsync as a sidecar. See docs/operations.md.
+# A service of three pods, each with viewsync as a sidecar. See docs/servers.md.
 # Needs Kubernetes 1.29 or later. Replace the two images, save the fleet file below as
 # fleet/fleet.toml, and then:
 #
