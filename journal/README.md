@@ -1,23 +1,46 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, and what was guessed wrong.
-Each speaks of the code as it was then, so read [the protocol](../docs/protocol.md) for today's design. Within a topic, later days come first.
+Each speaks of the code and the manual as they were then, so read [the protocol](../docs/protocol.md) for today's design. [What is next](2027-01-10-what-is-next.md) lists what is missing.
+
+## Twenty decisions that shape the product
+
+| Decision | What follows from it |
+| --- | --- |
+| [Each sender has its own stream of chunks](chunks-and-streams.md) | There is no leader and no single log, and a message costs almost nothing. |
+| [Any member may begin a wave](2027-01-08-any-member-as-root.md) | Broadcasts are batched, and their root needs no election. |
+| [Waves follow zones, and overlap](2027-01-09-waves-follow-zones.md) | No send waits for the round trip or the sync of the one before. |
+| [Lossy paths get datagrams with parity](2027-01-10-datagrams-with-parity.md) | A lost packet costs no round trip. |
+| [A send is committed, and then stable](2027-01-05-committed-sends.md) | A sender chooses whether one slow member may delay it. |
+| [Total order is chunks of the sequencer's stream](2027-01-08-total-order.md) | It needs no agreement of its own, and is off by default. |
+| [There is one timeout and one clock](2027-01-08-one-timeout.md) | Every wait follows one measure of load. |
+| [A join always finishes](2027-01-08-joins-that-finish.md) | The slow work comes before the view change, and one rule slows the senders. |
+| [The roster and settings are part of the view](2027-01-04-agreed-rosters.md) | A wrong fleet file can delay a group, but not split it. |
+| [Recovery is one pure function](2027-01-05-smaller-recovery.md) | The servers and the operator's commands cannot disagree. |
+| [A stopped member resumes as itself](2027-01-08-saving-and-resuming.md) | A restart is an ordinary view change. |
+| [A durable member syncs before it speaks](2027-01-08-durable-groups.md) | A crash then leaves what a stop would have saved. |
+| [A server's groups share one ring](2027-01-09-one-ring-for-a-server.md) | A commit is one write and one sync. |
+| [A recorded order is irrevocable](2027-01-09-irrevocable-orders.md) | Servers that an operator passed over do not resume. |
+| [One format number is raised by the fleet file](2027-01-08-formats.md) | An upgrade rolls, and can be rolled back. |
+| [Each cache group has one owner](2027-01-08-one-owner.md) | Scripts and transactions are atomic, and the simulator runs the cache's own code. |
+| [Any member answers what makes no edit](2027-01-10-marks.md) | A hot event is not limited to one core, and no clock is trusted. |
+| [Connections take turns](2027-01-09-turns.md) | Overload is controlled by default. |
+| [A directory group holds the fleet's description](2027-01-09-the-fleet-directory.md) | No file is copied, and no group waits for it. |
+| [Keys move in pieces, by a handover](2027-01-10-moving-keys.md) | Groups split and merge while they sell. |
+
+The other entries follow by topic, with later days mostly first. [patches/](patches) has designs that were built and not chosen, and [results/](results) has raw runs.
 
 ## Broadcast and its speed
 
 - [The deployed figures](2027-01-10-the-deployed-figures.md)
 - [A flush takes the way that waves go](2027-01-10-a-flush-takes-the-waves-way.md)
-- [Waves follow zones, overlap, and keep their root](2027-01-09-waves-follow-zones.md)
 - [Where the slowest sends go, as deployed](2027-01-10-the-slowest-sends-as-deployed.md)
-- [Waves that any member may begin](2027-01-08-any-member-as-root.md)
 - [Cheaper waves: where the cycles go, and what was won back](2027-01-08-cheaper-waves.md)
 - [The release's speed: a silent root, waves that overlap, and every final run](2027-01-08-the-releases-speed.md)
 - [The slowest sends, and a view change in fewer rounds](2027-01-08-the-slowest-sends.md)
-- [Total order, as chunks of the sequencer's own stream](2027-01-08-total-order.md)
 - [A view change, step by step, and a process that dies faster](2027-01-08-view-changes.md)
 - [What a wake-up costs in the driver, and what the compiler can save](2027-01-08-wake-ups.md)
 - [What a silent root left](2027-01-08-what-a-silent-root-left.md)
-- [What a sender is told about a committed send](2027-01-05-committed-sends.md)
 - [Hubs and rows](2027-01-05-hubs-and-rows.md)
 - [Naps between passes](2027-01-05-naps.md)
 - [Shares, and a learner that cannot keep up](2027-01-05-shares.md)
@@ -25,7 +48,6 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [Waves by the hubs](2027-01-05-waves.md)
 - [The baseline](baseline.md)
 - [Clock batches by acknowledgements, not by a fixed interval](batching.md)
-- [Number chunks, not messages, and keep a stream for each sender](chunks-and-streams.md)
 - [The fleet's CPU: a limit that we chose to miss by more than we had to](fleet-cpu.md)
 - [Take the waits out of a view change](flush-latency.md)
 - [A grid for heavy traffic on slow machines](grid.md)
@@ -38,12 +60,10 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 ## Failure detection and links
 
 - [Dead, lossy and starved](2027-01-10-dead-lossy-and-starved.md)
-- [One timeout, one clock, and paths that prove themselves](2027-01-08-one-timeout.md)
 - [A member left a minority on the strength of old answers](2027-01-05-old-answers-after-a-suspension.md)
 - [A failure detector with one question](2027-01-05-one-question.md)
 - [200 ms, and more where it is earned](2027-01-05-patience.md)
 - [A member that loses packets leaves once](2027-01-09-a-lossy-member.md)
-- [Waves as datagrams with parity](2027-01-10-datagrams-with-parity.md)
 - [IPv6, slow name servers and network shares](2027-01-10-names-and-shares.md)
 - [Testing datagrams, IPv6 and names with two addresses](2027-01-10-testing-datagrams.md)
 - [TCP's options on paths that lose packets](2027-01-09-tcp-options.md)
@@ -62,7 +82,6 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 ## Joining
 
 - [A learner never gives up its state early](2027-01-08-a-learner-keeps-its-state.md)
-- [A join always finishes: the learner grants room, and one rule slows the senders](2027-01-08-joins-that-finish.md)
 - [A dropped member returns from retained messages](2027-01-08-quick-return.md)
 - [One bad server no longer holds up a join or a new epoch](2027-01-04-hung-applications.md)
 - [Spilling without the node's lock](2027-01-04-spilling-off-the-lock.md)
@@ -74,22 +93,22 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [Placement, replacement and recovery](2027-01-10-placement.md)
 - [`recover` resumes nothing](2027-01-10-recover-resumes-nothing.md)
 - [Testing placement and `recover`](2027-01-10-testing-placement.md)
-- [A recorded order is irrevocable](2027-01-09-irrevocable-orders.md)
+- [One rule for the fleet's consent](2027-01-09-one-rule-for-consent.md)
+- [Acceptors in every search](2027-01-09-acceptors-in-every-search.md)
+- [Testing many groups](2027-01-09-testing-many-groups.md)
+- [Testing orders and upgrades](2027-01-09-testing-orders-and-upgrades.md)
 - [One ordering of founders](2027-01-09-one-ordering-of-founders.md)
 - [Making many groups cheap](2027-01-09-many-groups.md)
 - [A managed fleet: creating, removing, joining and retiring](2027-01-10-a-managed-fleet.md)
 - [Retiring a server that still runs](2027-01-10-retiring-a-running-server.md)
 - [Revoking a key by a list that the authority signs (S302)](2027-01-10-revoking-a-key.md)
 - [Testing managed fleets](2027-01-10-testing-managed-fleets.md)
-- [The fleet directory: its record, its copies and adoption](2027-01-09-the-fleet-directory.md)
 - [Four known issues that are assumptions](2027-01-08-assumptions-not-cures.md)
 - [Refusing what cannot be known to be safe](2027-01-08-refusing-what-cannot-be-known.md)
 - [Keeping committed sends when a group forms anew](2027-01-05-committed-through-forming-anew.md)
 - [Two small faults: readiness with an old note, and `remove` without a sync](2027-01-05-small-faults-in-recovery.md)
-- [A smaller recovery](2027-01-05-smaller-recovery.md)
 - [A refusal that overtook a view](2027-01-05-the-last-view.md)
 - [Views that are taken late, and a state that `force` threw away](2027-01-05-views-taken-late.md)
-- [The roster and settings are part of the decided view](2027-01-04-agreed-rosters.md)
 - [A group does not form anew while a roster server is absent](2027-01-04-forming-anew-with-one-absent.md)
 - [A retired server still answers, and an old note blocks nothing](2027-01-04-retired-servers.md)
 - [A group starts only when it is told to, and one order is good for one start](2027-01-04-starting-a-group.md)
@@ -105,16 +124,12 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [A copy of one second, several logs on one disk, and a start in many groups](2027-01-10-a-copy-of-one-second.md)
 - [Stable waits for a majority of disks](2027-01-10-a-majority-of-disks.md)
 - [Where a claim waits](2027-01-10-where-a-claim-waits.md)
-- [One ring for a server, and one sync for a commit](2027-01-09-one-ring-for-a-server.md)
 - [Testing the ring](2027-01-09-testing-the-ring.md)
 - [A faster durable group of three](2027-01-08-a-faster-group.md)
 - [An old disk founded an epoch, and lost stable sends](2027-01-08-an-old-disk-as-witness.md)
 - [Restarting a large group from a cold disk](2027-01-08-cold-restarts.md)
 - [Driving a durable group's log](2027-01-08-driving-the-log.md)
-- [Durable groups: sync before speaking](2027-01-08-durable-groups.md)
-- [One format number, raised by the fleet file](2027-01-08-formats.md)
 - [What durability adds to a claim, and what a large hash adds to `HSET`](2027-01-08-one-sync-in-series.md)
-- [A stop saves what the server holds, and the member resumes as itself](2027-01-08-saving-and-resuming.md)
 - [Saving at a stop, below the protocol](2027-01-08-saving-at-a-stop.md)
 - [The snapshots of the cache and of `owners` go to disk](2027-01-08-snapshots-on-disk.md)
 - [The tagged codec is minicbor](2027-01-08-tagged-codec.md)
@@ -131,20 +146,20 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 - [Testing moves](2027-01-10-testing-moves.md)
 - [A group of sessions can evict](2027-01-10-evicting-sessions.md)
 - [Values just over 80 KiB](2027-01-10-values-just-over-80-kib.md)
+- [The cache's last two leads](2027-01-09-the-caches-last-leads.md)
+- [The leads from the cache's testers](2027-01-09-the-caches-leads.md)
+- [Testing the cluster port, DUMP and RESTORE](2027-01-09-testing-the-cluster-port.md)
+- [Testing turns](2027-01-09-testing-turns.md)
 - [The cluster port, DUMP and RESTORE](2027-01-09-the-cluster-port.md)
-- [Moving keys between groups: pieces, and the handover](2027-01-10-moving-keys.md)
 - [The cache moves what is left in sparse pages](2027-01-10-memory-is-what-it-says.md)
 - [The wholly absent fleet](2027-01-10-the-wholly-absent-fleet.md)
 - [Named users](2027-01-10-users.md)
 - [Testing users, compaction and pieces](2027-01-10-testing-users-and-pieces.md)
-- [Marks: any member answers what makes no edit](2027-01-10-marks.md)
 - [Testing reads at members](2027-01-10-testing-reads-at-members.md)
-- [Turns: overload control that is on by default](2027-01-09-turns.md)
 - [The reply cache knows its epochs by descent, and not by rank](2027-01-08-an-epochs-ancestors.md)
 - [Backups of the cache](2027-01-08-backups.md)
 - [An engine whose owner changes its data in place, and can take that back](2027-01-08-engine.md)
 - [Every refill names its halt, and owners settle at stable](2027-01-08-every-refill-names-its-halt.md)
-- [One owner for each cache group, with no I/O of its own](2027-01-08-one-owner.md)
 - [Three times the ceiling, and the cache's figures at the release](2027-01-08-overload.md)
 - [Commands are parsed as Redis parses them](2027-01-08-parsing-as-redis-does.md)
 - [Replies that need not be broadcast](2027-01-08-replies-stay-with-their-router.md)
@@ -167,6 +182,8 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 ## Clients and operators
 
 - [A Java library](2027-01-10-a-java-library.md)
+- [When a Python or Go replica may trust its copy again](2027-01-09-replicas-in-doubt.md)
+- [What a snapshot carries beside its JSON](2027-01-09-snapshot-patches.md)
 - [The clients' and the cache's wrong answers](2027-01-09-the-clients-and-the-caches-wrong-answers.md)
 - [Clients, calls, and traps in the library](2027-01-08-clients-and-calls.md)
 - [No log reader or file holds up a running server](2027-01-08-nothing-blocks-a-server.md)
@@ -195,6 +212,8 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## Models and the simulator
 
+- [Why seeds of the durable cache fail](2027-01-09-durable-cache-seeds.md)
+- [What the cures cost, and which planted mistakes are still caught](2027-01-09-costs-and-planted-mistakes.md)
 - [A million fresh seeds](2027-01-08-a-million-seeds.md)
 - [Five planted mistakes that were no longer caught](2027-01-08-five-mistakes-uncaught.md)
 - [Fresh seeds, after total order and the new waves](2027-01-08-fresh-seeds-3.md)
@@ -214,6 +233,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 ## The lab and the outside check
 
+- [Two tests of disks that failed now and then](2027-01-09-two-tests-of-disks-that-failed-rarely.md)
 - [Checking from outside that a stop loses nothing](2027-01-08-checking-stops-from-outside.md)
 - [Flaky tests](2027-01-08-flaky-tests.md)
 - [The outside check gains listeners and durable caches](2027-01-09-checking-listeners-and-durable-caches.md)
@@ -238,6 +258,15 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 - [A review of changed tests](2027-01-10-a-review-of-changed-tests.md)
 - [Testing a majority of disks, and batches that follow others](2027-01-10-testing-disks-and-batches.md)
+- [The tests that changed since 0.3.0](2027-01-09-the-changed-tests.md)
+- [Verdicts at 5b6c13e9](2027-01-09-every-promise-3.md)
+- [Every promise, at 0dbc9934](2027-01-09-every-promise-2.md)
+- [Every promise, at 228678b9](2027-01-09-every-promise.md)
+- [The promise check, at 3062fde8](2027-01-09-promise-check.md)
+- [The manual's contradictions, and the journal's open ends](2027-01-09-contradictions-and-open-ends.md)
+- [A third review of the changed tests](2027-01-09-review-of-changed-tests-3.md)
+- [A second review of the changed tests](2027-01-09-review-of-changed-tests-2.md)
+- [Review of the tests that changed since 0.2.0](2027-01-09-review-of-changed-tests.md)
 - [The release, tried as a new user would](2027-01-08-a-newcomer.md)
 - [An independent test of durable groups, the new cache and the waves](2027-01-08-independent-test-2.md)
 - [An independent test of the cache's request path, total order, upgrades and dry runs](2027-01-08-independent-test-3.md)
@@ -272,7 +301,7 @@ Each speaks of the code as it was then, so read [the protocol](../docs/protocol.
 
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
 - [Tests on a busy machine](2027-01-10-tests-on-a-busy-machine.md)
-- [What is built of 0.4.0, and what is next](2027-01-10-what-is-next.md), and [the list before it](2027-01-10-what-was-next-after-marks.md)
+- Earlier lists of what was next: [after marks](2027-01-10-what-was-next-after-marks.md), and [before them](2027-01-09-what-is-next.md)
 - [One rig for the bugs' scripts, and playing them side by side](2027-01-09-one-rig.md)
 - [Zones, lost packets and cloud disks on one machine](2027-01-09-conditions-in-the-lab.md)
 - [One harness, imports that run one way, and the field's words](2027-01-08-structure.md)
