@@ -31,6 +31,8 @@ class Plan:
     spares: tuple[str, ...] = ()  # servers that start on no roster
     listeners: bool = False  # whether a cache also has subscribers, tracking clients and long holds
     ram_disks: bool = False  # whether the disks are in memory, even if no bout fills them
+    zoned: bool = False  # whether its servers are in three zones, and their disks can be slowed
+    managed: bool = False  # whether it is adopted, and its keys move between its groups all the time
     batch: int = 1  # the fleets of one batch run side by side
 
     @property
@@ -41,7 +43,7 @@ class Plan:
     @property
     def spares_nobody(self) -> bool:
         """Whether its bouts stop whole rosters, so that no process can live long."""
-        return self.bouts in (_STOPS, _CUTS, _STALLS, _PASSING)
+        return self.bouts in (_STOPS, _CUTS, _STALLS, _PASSING) or self.zoned
 
     @property
     def servers(self) -> list[str]:
@@ -49,6 +51,10 @@ class Plan:
 
     def groups_of(self, server: str) -> list[Group]:
         return [group for group in self.groups if server in group.roster]
+
+
+def zone(server: str) -> str:
+    return f"zone-{int(server[1:]) % 3}"
 
 
 def _group(name: str, first: int, size: int) -> Group:
@@ -113,6 +119,15 @@ _PASSING = ("group_comes_and_goes", "group_comes_and_goes", "kill", "stop", "pau
 _LISTENING = (
     Plan("cache-stalls", True, _STALLED, 20, bouts=_STALLS, listeners=True),
     Plan("cache-groups", True, _HEARD, 20, bouts=_PASSING, listeners=True),
+)
+_ZONED = ("lose_zone", "lossy_member", "lossy_zone", "slow_disks", "cut_beside_slow_disks", "cut_all", "cut_majority")
+_ZONED += ("kill", "stop", "vanish", "pause", "isolate", "one_way", "partial", "split")
+_TRADERS = _logged((_group("three", 1, 3), _group("five", 4, 5)))
+_MANAGED = Plan("cache-managed", True, _TRADERS, 100, bouts=(*_ZONED, "only_moves"), zoned=True, managed=True)
+_DEPLOYED = (
+    Plan("zones", False, _logged((_group("twelve", 1, 12),)), 20, bouts=_ZONED, zoned=True),
+    replace(_MANAGED, groups=_stable(_TRADERS, "three", "five")),
+    replace(_MANAGED, name="cache-managed-heard", rate=20, listeners=True),
 )
 
 _FULL = (
@@ -216,12 +231,15 @@ _FULL_BATCHES = (
     ("large", "ordered", "cache-joins"),
     ("cache-small-durable", "cache-operated-durable", "cache-stalls"),
     ("cache-large-durable", "cache-joins-durable", "cache-groups"),
+    ("zones", "cache-managed", "cache-managed-heard"),
 )
 _BATCH_OF = {name: number for number, names in enumerate(_FULL_BATCHES, 1) for name in names}
 FORMS = {
     "short": _SHORT,
     "crowded": _CROWDED,
-    "full": tuple(replace(plan, batch=_BATCH_OF[plan.name]) for plan in _FULL + _DURABLE_TWINS + _LISTENING),
+    "full": tuple(
+        replace(plan, batch=_BATCH_OF[plan.name]) for plan in _FULL + _DURABLE_TWINS + _LISTENING + _DEPLOYED
+    ),
 }
 
 

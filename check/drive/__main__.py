@@ -5,6 +5,7 @@ import shutil
 import sys
 import threading
 import time
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
@@ -14,11 +15,13 @@ from . import clock, gauges, probes
 from .bouts import Bouts
 from .faults import Injector
 from .fleet import DRAIN_S, Fleet
+from .moves import Moves
 from .network import Network
 from .operator import Operator
 from .passing_groups import PassingGroups
 from .power_cuts import PowerCuts
 from .recoveries import Recoveries
+from .zones import Zones
 
 SPARE_AFTER = 0.15  # of the run; until then any server may be killed, and all at once
 MOST_EXTRA_BOUTS = 20
@@ -82,7 +85,10 @@ def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: s
         fleet.disks.keep_copies()
         injector = Injector(fleet, network, record)
         kind = Recoveries if plan.operated else PassingGroups if plan.listeners else PowerCuts
-        _play(fleet, kind(fleet, injector, operator, record, random.Random(seed + name)), float(seconds))
+        kind = Moves if plan.managed else Zones if plan.zoned else kind
+        story = kind(fleet, injector, operator, record, random.Random(seed + name))
+        with story.moving_keys() if isinstance(story, Moves) else nullcontext():
+            _play(fleet, story, float(seconds))
     time.sleep(1)
     waiting = fleet.drain()
     record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")

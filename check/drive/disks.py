@@ -59,6 +59,17 @@ class Disks:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]
         subprocess.run([*command, self.data_dir(server).parent], check=True)
 
+    def build_slower(self) -> None:
+        source = Path(__file__).with_name("slow_disk.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", self._folder / "slow_disk.so", source], check=True)
+
+    def slower(self, server: str) -> dict[str, str]:
+        """The environment of a server whose syncs can be slowed."""
+        return {"LD_PRELOAD": str(self._folder / "slow_disk.so"), "SLOW_DISK": str(self._folder / f"{server}.slow")}
+
+    def slow(self, server: str, seconds: float) -> None:
+        (self._folder / f"{server}.slow").write_bytes(bytes(round(seconds * 1000)))
+
     def has_birth_times(self, server: str) -> bool:
         """Without them a server cannot tell that its files are copies."""
         return subprocess.check_output(["stat", "-c", "%W", self.data_dir(server)]).strip() != b"0"

@@ -15,6 +15,7 @@ from .network import FORWARDING, Network
 EXIT_S = 30
 # What the history format calls the faults that it has no word for.
 AS_RECORDED = {"leave": "stop", "kill-client": "stop", "slow-link": "slow", "stall": "slow"}
+AS_RECORDED |= {"lossy": "slow", "slow-disk": "slow"}
 BREATH_S = 0.002  # how long a stalled server runs between its stalls
 
 
@@ -53,6 +54,9 @@ class Injector:
             far = far or [server for server in fleet.plan.servers if server not in servers]
             self._network.cut(fault.id, servers, far, direction, FORWARDING.get(kind, "drop"))
             notes |= {"from": far, "direction": direction}
+        elif kind == "lossy":
+            far = [server for server in fleet.plan.servers if server not in servers]
+            self._network.cut(fault.id, servers, far, direction, f"numgen random mod 100 < {notes['percent']} drop")
         elif kind == "slow-link":
             self._network.delay(fault.id, servers, far, direction, delay)
             notes |= {"far": far, "direction": direction, "delay": delay}
@@ -68,6 +72,8 @@ class Injector:
                     threading.Thread(target=_stall, args=(fleet.servers[server], delay, fault.over)).start()
                 case "slow":
                     fleet.tell(server, f"delay {delay}" + (f" in {notes['only']}" if "only" in notes else ""))
+                case "slow-disk":
+                    fleet.disks.slow(server, delay)
                 case "leave":
                     fleet.tell(server, "leave")
                 case "kill-client":
@@ -95,6 +101,8 @@ class Injector:
                     fleet.servers[server].send_signal(signal.SIGCONT)
                 case "slow":
                     fleet.tell(server, "delay 0")
+                case "slow-disk":
+                    fleet.disks.slow(server, 0)
                 case "leave" | "kill-client":
                     self.await_exit(fleet.clients[server], server, fault)
                     places[server] = fleet.disks.places(server)

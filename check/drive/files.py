@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from ..clients.connection import PORT
-from ..plans import Group, Plan
+from ..plans import Group, Plan, zone
 from .network import address
 
 PEER_PORT, HTTP_PORT = 7001, 9100
@@ -30,6 +30,7 @@ def text(plan: Plan, groups: Iterable[Group]) -> str:
     for server in plan.servers:
         ports = {"address": PEER_PORT, "client": PORT, "http": HTTP_PORT}
         lines += [f'servers.{server}.{key} = "{address(server)}:{port}"' for key, port in ports.items()]
+        lines += [f'servers.{server}.rack = "{zone(server)}"'] * plan.zoned
     for group in groups:
         lines += [f"[groups.{group.name}]", f"roster = {list(group.roster)}"]
         lines += ['order = "total"'] if group.total else ['delivery = "safe"'] * group.safe

@@ -38,6 +38,8 @@ class Fleet:
         (folder / "logs").mkdir(parents=True)
         fillable = plan.ram_disks or plan.operated or "stop_on_full_disks" in plan.bouts
         self.disks = Disks(folder, plan.servers, fillable)
+        if plan.zoned:
+            self.disks.build_slower()
         self.groups = {group.name: group for group in files.first_groups(plan)}  # as the operator wants them
         for server in (None, *plan.servers):
             self.write_file(server, files.text(plan, self.groups.values()))
@@ -70,7 +72,8 @@ class Fleet:
         command += ["--data-dir", self.disks.data_dir(server), "--log-format", "json"]
         with (self.folder / "logs" / f"{server}.log").open("a") as log:
             how = {"cwd": self.folder, "stdout": log, "stderr": log}
-            self.servers[server] = subprocess.Popen(command, env=os.environ | self._logging, **how)
+            env = os.environ | self._logging | (self.disks.slower(server) if self.plan.zoned else {})
+            self.servers[server] = subprocess.Popen(command, env=env, **how)
         return places
 
     def start_client(self, server: str) -> None:

@@ -44,7 +44,9 @@ def view_changes_only_delay(requests: Requests, verdict: Verdict):
             upsets = [
                 t
                 for t, server, troubled in requests.warnings
-                if fault["began"] <= t <= end and server not in hit and troubled == group.name
+                if fault["began"] <= t <= end
+                and server not in hit
+                and (troubled == group.name or requests.plan.managed)  # any group may then hold its keys
             ]
             # A starved machine evicts others too, which is allowed.
             if upsets and not _must_evict_no_bystander(requests.timeline, fault, min(upsets)):

@@ -15,7 +15,7 @@ def _settled_by(requests: Requests, write: Request) -> float:
     for later in requests.begun(write.end + 1, write.end + HORIZON):
         if later.began > settled:
             break
-        if not later.error and (later.server, later.group) == (write.server, write.group):
+        if not later.error and later.server == write.server and requests.home(later) == requests.home(write):
             settled = min(settled, later.end)
     return settled
 

@@ -27,17 +27,17 @@ def _expect_notice(verdict: Verdict, wait: float, listener: object, change: obje
 def subscribers_miss_nothing(listeners: Listeners, verdict: Verdict) -> None:
     """Each hears every message that was confirmed, or is disconnected. It never hears past one of its group."""
     messages, requests = _messages(listeners), listeners.requests
-    lasting = {group.name for group in requests.plan.groups}
+    lasting, home = {group.name for group in requests.plan.groups}, requests.home
     for it in listeners.subscriptions.values():
         heard = {(line["topic"], line["name"]): line["t"] for line in it.heard}
         newest: dict[str, int] = defaultdict(int)
         for request in (messages[message] for message in heard if message in messages):
-            newest[request.group] = max(newest[request.group], request.began)
+            newest[home(request)] = max(newest[home(request)], request.began)
         for request in requests.begun(it.since, it.closed):
             if request.error or (topic := _topic(request)) not in it.topics:
                 continue
             t = heard.get((topic, request.command[2]), NEVER)
-            if t == NEVER and request.group in lasting and request.end < newest[request.group]:
+            if t == NEVER and request.group in lasting and request.end < newest[home(request)]:
                 verdict.expect(False, "%s missed %s, and heard a later one", it, request)
             else:
                 wait = listeners.wait(it.connection, request.end, min(t, it.closed))
@@ -49,6 +49,7 @@ def subscribers_miss_nothing(listeners: Listeners, verdict: Verdict) -> None:
 def heard_once_in_order(listeners: Listeners, verdict: Verdict) -> None:
     """Nobody hears a message that was refused, or one twice, or a group's messages out of order."""
     messages, lasting = _messages(listeners), {group.name for group in listeners.requests.plan.groups}
+    home = listeners.requests.home
     for it in listeners.subscriptions.values():
         times: Counter[str] = Counter()
         newest: dict[str, int] = defaultdict(int)
@@ -58,11 +59,11 @@ def heard_once_in_order(listeners: Listeners, verdict: Verdict) -> None:
                 verdict.expect(False, "%s, which was not published: %s", line, request)
                 continue
             times[line["name"]] += 1
-            is_late = request.group in lasting and not request.error and request.end < newest[request.group]
+            is_late = request.group in lasting and not request.error and request.end < newest[home(request)]
             verdict.expect(
                 times[line["name"]] == 1 and not is_late, "%s, again or too late: %s", line, request
             )
-            newest[request.group] = max(newest[request.group], request.began)
+            newest[home(request)] = max(newest[home(request)], request.began)
 
 
 def sold_seats_are_invalidated(listeners: Listeners, verdict: Verdict) -> None:

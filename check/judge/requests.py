@@ -62,6 +62,10 @@ class Requests:
         first, last = (bisect_left(self.all, t, key=lambda request: request.began) for t in (start, end))
         return self.all[first:last]
 
+    def home(self, request: Request) -> str:
+        """Requests with the same home are for one group. Where keys move, only those for one key or channel are."""
+        return request.command[1] if self.plan.managed else request.group
+
     def as_answered(self, write: Request) -> Request:
         """An unsure write from `by_key`, with the time at which its client was answered."""
         return next(request for request in self._keys[write.command[1]] if request.command is write.command)
