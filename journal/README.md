@@ -299,6 +299,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## The repository
 
+- [A shorter manual](2027-01-10-a-shorter-manual.md)
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
 - [Tests on a busy machine](2027-01-10-tests-on-a-busy-machine.md)
 - Earlier lists of what was next: [after marks](2027-01-10-what-was-next-after-marks.md), and [before them](2027-01-09-what-is-next.md)
