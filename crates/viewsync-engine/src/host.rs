@@ -94,3 +94,24 @@ pub trait Host: Send + Sync {
     /// What `PUBLISH` or `SPUBLISH` should answer.
     fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize;
 }
+
+/// Outside any engine.
+pub struct NoHost;
+
+impl Host for NoHost {
+    fn stopwatch(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn serves(&self, _key: &[u8]) -> bool {
+        false
+    }
+
+    fn serves_all(&self, _prefix: &[u8]) -> bool {
+        false
+    }
+
+    fn subscribers(&self, _channel: &[u8], _is_sharded: bool) -> usize {
+        0
+    }
+}

@@ -29,6 +29,7 @@ pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
 pub use host::{Context, Eviction, Host};
 pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};
 pub use piece::{Piece, SlottedKey};
+pub use rdb::dumped::{DumpPages, Dumped};
 pub use reply::Protocol;
 pub use rules::{Category, NO_CHANNEL, Rules};
 pub use slot::{SLOTS, hash_tag, slot};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::error::{Error, Result};
-use crate::host::{Context, Host, MAX_STEPS};
+use crate::host::{Context, Host, MAX_STEPS, NoHost};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 8 << 10;
@@ -83,6 +83,15 @@ impl Budget {
             timed_items: 0,
             refusal,
             has_timed_out: false,
+        }
+    }
+
+    /// For work that is no request, and keeps nobody waiting.
+    pub fn unlimited() -> Budget {
+        Budget {
+            time_limit: Duration::MAX,
+            step_limit: usize::MAX - 1,
+            ..Budget::new(Arc::new(NoHost))
         }
     }
 

@@ -4,14 +4,27 @@ use super::Words;
 use super::arguments::{take, take_option};
 use super::expiry::{MILLISECONDS, UNIX_MILLISECONDS, set_deadline, store_expired};
 use crate::call::Call;
-use crate::error::{Result, SYNTAX, fail};
+use crate::data::Entry;
+use crate::error::{NOT_AN_INTEGER, Result, SYNTAX, fail};
 use crate::format::edit::Edit;
+use crate::limits::{MAX_REPLY_BYTES, MAX_WRITE_BYTES, REPLY_TOO_LARGE};
 use crate::rdb::{self, Restored};
 use crate::text::number::integer;
 
 pub fn dump(call: &mut Call, words: &Words) -> Result {
-    let payload = call.keys.get(words[1]).map(|it| rdb::write(it.value(), &mut call.budget));
+    let entry = call.keys.get(words[1]);
+    if entry.and_then(Entry::collection).is_some_and(|it| it.member_bytes() > MAX_REPLY_BYTES) {
+        return Err(call.budget.refuse(REPLY_TOO_LARGE));
+    }
+    let payload = entry.map(|it| rdb::write(it.value(), &mut call.budget));
     call.reply.bulk_or_null(payload.transpose()?.as_deref());
+    Ok(())
+}
+
+pub fn dumppage(call: &mut Call, words: &Words) -> Result {
+    let rank = usize::try_from(integer(words[2])?).or(Err(NOT_AN_INTEGER))?;
+    let page = call.keys.get(words[1]).map(|it| rdb::dumped::page(it, rank, &mut call.budget));
+    call.reply.bulk_or_null(page.transpose()?.as_deref());
     Ok(())
 }
 
@@ -41,7 +54,7 @@ pub fn restore(call: &mut Call, words: &Words) -> Result {
         0 => None,
         _ => Some(unit.positive_deadline(call, words, words[2])?),
     };
-    let restored = rdb::read(words[3], &mut call.budget)?;
+    let restored = rdb::read(words[3], MAX_WRITE_BYTES, &mut call.budget)?;
     call.reply.ok();
     if deadline.is_some_and(|it| it.has_passed) {
         return store_expired(call, key);

@@ -4,7 +4,7 @@ use super::Words;
 use super::arguments::{are_flush_options, take, take_option};
 use crate::call::Call;
 use crate::data::{Entry, Kind, Tree};
-use crate::error::{NO_SUCH_KEY, Result, SYNTAX, fail};
+use crate::error::{Error, NO_SUCH_KEY, Result, SYNTAX, fail, quoted};
 use crate::format::edit::{Edit, PieceChange};
 use crate::text::number::integer;
 
@@ -99,4 +99,23 @@ pub fn contains(call: &mut Call, words: &Words, kind: Kind) -> Result {
 
 pub fn remove(call: &mut Call, words: &Words, kind: Kind) -> Result {
     count_each(call, &words[2..], |call, member| call.remove(words[1], kind, member))
+}
+
+/// The count is exact, so `SAMPLES` is only checked.
+pub fn memory(call: &mut Call, words: &Words) -> Result {
+    if !words[1].eq_ignore_ascii_case(b"usage") {
+        return Err(format!("ERR unsupported command 'memory {}'", quoted(words[1])).into());
+    }
+    let key = words.get(2).ok_or_else(|| Error::arity("memory|usage"))?;
+    for option in words[3..].chunks(2) {
+        match option {
+            [name, count] if name.eq_ignore_ascii_case(b"samples") && integer(count)? >= 0 => {}
+            _ => return Err(SYNTAX),
+        }
+    }
+    match call.keys.get(key) {
+        Some(entry) => call.reply.integer(entry.cost() as i64),
+        None => call.reply.null(),
+    }
+    Ok(())
 }

@@ -94,6 +94,10 @@ pub static COMMANDS: &[Command] = &[
         .help("source destination [REPLACE]", "Copies a key"),
     reads("dump", 2, dump::dump)
         .help("key", "Returns a key's value in Redis's RDB format"),
+    reads("dumppage", 3, dump::dumppage)
+        .help("key rank", "Returns part of a key's value, for viewsync-cache export"),
+    reads("memory", -2, keys::memory).keys_at(2, 2, 1)
+        .help("USAGE key [SAMPLES count]", "Returns what a key counts against its group's limit"),
     writes("restore", -4, dump::restore)
         .help("key ttl payload [REPLACE] [ABSTTL] [IDLETIME s] [FREQ n]", "Makes a key from what DUMP gave"),
     reads("ttl", 2, |call, words| expiry::ttl(call, words, SECONDS))

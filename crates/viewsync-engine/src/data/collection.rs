@@ -24,6 +24,19 @@ pub enum Kind {
     Stream,
 }
 
+impl Kind {
+    /// As `TYPE` gives it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Kind::Hash => "hash",
+            Kind::Set => "set",
+            Kind::Sorted => "zset",
+            Kind::List => "list",
+            Kind::Stream => "stream",
+        }
+    }
+}
+
 /// A field with its value, a member with its score, or an element of a list, in one allocation.
 #[derive(Clone)]
 pub struct Member(ThinArc<Header, u8>);
@@ -64,7 +77,7 @@ impl Member {
         }
     }
 
-    fn cost(&self) -> usize {
+    pub fn cost(&self) -> usize {
         self.0.slice.len() + MEMBER_OVERHEAD_BYTES
     }
 

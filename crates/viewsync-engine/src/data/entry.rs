@@ -142,11 +142,15 @@ impl Entry {
     }
 
     pub fn cost(&self) -> usize {
-        let value = match self.value() {
-            Value::String(bytes) => bytes.len(),
-            Value::Collection(collection) => collection.cost() + COLLECTION_OVERHEAD_BYTES,
-        };
-        self.key().len() + value + ENTRY_OVERHEAD_BYTES
+        match self.value() {
+            Value::String(bytes) => Entry::cost_of(self.key().len() + bytes.len(), None),
+            Value::Collection(it) => Entry::cost_of(self.key().len(), Some(it.cost())),
+        }
+    }
+
+    /// `bytes` are those of the key, and of its value if that is a string.
+    pub fn cost_of(bytes: usize, members_cost: Option<usize>) -> usize {
+        bytes + ENTRY_OVERHEAD_BYTES + members_cost.map_or(0, |it| it + COLLECTION_OVERHEAD_BYTES)
     }
 
     /// Whether a snapshot names it only once. A shorter key takes less than a member is counted for.
@@ -178,14 +182,7 @@ impl Entry {
 
     /// As `TYPE` gives it.
     pub fn type_name(&self) -> &'static str {
-        match self.collection().map(Collection::kind) {
-            None => "string",
-            Some(Kind::Hash) => "hash",
-            Some(Kind::Set) => "set",
-            Some(Kind::Sorted) => "zset",
-            Some(Kind::List) => "list",
-            Some(Kind::Stream) => "stream",
-        }
+        self.collection().map_or("string", |it| it.kind().name())
     }
 
     /// Makes a change that is known to fit this entry. Gives the arguments that would undo it.

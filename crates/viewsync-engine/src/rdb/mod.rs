@@ -2,6 +2,7 @@
 //!
 //! Only the plain encodings are written, which every Redis since 5.0 reads, or since 7.0 for a stream. The compact ones are read too.
 
+pub mod dumped;
 mod packed;
 mod read;
 mod stream;
@@ -11,9 +12,9 @@ use hashbrown::HashSet;
 use read::Reader;
 
 use crate::data::stream::Stream;
-use crate::data::{Collection, Kind, Member, Value};
+use crate::data::{Kind, Member, Value};
 use crate::error::{Error, Result, fail};
-use crate::limits::{Budget, MAX_REPLY_BYTES, REPLY_TOO_LARGE};
+use crate::limits::Budget;
 
 const VERSION: u16 = 9;
 const VERSION_OF_STREAMS: u16 = 10;
@@ -32,8 +33,34 @@ pub enum Restored {
     Collection(Kind, Vec<Member>),
 }
 
+impl Restored {
+    fn collection(kind: Kind, members: Vec<Member>) -> Result<Restored> {
+        let names = || HashSet::<_>::from_iter(members.iter().map(Member::name));
+        require(!members.is_empty() && (kind == Kind::List || names().len() == members.len()))?;
+        Ok(Restored::Collection(kind, members))
+    }
+}
+
+/// The type that is written for each kind. `None` is a string.
+const TYPES: [(Option<Kind>, u8); 6] = [
+    (None, STRING),
+    (Some(Kind::List), LIST),
+    (Some(Kind::Set), SET),
+    (Some(Kind::Hash), HASH),
+    (Some(Kind::Sorted), SORTED),
+    (Some(Kind::Stream), stream::WITH_COUNTS),
+];
+
+fn type_of(kind: Option<Kind>) -> u8 {
+    TYPES.iter().find(|it| it.0 == kind).expect("every kind is listed").1
+}
+
+fn kind_of(written: u8) -> Result<Option<Kind>> {
+    TYPES.iter().find(|it| it.1 == written).map(|it| it.0).ok_or(BAD_DATA)
+}
+
 /// It is read whole, so that one which is bad changes nothing. Any version will do, since a type's number never changes its meaning.
-pub fn read(payload: &[u8], budget: &mut Budget) -> Result<Restored> {
+pub fn read(payload: &[u8], most_bytes: usize, budget: &mut Budget) -> Result<Restored> {
     budget.spend_on_bytes(payload.len())?;
     let checked = payload.split_last_chunk().and_then(|(checked, sum)| {
         let (value, _version) = checked.split_last_chunk::<2>()?;
@@ -42,7 +69,7 @@ pub fn read(payload: &[u8], budget: &mut Budget) -> Result<Restored> {
     let Some(mut input) = checked.map(Input) else {
         return fail("ERR DUMP payload version or checksum are wrong");
     };
-    let mut reader = Reader { budget, words: Vec::new(), bytes: 0 };
+    let mut reader = Reader { budget, words: Vec::new(), bytes: 0, most_bytes };
     let (kind, members) = match input.byte()? {
         encoding @ (stream::FIRST
         | stream::WITH_COUNTS
@@ -57,9 +84,7 @@ pub fn read(payload: &[u8], budget: &mut Budget) -> Result<Restored> {
         },
     };
     input.end()?;
-    let names = || HashSet::<_>::from_iter(members.iter().map(Member::name));
-    require(!members.is_empty() && (kind == Kind::List || names().len() == members.len()))?;
-    Ok(Restored::Collection(kind, members))
+    Restored::collection(kind, members)
 }
 
 pub fn write(value: Value, budget: &mut Budget) -> Result<Vec<u8>> {
@@ -70,35 +95,31 @@ pub fn write(value: Value, budget: &mut Budget) -> Result<Vec<u8>> {
             put_string(&mut out, bytes);
         }
         Value::Collection(all) => {
-            if all.member_bytes() > MAX_REPLY_BYTES {
-                return Err(budget.refuse(REPLY_TOO_LARGE));
-            }
             budget.visit(all.len())?;
-            out.push(match all.kind() {
-                Kind::List => LIST,
-                Kind::Set => SET,
-                Kind::Hash => HASH,
-                Kind::Sorted => SORTED,
-                Kind::Stream => stream::WITH_COUNTS,
-            });
+            out.push(type_of(Some(all.kind())));
             match all.kind() {
                 Kind::Stream => stream::write(&mut out, Stream(all), budget)?,
-                _ => put_members(&mut out, all, budget),
+                kind => put_members(&mut out, kind, budget.timed(all.listed().into_iter())),
             }
         }
     }
     budget.spend_on_bytes(out.len())?;
+    Ok(seal(out))
+}
+
+/// Adds the version and the checksum.
+fn seal(mut out: Vec<u8>) -> Vec<u8> {
     let version = if out[0] == stream::WITH_COUNTS { VERSION_OF_STREAMS } else { VERSION };
     out.extend(version.to_le_bytes());
     out.extend(CHECKSUM.checksum(&out).to_le_bytes());
-    Ok(out)
+    out
 }
 
-fn put_members(out: &mut Vec<u8>, all: &Collection, budget: &mut Budget) {
+fn put_members<'a>(out: &mut Vec<u8>, kind: Kind, all: impl ExactSizeIterator<Item = &'a Member>) {
     put_length(out, all.len());
-    for member in budget.timed(all.listed().into_iter()) {
+    for member in all {
         put_string(out, member.name());
-        match all.kind() {
+        match kind {
             Kind::Hash => put_string(out, member.value()),
             Kind::Sorted => out.extend(member.score().to_le_bytes()),
             _ => {}

@@ -4,9 +4,7 @@ use super::packed::{self, Sink};
 use super::{BAD_DATA, HASH, Input, LIST, SET, SORTED, STRING};
 use crate::data::{Kind, Member};
 use crate::error::{Result, fail};
-use crate::limits::{
-    Budget, MAX_VALUE_BYTES, MAX_WRITE_BYTES, STEPS_PER_SEARCH, VALUE_TOO_LARGE, WRITE_TOO_LARGE,
-};
+use crate::limits::{Budget, MAX_VALUE_BYTES, STEPS_PER_SEARCH, VALUE_TOO_LARGE, WRITE_TOO_LARGE};
 use crate::text::number::{float, format_float};
 
 const INTSET: u8 = 11;
@@ -26,6 +24,7 @@ pub struct Reader<'a> {
     /// Each name, followed by its value or the text of its score.
     pub words: Vec<Vec<u8>>,
     pub bytes: usize,
+    pub most_bytes: usize,
 }
 
 impl Reader<'_> {
@@ -99,7 +98,7 @@ impl Reader<'_> {
         self.bytes += word.len();
         if word.len() > MAX_VALUE_BYTES {
             return Err(self.budget.refuse(VALUE_TOO_LARGE));
-        } else if self.bytes > MAX_WRITE_BYTES {
+        } else if self.bytes > self.most_bytes {
             return Err(self.budget.refuse(WRITE_TOO_LARGE));
         }
         self.words.push(word);

@@ -158,7 +158,7 @@ impl Records<'_, '_> {
         self.bytes += name.len() + value.len();
         if !is_record(name, value) {
             return Err(self.reader.budget.refuse(ENTRY_TOO_LARGE));
-        } else if self.bytes > MAX_WRITE_BYTES {
+        } else if self.bytes > self.reader.most_bytes {
             return Err(self.reader.budget.refuse(WRITE_TOO_LARGE));
         }
         self.all.push(Member::new(name, value, 0.0));

@@ -58,7 +58,8 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
         "msetex" => command
             .windows(2)
             .any(|it| it[0].ends_with(b"XAT") && matches!(&it[1][..], b"1" | b"2")),
-        "xload" => true,
+        "xload" | "dumppage" => true,
+        "memory" => !command.get(1).is_some_and(|it| it.eq_ignore_ascii_case(b"usage")),
         // So short an idle time would race with the clocks.
         "xclaim" | "xautoclaim" | "xpending" => {
             command.get(4).is_some_and(|it| is_brief(it))
@@ -134,6 +135,8 @@ impl<S: Subject> Pair<S> {
         let slack = match &*name(command) {
             "ttl" | "expiretime" => 1 + self.lag_ms / 1000,
             "pttl" | "pexpiretime" => 1 + self.lag_ms,
+            // Each counts in its own way.
+            "memory" => u64::MAX,
             _ => 0,
         };
         let is_close = |(ours, theirs): (i64, i64)| {
@@ -231,7 +234,8 @@ impl<S: Subject> Pair<S> {
             }
         }
         let command = std::iter::repeat_with(|| self.generator.make("command"))
-            .find(|it| it.contains(&lapse[1]))
+            // Redis's `MEMORY USAGE` does not look at deadlines.
+            .find(|it| it.contains(&lapse[1]) && name(it) != "memory")
             .unwrap();
         // Both count a key that has expired until they come across it.
         for command in [command, vec![b"EXISTS".into(), lapse[1].clone()]] {
@@ -299,7 +303,7 @@ impl<S: Subject> Pair<S> {
             self.redis.ask(&[&[b"COMMAND".into(), b"GETKEYS".into()], &command[..]].concat()).items;
         let ours = Command::resolve(&command).unwrap().keys(&command);
         assert!(
-            matches!(&*name(&command), "spublish" | "xload")
+            matches!(&*name(&command), "spublish" | "xload" | "dumppage")
                 || theirs.is_empty() && name(&command) == "xinfo"
                 || ours.eq(theirs.iter().map(|it| &it.text)),
             "{}",
@@ -360,8 +364,9 @@ fn compare_with_redis(ours: impl Subject, lag_ms: u64) {
     // Then it trims exactly, even with `~`, and notices a timeout within 2 ms.
     redis.ask(&["CONFIG", "SET", "stream-node-max-entries", "1", "hz", "500"]);
     // Redis gives the places of keys for each subcommand.
-    let is_comparable =
-        |it: &&Command| is_redis_8 && !matches!(it.name, "xgroup" | "xinfo" | "xload");
+    let is_comparable = |it: &&Command| {
+        is_redis_8 && !matches!(it.name, "xgroup" | "xinfo" | "xload" | "dumppage" | "memory")
+    };
     for ours in viewsync_engine::COMMANDS.iter().filter(is_comparable) {
         let theirs = redis.ask(&["COMMAND", "INFO", ours.name]).items.remove(0).items;
         let [arity, keys @ ..] = [1, 3, 4, 5].map(|at| theirs[at].integer().unwrap());

@@ -1,0 +1,290 @@
+//! Listing, reading and writing keys, in the cache or in Redis.
+
+use anyhow::{Context, anyhow, bail, ensure};
+use redis::Value;
+use viewsync_engine::{DumpPages, Dumped, MAX_KEY_BYTES};
+
+use crate::connection::{Connection, Pipeline, first_error};
+use crate::scratch;
+
+/// The longest word that Redis takes by default.
+const REDIS_WORD_BYTES: usize = 512 << 20;
+/// So many parts of one collection are under way at a time.
+const PARTS_AT_ONCE: usize = 8;
+
+pub struct Held {
+    pub value: Dumped,
+    /// The last millisecond of Unix time in which it exists.
+    pub deadline_ms: Option<u64>,
+}
+
+/// What a store has under a key.
+pub enum Found {
+    Nothing,
+    Value(Held),
+    /// Why the cache could not hold it.
+    Unsupported(String),
+}
+
+pub struct Write {
+    pub key: Vec<u8>,
+    pub held: Held,
+    /// If not, a key that exists is left as it is.
+    pub replaces: bool,
+}
+
+#[derive(PartialEq)]
+enum Dialect {
+    Cache,
+    Redis,
+    /// Before 7.0, it tells only how long a key has left.
+    OldRedis,
+}
+
+pub struct Store {
+    connection: Connection,
+    dialect: Dialect,
+}
+
+/// A key, for a message.
+pub fn quoted(key: &[u8]) -> String {
+    format!(
+        "\"{}{}\"",
+        key[..key.len().min(80)].escape_ascii(),
+        if key.len() > 80 { "..." } else { "" }
+    )
+}
+
+fn field<'a>(info: &'a str, name: &str) -> Option<&'a str> {
+    info.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(':'))
+}
+
+impl Store {
+    pub fn cache(mut connection: Connection) -> anyhow::Result<Store> {
+        let info: String = connection.call(&["INFO"])?;
+        ensure!(
+            field(&info, "viewsync_version").is_some(),
+            "what was given as the cache is not one: are the two in the wrong order?"
+        );
+        ensure!(
+            field(&info, "cluster_enabled") != Some("1"),
+            "give the cache's client port, and not its cluster port"
+        );
+        Ok(Store { connection, dialect: Dialect::Cache })
+    }
+
+    pub fn redis(mut connection: Connection) -> anyhow::Result<Store> {
+        let info: String = connection.call(&["INFO", "server"])?;
+        let major =
+            field(&info, "redis_version").and_then(|it| it.split('.').next()?.parse::<u32>().ok());
+        let dialect = match major {
+            _ if field(&info, "viewsync_version").is_some() => return Store::cache(connection),
+            Some(7..) => Dialect::Redis,
+            _ => Dialect::OldRedis,
+        };
+        Ok(Store { connection, dialect })
+    }
+
+    pub fn name(&self) -> &'static str {
+        self.connection.name
+    }
+
+    /// Those that have keys.
+    pub fn other_databases(&mut self) -> anyhow::Result<Vec<String>> {
+        let info: String = self.connection.call(&["INFO", "keyspace"])?;
+        let names = info.lines().filter_map(|it| Some(it.split_once(":keys=")?.0));
+        let own = format!("db{}", self.connection.db);
+        Ok(names.filter(|it| it.starts_with("db") && *it != own).map(String::from).collect())
+    }
+
+    /// Unless the user may not ask.
+    pub fn key_count(&mut self) -> Option<u64> {
+        self.connection.call(&["DBSIZE"]).ok()
+    }
+
+    /// The most that the cache has room for. A server knows that only if it is a member of every group.
+    pub fn room_bytes(&mut self) -> anyhow::Result<Option<u64>> {
+        if self.dialect != Dialect::Cache {
+            return Ok(None);
+        }
+        let info: String = self.connection.call(&["INFO"])?;
+        let groups =
+            self.connection.call::<Vec<Value>>(&["SENTINEL", "MASTERS"]).map(|it| it.len());
+        let own = info
+            .lines()
+            .filter(|it| it.starts_with("group_") && it.contains(":state=serving"))
+            .count();
+        let number = |name| field(&info, name)?.parse::<u64>().ok();
+        let knows = groups.is_ok_and(|all| all == own)
+            && field(&info, "maxmemory_policy") == Some("noeviction");
+        Ok(number("maxmemory")
+            .zip(number("used_memory"))
+            .filter(|_| knows)
+            .map(|(most, used)| most.saturating_sub(used)))
+    }
+
+    /// About `count` keys, and the next cursor, which is 0 at the end.
+    pub fn scan(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        pattern: Option<&str>,
+    ) -> anyhow::Result<(u64, Vec<Vec<u8>>)> {
+        let (cursor, count) = (cursor.to_string(), count.to_string());
+        let words = ["SCAN", &cursor, "COUNT", &count, "MATCH", pattern.unwrap_or_default()];
+        let (next, mut keys): (u64, Vec<Vec<u8>>) =
+            self.connection.call(&words[..if pattern.is_some() { 6 } else { 4 }])?;
+        keys.retain(|it| !scratch::is_scratch(it));
+        Ok((next, keys))
+    }
+
+    pub fn read(&mut self, keys: &[&[u8]]) -> anyhow::Result<Vec<Found>> {
+        let mut pipeline = Pipeline::default();
+        for key in keys {
+            match self.dialect {
+                Dialect::Cache => pipeline.add(&[b"DUMPPAGE", *key, b"0"]),
+                Dialect::Redis => pipeline.add(&[b"DUMP", *key]).add(&[b"PEXPIRETIME", *key]),
+                Dialect::OldRedis => {
+                    pipeline.add(&[b"DUMP", *key]).add(&[b"PTTL", *key]).add(&["TIME"])
+                }
+            };
+        }
+        let mut replies = self.connection.exchange(&pipeline)?.into_iter();
+        let mut next = || replies.next().expect("each command has a reply");
+        let found = keys.iter().map(|key| {
+            let found = match self.dialect {
+                Dialect::Cache => self.read_pages(key, next()),
+                _ => self.read_dump(key, &mut next),
+            };
+            found.with_context(|| format!("cannot read {}", quoted(key)))
+        });
+        found.collect()
+    }
+
+    fn read_pages(&mut self, key: &[u8], first: Value) -> anyhow::Result<Found> {
+        let (mut pages, mut page) =
+            (DumpPages::default(), self.connection.parse::<Option<Vec<u8>>>(first)?);
+        while let Some(bytes) = page {
+            let changed =
+                |_| anyhow!("it has changed meanwhile: stop the programs that write to the cache");
+            if let Some((value, deadline_ms)) = pages.add(&bytes).map_err(changed)? {
+                return Ok(Found::Value(Held { value, deadline_ms }));
+            }
+            page =
+                self.connection.call(&[b"DUMPPAGE", key, pages.rank().to_string().as_bytes()])?;
+        }
+        Ok(Found::Nothing)
+    }
+
+    fn read_dump(&mut self, key: &[u8], mut next: impl FnMut() -> Value) -> anyhow::Result<Found> {
+        let payload: Option<Vec<u8>> = self.connection.parse(next())?;
+        let time_ms: i64 = self.connection.parse(next())?;
+        let (since_s, since_us): (u64, u64) = match self.dialect {
+            Dialect::OldRedis => self.connection.parse(next())?,
+            _ => (0, 0),
+        };
+        // -2 says that it has just expired, and -1 that it never will.
+        let Some(payload) = payload.filter(|_| time_ms != -2) else { return Ok(Found::Nothing) };
+        let deadline_ms =
+            u64::try_from(time_ms).ok().map(|it| it + since_s * 1000 + since_us / 1000);
+        Ok(match Dumped::from_payload(&payload) {
+            _ if key.len() > MAX_KEY_BYTES => Found::Unsupported("key is larger than 8 KiB".into()),
+            Ok(value) => Found::Value(Held { value, deadline_ms }),
+            Err(why) => Found::Unsupported(why.text().trim_start_matches("ERR ").into()),
+        })
+    }
+
+    /// Why it could not be written here.
+    pub fn objection(&self, key: &[u8], value: &Dumped) -> Option<&'static str> {
+        match self.dialect {
+            Dialect::Cache => (!value.is_one_part() && !scratch::has_room(key))
+                .then_some("the key of so large a collection must be 27 bytes short of 8 KiB"),
+            _ => (value.memory_bytes(key) > REDIS_WORD_BYTES
+                && value.payload().len() > REDIS_WORD_BYTES)
+                .then_some("Redis restores no value that is larger than 512 MiB"),
+        }
+    }
+
+    fn is_one_command(&self, value: &Dumped) -> bool {
+        self.dialect != Dialect::Cache || value.is_one_part()
+    }
+
+    /// Fails if this user cannot write such a value near this key, as where the store is too old for it. Nothing stays.
+    pub fn try_writing(&mut self, key: &[u8], value: &Dumped) -> anyhow::Result<()> {
+        let (name, mut trial) = (scratch::beside(key), Pipeline::default());
+        trial.add(&["MULTI"]);
+        match value.parts(&name).next().filter(|_| !self.is_one_command(value)) {
+            Some(part) => trial.add(&part),
+            None => trial.add(&[b"RESTORE", &name[..], b"0", &value.payload()]),
+        };
+        self.succeed(trial.add(&[b"DEL", &name[..]]).add(&["EXEC"])).map(drop)
+    }
+
+    fn succeed(&mut self, pipeline: &Pipeline) -> anyhow::Result<Vec<Value>> {
+        let replies = self.connection.exchange(pipeline)?;
+        self.connection.parse(Value::Array(replies))
+    }
+
+    pub fn write(&mut self, writes: &[Write]) -> anyhow::Result<()> {
+        let cannot_write = |it: &Write| format!("cannot write {}", quoted(&it.key));
+        let (small, large) =
+            writes.iter().partition::<Vec<_>, _>(|it| self.is_one_command(&it.held.value));
+        let mut pipeline = Pipeline::default();
+        for Write { key, held, replaces } in &small {
+            let deadline = held.deadline_ms.unwrap_or(0).to_string();
+            let words = [
+                b"RESTORE",
+                &key[..],
+                deadline.as_bytes(),
+                &held.value.payload(),
+                b"ABSTTL",
+                b"REPLACE",
+            ];
+            pipeline.add(&words[..5 + usize::from(*replaces)]);
+        }
+        for (write, reply) in small.into_iter().zip(self.connection.exchange(&pipeline)?) {
+            // What has taken the key meanwhile is found when it is verified.
+            if let Some(error) = first_error(&reply).filter(|it| !it.starts_with("BUSYKEY")) {
+                bail!("{}: {} says: {error}", cannot_write(write), self.name());
+            }
+        }
+        for write in large {
+            let name = scratch::beside(&write.key);
+            let built = self.build(&name, write);
+            let deleted = self.connection.call::<()>(&[b"DEL", &name[..]]);
+            built.and(deleted).with_context(|| cannot_write(write))?;
+        }
+        Ok(())
+    }
+
+    fn build(&mut self, name: &[u8], Write { key, held, replaces }: &Write) -> anyhow::Result<()> {
+        let (mut parts, mut have_found_it) = (held.value.parts(name).peekable(), Vec::new());
+        while parts.peek().is_some() {
+            let mut pipeline = Pipeline::default();
+            for part in parts.by_ref().take(PARTS_AT_ONCE) {
+                pipeline.add(&["MULTI"]).add(&[b"EXISTS", name]).add(&part);
+                pipeline.add(&[b"PEXPIRE", name, scratch::LIFETIME_MS]).add(&["EXEC"]);
+            }
+            let replies = self.succeed(&pipeline)?;
+            let results = replies.iter().filter_map(|it| it.as_sequence()?.first());
+            have_found_it.extend(results.map(|it| *it == Value::Int(1)));
+        }
+        ensure!(
+            have_found_it[1..].iter().all(|it| *it),
+            "its first parts have expired or been evicted"
+        );
+        // A deadline that has passed deletes the key. To rename it is then an error, and the only one that is no fault.
+        let mut last = Pipeline::default();
+        last.add(&["MULTI"]);
+        match held.deadline_ms {
+            Some(at_ms) => last.add(&[b"PEXPIREAT", name, at_ms.to_string().as_bytes()]),
+            None => last.add(&[b"PERSIST", name]),
+        };
+        last.add(&[if *replaces { &b"RENAME"[..] } else { b"RENAMENX" }, name, key]);
+        last.add(&[b"DEL", name]).add(&["EXEC"]);
+        match first_error(&Value::Array(self.connection.exchange(&last)?)) {
+            Some(error) if error != "ERR no such key" => bail!("{} says: {error}", self.name()),
+            _ => Ok(()),
+        }
+    }
+}
