@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,7 +40,14 @@ pub enum Buyers<'a> {
     Paced { rate: u32, from: Duration },
     /// In each second so many arrive, answered or not, and share the connections. Each asks once more, after a timeout
     /// or at once after an error or a broken connection. A request that has timed out is still sent.
-    Arriving { rates: &'a [u32], all_reconnect_at: Option<Duration> },
+    ///
+    /// After the seconds of a `flood`, no more arrive than half of those that it answered in time, since the machine may
+    /// have become slower.
+    Arriving {
+        rates: &'a [u32],
+        flood: Option<&'a Range<usize>>,
+        all_reconnect_at: Option<Duration>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -179,9 +187,13 @@ impl Thread<'_> {
                 self.unseated_us.push_back(due.as_micros() as u32);
                 self.arrived += 1.0;
             }
-        } else if let Buyers::Arriving { rates, all_reconnect_at } = self.buyers {
-            let rate = rates.get(before.as_secs() as usize).map_or(0.0, |&it| f64::from(it));
-            self.arrived += rate * part * (now - before).as_secs_f64();
+        } else if let Buyers::Arriving { rates, flood, all_reconnect_at } = self.buyers {
+            let second = before.as_secs() as usize;
+            let mut rate = rates.get(second).map_or(0.0, |&it| part * f64::from(it));
+            if let Some(flood) = flood.filter(|it| second >= it.end) {
+                rate = rate.min(self.tally.goodput(flood.clone()) / 2.0);
+            }
+            self.arrived += rate * (now - before).as_secs_f64();
             while self.arrived >= 1.0 {
                 self.arrived -= 1.0;
                 self.ask(fastrand::usize(..count), false);

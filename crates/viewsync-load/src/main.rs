@@ -190,23 +190,25 @@ fn play(args: &Args, crowd: &Crowd) -> anyhow::Result<(Tally, String)> {
             }
             let (half, flood) = (best as u32 / 2, (best * f64::from(times)) as u32);
             let rates = repeat_n(half, BEFORE).chain(repeat_n(flood, seconds)).chain([half; AFTER]);
-            let rates = Vec::from_iter(rates);
+            let (rates, flood) = (Vec::from_iter(rates), BEFORE..BEFORE + seconds);
             let tally = run(
-                Buyers::Arriving { rates: &rates, all_reconnect_at: None },
+                Buyers::Arriving { rates: &rates, flood: Some(&flood), all_reconnect_at: None },
                 BEFORE,
                 seconds + AFTER,
             )?;
-            let kept = 100.0 * tally.goodput(BEFORE..BEFORE + seconds) / best;
+            let kept = 100.0 * tally.goodput(flood.clone()) / best;
             let result = format!(
-                "best goodput {best:.0}, kept {kept:.0}%, {}",
-                end(&tally, BEFORE + seconds)
+                "best goodput {best:.0}, kept {kept:.0}%, {:.0}% in time, {}, normal for {:.1} s of {AFTER}",
+                100.0 * tally.timely_part(flood.clone()),
+                end(&tally, flood.end),
+                tally.normal_seconds(flood.end)
             );
             Ok((tally, result))
         }
         Test::Reconnect { rate } => {
             let (rates, at) = (vec![rate; warm_up + seconds], Duration::from_secs(warm_up as u64));
             let tally = run(
-                Buyers::Arriving { rates: &rates, all_reconnect_at: Some(at) },
+                Buyers::Arriving { rates: &rates, flood: None, all_reconnect_at: Some(at) },
                 warm_up,
                 seconds,
             )?;

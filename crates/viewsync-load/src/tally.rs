@@ -84,16 +84,36 @@ impl Tally {
         tenths.iter().map(|it| it.timely).sum::<u64>() as f64 / seconds.len() as f64
     }
 
-    /// The seconds from this one until buyers are served normally for good. Each stretch of half a second is judged.
-    pub fn seconds_until_normal(&self, second: usize) -> Option<f64> {
+    /// The part of the answers in these seconds that were timely.
+    pub fn timely_part(&self, seconds: Range<usize>) -> f64 {
+        let tenths = &self.tenths[10 * seconds.start..10 * seconds.end];
+        let (timely, late) =
+            tenths.iter().fold((0, 0), |sum, it| (sum.0 + it.timely, sum.1 + it.late));
+        timely as f64 / (timely + late).max(1) as f64
+    }
+
+    /// Whether buyers are served normally in the half second that begins at each tenth from this second on.
+    fn normal_stretches(&self, second: usize) -> Vec<bool> {
         // The last buyers had no time to be answered.
         let tenths = &self.tenths[10 * second..self.tenths.len() - 3];
-        let is_bad = |stretch: &[Tenth]| {
+        let is_normal = |stretch: &[Tenth]| {
             let prompt = stretch.iter().map(|it| it.prompt.min(it.arrived)).sum::<u64>();
-            (prompt as f64) < NORMAL.0 * stretch.iter().map(|it| it.arrived).sum::<u64>() as f64
+            let arrived = stretch.iter().map(|it| it.arrived).sum::<u64>();
+            prompt as f64 >= NORMAL.0 * arrived.max(1) as f64
         };
-        let good_from = tenths.windows(5).rposition(is_bad).map_or(0, |it| it + 1);
-        (good_from + 5 <= tenths.len()).then_some(good_from as f64 / 10.0)
+        tenths.windows(5).map(is_normal).collect()
+    }
+
+    /// The seconds from this one until buyers are served normally for good.
+    pub fn seconds_until_normal(&self, second: usize) -> Option<f64> {
+        let stretches = self.normal_stretches(second);
+        let good_from = stretches.iter().rposition(|it| !it).map_or(0, |it| it + 1);
+        (good_from < stretches.len()).then_some(good_from as f64 / 10.0)
+    }
+
+    /// How long they are served normally in all, from this second on.
+    pub fn normal_seconds(&self, second: usize) -> f64 {
+        self.normal_stretches(second).iter().filter(|it| **it).count() as f64 / 10.0
     }
 
     pub fn print_seconds(&self) {
