@@ -18,7 +18,10 @@ use crate::scheduler::{Task, wake_after_others};
 
 /// The most that one connection is read of before every other task has had a turn.
 const READ_BYTES: usize = 64 << 10;
-/// Likewise for writing. One message can give every client a megabyte at once.
+/// A client with less than this under way is modest. Want of memory never makes a read shorter, since a full read
+/// says that its client is behind.
+pub const MODEST_BYTES: usize = 16 << 10;
+/// The most that is written to one connection before every other task has had a turn. One message can give every client a megabyte at once.
 const WRITE_BYTES: usize = 32 << 10;
 /// A first turn is shorter still while many wait for their next.
 const CROWDED_WRITE_BYTES: usize = 1 << 10;

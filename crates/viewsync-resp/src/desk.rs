@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use crate::conversation::{Conversation, Flow};
+use crate::conversation::{Conversation, Flow, MODEST_BYTES};
 use crate::handshake::Handshake;
 use crate::scheduler::wake_after_others;
 
 /// Each message of a group may wait for one.
 const SLICE: Duration = Duration::from_micros(200);
-/// A read of this size needs no room in the next.
+/// A read of this size is not counted in the next.
 const SMALL_READ_BYTES: usize = 2 << 10;
 /// The larger reads that conversations have yet to take.
 const UNTAKEN_BYTES: usize = 16 << 20;
@@ -335,9 +335,7 @@ impl Conversation for Proxy {
     }
 
     fn read_bytes(&self) -> usize {
-        UNTAKEN_BYTES
-            .saturating_sub(self.tray.desk.untaken_bytes.load(Relaxed))
-            .max(SMALL_READ_BYTES)
+        UNTAKEN_BYTES.saturating_sub(self.tray.desk.untaken_bytes.load(Relaxed)).max(MODEST_BYTES)
     }
 
     fn note_unread(&mut self, bytes: usize, has_hung_up: bool) {

@@ -143,7 +143,11 @@ impl Memory {
     }
 
     pub fn read_bytes(&self) -> usize {
-        if self.has_room() { READ_BYTES } else { READ_BYTES.min(self.spare_bytes() / 4) }
+        if self.has_room() {
+            READ_BYTES
+        } else {
+            (self.spare_bytes() / 4).clamp(MODEST_BYTES, READ_BYTES)
+        }
     }
 
     pub fn recount(&mut self, counted: &mut Usage, now: Usage) {
