@@ -14,6 +14,11 @@ def cpu_seconds(pid: int) -> float:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])) / _TICKS
 
 
+def main_thread_seconds(pid: int) -> float:
+    """What the thread that runs a server's groups has used."""
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+
+
 class Core:
     """Watches how much of one core is left to these processes, which run nowhere else. That is their own time, and idle time."""
 
