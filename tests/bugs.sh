@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
-# Plays one part of the scripts in tests/bugs. See tests/bugs/README.md.
+# Plays one part of the scripts in tests/bugs, but for the soaks. See tests/bugs/README.md.
 # needs: default-jdk-headless e2fsprogs gcc git iproute2 maven nftables openssl python3-venv redis-tools rsync tzdata util-linux xfsprogs
 # build: tests/bugs/prepare
 # cores: 8
-# minutes: 4
-# parts: 12
+# minutes: 5
+# parts: 8
 set -euo pipefail
 . tests/lib/go.sh target/rig/go
 if git cat-file -e acb43d2d; then
   OLD_BIN=$(tests/upgrade/build-released)
   export OLD_BIN
 fi
-exec tests/bugs/run --part "${1:-1}/${2:-1}"
+exec tests/bugs/run "${3:---no-soaks}" --part "${1:-1}/${2:-1}"

@@ -2,7 +2,7 @@
 # Three cache servers, asked in turn, give the same replies as a real Redis to the engine's random commands.
 # COMMANDS, SEED and REDIS_SERVER may be set.
 # needs: iproute2 redis-server redis-tools util-linux
-# minutes: 2
+# minutes: 10
 set -euo pipefail
 [ "${1:-}" = --prepared ] || exec tests/lib/private-network "$0" --prepared
 

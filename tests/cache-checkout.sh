@@ -2,6 +2,7 @@
 # The example checkout, and a history of scripts and transactions for Porcupine, while owners are killed, paused and cut off.
 # needs: iproute2 nftables util-linux python3-venv
 # parts: 2
+# cores: 4
 # minutes: 1.5
 set -euo pipefail
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A small fleet of cache servers with TLS starts with one `init`, and sells through a kill, a freeze and a roster edit.
 # needs: iproute2 util-linux
+# cores: 4
 # minutes: 2.5
 set -euo pipefail
 

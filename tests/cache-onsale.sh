@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A short on-sale, and a short history for Porcupine, while cache servers are killed, paused and cut off.
 # needs: iproute2 nftables util-linux python3-venv
+# cores: 4
 # minutes: 2.5
 set -euo pipefail
 

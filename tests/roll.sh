@@ -2,8 +2,9 @@
 # A cache under the on-sale rolls to a build with the next format, back, and forward for good. Part 2 rolls from the last
 # release, and then follows the other steps of docs/upgrades.md. Set OLD_BIN if you have that release's programs.
 # needs: git iproute2 patch redis-tools util-linux
+# build: tests/upgrade/build-next
 # cores: 4
-# minutes: 3
+# minutes: 1
 # parts: 2
 set -euo pipefail
 bin=${BIN:-target/release} dir=target/roll-${1:-1}

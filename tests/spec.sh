@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Model-checks the protocol at small sizes, and checks that removing any one of its rules breaks it. See spec/README.md.
 # needs: spin gcc
-# cores: 4
-# minutes: 2
+# simulated: yes
 set -euo pipefail
 JOBS=$(nproc) exec spec/check quick

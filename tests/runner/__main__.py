@@ -1,6 +1,7 @@
 """Builds everything, and then runs the Rust tests and tests/*.sh side by side, each on cores of its own."""
 
 import argparse
+import functools
 import os
 import re
 import signal
@@ -20,6 +21,7 @@ def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="./test", description=__doc__)
     add = parser.add_argument
     add("--install", action="store_true", help="install the scripts' tools (Debian or Ubuntu), and skip nothing")
+    add("--all", action="store_true", help="run the soaks too")
     add("--lint", action="store_true", help="run .ci/lint-*.sh too")
     add("words", nargs="*", metavar="LANE", help="run only lanes whose names begin so, such as rust/ or tests/lab")
     return parser.parse_args()
@@ -63,13 +65,21 @@ def main() -> int:
 
     paths = [*Path("tests").glob("*.sh"), *(Path(".ci").glob("lint-*.sh") if options.lint else [])]
     scripts = [lane for path in sorted(paths) for lane in lanes.of_script(path) if lane.name.startswith(words)]
+    scripts = [lane for lane in scripts if options.all or not lane.is_soak]
     if options.install:
         packages.install(sorted({package for lane in scripts for package in lane.needs}))
 
-    builds = [Lane("build/release", lanes.BUILD_RELEASE), Lane("build/tests", lanes.BUILD_TESTS)]
-    steps = {lane.command[0]: lane.build for lane in scripts if lane.build and not packages.missing(lane.needs)}
-    builds += [Lane(f"build/{script}", step.split()) for script, step in steps.items()]
-    # A build ends on a few cores, and a lint does not mind a crowd.
+    @functools.cache
+    def chosen() -> list[Lane]:
+        return [lane for lane in [*scripts, *lanes.test_binaries(), lanes.DOC_TESTS] if lane.name.startswith(words)]
+
+    def simulated() -> list[Lane]:
+        return [lane for lane in chosen() if lane.is_simulated and not packages.missing(lane.needs)]
+
+    # A build ends on a few cores. Lints and simulations fill the rest, and later would starve real servers.
+    builds = [Lane("build/release", lanes.BUILD_RELEASE), Lane("build/tests", lanes.BUILD_TESTS, followers=simulated)]
+    steps = {lane.build for lane in scripts if lane.build and not packages.missing(lane.needs)}
+    builds += [Lane(f"build/{step.split()[0]}", step.split()) for step in sorted(steps)]
     lints = [lane for lane in scripts if lane.name.startswith(".ci/") and not packages.missing(lane.needs)]
     print(f"Building, which takes a few minutes the first time. All output goes to {LOGS}.")
     early = run_all([*builds, *lints], report, share_cores=True)
@@ -77,12 +87,12 @@ def main() -> int:
         return 1
     os.sync()  # Or the first lanes' syncs would wait behind gigabytes of the builds' output.
 
-    chosen = [lane for lane in [*scripts, *lanes.test_binaries(), lanes.DOC_TESTS] if lane.name.startswith(words)]
-    if unknown := [word for word in words if not any(lane.name.startswith(word) for lane in chosen)]:
+    if unknown := [word for word in words if not any(lane.name.startswith(word) for lane in chosen())]:
         sys.exit(f"no lane's name begins with {' or '.join(unknown)}")
-    skipped = {lane.name: lacking for lane in chosen if (lacking := packages.missing(lane.needs))}
-    runs = [run for run in early if run.lane in lints]
-    runs += run_all([lane for lane in chosen if lane.name not in skipped and lane not in lints], report)
+    skipped = {lane.name: lacking for lane in chosen() if (lacking := packages.missing(lane.needs))}
+    runs = [run for run in early if run.lane not in builds]
+    done = {*skipped, *(run.lane.name for run in runs)}
+    runs += run_all([lane for lane in chosen() if lane.name not in done], report)
 
     print()
     for name, lacking in skipped.items():

@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -20,6 +21,9 @@ class Lane:
     crowd: int = 1  # how many Rust tests run at once for each core
     needs: list[str] = field(default_factory=list)  # Debian packages
     build: str = ""  # a command that runs beside the main builds, before any lane
+    is_soak: bool = False  # It runs only with --all.
+    is_simulated: bool = False  # It reads no real clock, so it runs beside the builds.
+    followers: Callable[[], list["Lane"]] = list  # lanes that start once it has passed
     folder: Path = Path()
     env: dict[str, str] = field(default_factory=dict)
 
@@ -29,7 +33,7 @@ DOC_TESTS = Lane("rust/doc", ["cargo", "test", "--workspace", "--locked", "--doc
 
 def _header(path: Path) -> dict[str, str]:
     """docs/testing.md explains it."""
-    return dict(re.findall(r"^(?:#|//) (needs|build|cores|minutes|parts|crowd):(.*)$", path.read_text(), re.MULTILINE))
+    return dict(re.findall(r"^(?:#|//) (needs|build|cores|minutes|parts|crowd|soak|simulated):(.*)$", path.read_text(), re.MULTILINE))
 
 
 def of_script(path: Path) -> list[Lane]:
@@ -38,6 +42,7 @@ def of_script(path: Path) -> list[Lane]:
     cores, minutes = int(header.get("cores", Lane.cores)), float(header.get("minutes", Lane.minutes))
     whole = Lane(str(path), [str(path)], cores, minutes, needs=header.get("needs", "").split())
     whole.build = header.get("build", "").strip()
+    whole.is_soak, whole.is_simulated = "soak" in header, "simulated" in header
     if "parts" not in header:
         return [whole]
     parts = int(header["parts"])
@@ -62,5 +67,5 @@ def test_binaries() -> list[Lane]:
             header = _header(Path(target["src_path"]))
             cores, minutes = int(header.get("cores", cores)), float(header.get("minutes", minutes))
             crowd = int(header.get("crowd", Lane.crowd))
-            lanes.append(Lane(name, [binary], cores, minutes, crowd, folder=crate, env=env))
+            lanes.append(Lane(name, [binary], cores, minutes, crowd, is_simulated="simulated" in header, folder=crate, env=env))
     return lanes

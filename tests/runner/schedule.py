@@ -34,7 +34,7 @@ def _start(lane: Lane, cores: list[int]) -> Run:
     LOGS.mkdir(parents=True, exist_ok=True)
     with log.open("w") as output:
         process = subprocess.Popen(
-            ["taskset", "--cpu-list", ",".join(map(str, cores)), *lane.command],
+            ["taskset", "--cpu-list", ",".join(map(str, cores)), *["nice"] * lane.is_simulated, *lane.command],
             cwd=lane.folder,
             env={"RUST_TEST_THREADS": str(lane.crowd * len(cores))} | os.environ | lane.env,
             stdin=subprocess.DEVNULL,
@@ -78,6 +78,7 @@ def run_all(lanes: list[Lane], report: Callable[[Run], None], *, share_cores: bo
             free = sorted({*free, *run.cores})
             ended.append(run)
             report(run)
+            waiting += run.lane.followers() if run.passed else []
     finally:
         for run in running.values():
             _kill(run)

@@ -1,5 +1,5 @@
 //! A slice of the seeded runs, and the properties that make a failing seed worth having.
-// minutes: 5
+// simulated: yes
 
 use viewsync_sim::{Campaign, Options, hunted_marks, run};
 

@@ -1,6 +1,7 @@
 //! The cache as real processes on loopback, through a stock client. Cuts need a network of their
 //! own, and are in `viewsync-onsale`.
-// crowd: 2
+// cores: 12
+// minutes: 4
 
 mod backups;
 mod blocked_io;

@@ -1,6 +1,5 @@
 //! What an operator does, done to real processes with the real commands.
-// cores: 4
-// crowd: 3
+// cores: 8
 
 mod after_a_stop;
 mod application;

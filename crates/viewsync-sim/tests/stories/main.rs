@@ -3,6 +3,7 @@
 //! The simulator's oracle watches every step, so a story needs to assert only its own point.
 //! `STORY_TRACE=1 cargo test -p viewsync-sim --test stories NAME -- --nocapture` narrates one.
 //! `STORY_SEED=2` throws other dice, which shows whether a story passes by luck.
+// simulated: yes
 
 mod acceptors;
 mod black_holes;
