@@ -242,8 +242,14 @@ fn news_that_is_too_large_to_send_is_a_gap_and_later_news_arrives() {
     tracker.transcript(&format!("CLIENT TRACKING ON BCAST REDIRECT {} => OK", &id[1..]));
     tracker.say("SUBSCRIBE __redis__:invalidate");
     events.say("PSUBSCRIBE __keyevent@0__:*");
-    let pairs = (0..1200).map(|it| format!(" {it:08000} v"));
-    assert_eq!(writer.say(&format!("MSETEX 1200{} EX 600", String::from_iter(pairs))), ":1");
+    let pairs = String::from_iter((0..1200).map(|it| format!(" {it:08000} v")));
+    // A slow machine may refuse so large a write, which then has no effect and makes no news.
+    let mut reply = String::new();
+    eventually("the write to fit its time", || {
+        reply = writer.say(&format!("MSETEX 1200{pairs} EX 600"));
+        !reply.starts_with(TOO_LONG)
+    });
+    assert_eq!(reply, ":1");
     assert_eq!(tracker.hear(), "message,__redis__:invalidate,nil");
     writer.transcript("SET seat ann => OK");
     assert!(tracker.hear() == "message,__redis__:invalidate,seat");

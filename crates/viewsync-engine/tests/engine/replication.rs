@@ -15,7 +15,7 @@ fn members_agree_through_refusals_discards_takeovers_and_joins() {
     // Each is read only at the end, long after it was taken.
     let mut snapshots = Vec::new();
     let (mut seen, mut refusals) = (BTreeSet::new(), 0);
-    for _ in 0..120_000 {
+    for _ in 0..160_000 {
         match generator.random.u16(..1000) {
             0..5 => {
                 owner.engine.discard();

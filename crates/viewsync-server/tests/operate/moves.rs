@@ -173,6 +173,9 @@ fn a_server_that_restarts_with_a_file_that_has_dropped_it_still_takes_part_until
     cluster.write_fleet("abc", &[NO_EVICTION, &group("g", "ab")]);
     cluster.start_all("abc");
     let _staying = ['a', 'b'].map(|server| listener(&cluster, server, "g"));
+    cluster.wait_for("g", |g| {
+        g.servers.iter().filter(|it| matches!(it.role, Role::Joined(_))).count() == 2
+    });
     cluster.run("status").expect(3, &["No application has joined it at c"]);
     assert_eq!(cluster.get('c', "/readyz"), Some((503, "g: not_joined\n".into())));
     let _leaving = listener(&cluster, 'c', "g");

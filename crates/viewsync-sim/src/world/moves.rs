@@ -51,9 +51,9 @@ impl World {
         match if self.is_restless { self.dice.below(400) } else { 400 } {
             0 => self.directory.go_back(self.dice.below(8)),
             1..4 => self.directory.restart(),
-            4..10 => self.directory.cancel_move(),
-            10..50 => self.directory.begin_move(None),
-            50..110 => {
+            4..14 => self.directory.cancel_move(),
+            14..94 => self.directory.begin_move(None),
+            94..154 => {
                 let mut slots = [0; 2].map(|_| self.dice.below(9) as u16 * 2048);
                 slots.sort_unstable();
                 self.directory.begin_move(Some((self.dice.below(2), slots)));

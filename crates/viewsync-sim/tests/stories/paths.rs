@@ -224,11 +224,11 @@ fn a_relay_is_chosen_that_is_in_every_group_of_the_two_ends() {
 #[test]
 fn a_dead_path_between_two_hubs_costs_no_view_however_long_it_lasts() {
     for broken_for in [SECOND, 3 * SECOND] {
-        let (mut stage, [hub, other, .., last]) = Stage::bearing_freezes::<16>();
+        let (mut stage, [hub, other, .., last]) = Stage::of::<16>();
         // A short silence has everyone ping everyone, as if each path were in use.
-        stage.isolate(last);
+        stage.pause(last, false);
         stage.wait(140 * MS);
-        stage.heal();
+        stage.resume(last);
         stage.mute(hub, &[other]);
         stage.send_until_stable(last);
         stage.wait(broken_for);
