@@ -104,9 +104,9 @@ pub struct Run {
     source: Source,
     #[command(flatten)]
     outputs: Outputs,
-    // Gains: figures that include TLS, which took about 8% more CPU (docs/performance.md). Off so
+    // Gains: figures that include TLS, which took about 8% more CPU. Off so
     // that runs compare with the recorded ones. Turn it on to size a real fleet. See
-    // journal/tls.md.
+    // journal/tls.md, and journal/2027-01-05-the-first-releases-figures.md for the figure.
     /// Has the servers talk TLS, with certificates made for the run
     #[arg(long)]
     tls: bool,

@@ -45,6 +45,9 @@ struct Args {
     timeout_ms: u16,
     #[arg(long, global = true, default_value = "2")]
     threads: NonZeroUsize,
+    // This, `spread`, `spare_owner` and `hang_up` choose what is measured, and gain nothing. They are off so that runs
+    // compare with a plain client of one Redis. Turn them on to measure those cases. See journal/2027-01-10-marks.md
+    // and journal/2027-01-10-fronts.md.
     /// Connect with TLS
     #[arg(long, global = true)]
     tls: bool,

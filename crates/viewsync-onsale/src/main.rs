@@ -45,6 +45,8 @@ enum Test {
     Checkout(Args),
     /// Record mixed reads and writes in DIR/history.jsonl, for Porcupine
     History {
+        // Gains: shows a script or a transaction that is seen in part. Off because it replaces the plain commands. Turn
+        // it on after a change to the engine. See journal/2027-01-08-the-cache-from-outside.md.
         /// Use pairs of keys, with scripts and transactions
         #[arg(long, conflicts_with = "cold")]
         atomic: bool,

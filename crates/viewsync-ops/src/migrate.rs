@@ -21,6 +21,8 @@ pub struct MigrateArgs {
     /// The directory, as given to `serve`. The default is data/NAME beside the fleet file
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
+    // This and `copy` have no default, because nothing in the files tells which is true. See
+    // journal/2027-01-09-the-end-of-mixed-fleets.md.
     /// These are the files that the server last wrote, so they keep their votes. A wrong claim can lose writes in silence
     #[arg(long, group = "provenance")]
     original: bool,

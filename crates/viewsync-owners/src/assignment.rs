@@ -23,7 +23,8 @@ pub struct Policy {
 #[cbor(index_only)]
 pub enum Stage {
     // Gains: beside a member that pauses for 120 ms each second, the cache's p99 is 1.3 ms and not 117.
-    // Off because it can confirm what a survivor lacks. See journal/2027-01-08-every-refill-names-its-halt.md.
+    // Off because it can confirm what a survivor lacks. Turn it on for data that can be put back.
+    // See journal/2027-01-08-every-refill-names-its-halt.md.
     /// A majority holds it. No one slow member delays that, and a slow owner loses its keys. But a member
     /// that survives the crash of a majority may lack it, so choose this only for data that can be put back.
     #[n(0)]

@@ -24,6 +24,9 @@ pub struct GroupSettings {
     // journal/bugs/2027-01-05-w2-answer-at-stable.md and journal/2027-01-05-the-fixes-together.md.
     /// How far a write spreads before it is answered.
     pub answer_at: Stage,
+    // Gains: clients that share a few connections get errors, and not a queue that their retries keep full. Off because
+    // each refusal costs 150 to 230 ns, so less is answered than by turns. Turn it on for such clients, at a fifth of
+    // their timeout. See journal/2027-01-09-turns.md.
     /// A request that has waited this long is refused with `BUSY`. With 0, none is.
     pub deadline_ms: u64,
     /// Not for operators to write: the server fills it in.

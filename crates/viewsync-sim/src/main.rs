@@ -21,6 +21,9 @@ struct Arguments {
     /// Give every run's first group this many members, instead of mostly few.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=128))]
     members: Option<u8>,
+    // This, `durable`, `cache` and `moves` each spend the seeds on one part, and are off so that a seed keeps its
+    // meaning. Turn one on after a change to that part. See journal/2027-01-08-simulating-stops.md and
+    // journal/2027-01-09-durable-cache-seeds.md.
     /// Leave out stops, and the faults of saved files.
     #[arg(long)]
     without_stops: bool,

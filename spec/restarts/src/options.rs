@@ -8,6 +8,8 @@ use crate::set::{MAX_SERVERS, Set};
 /// A count of faults that stands for no limit.
 pub const UNLIMITED: u8 = 9;
 
+// Each switch widens or narrows the model, and is off because the states of all together do not fit.
+// `tests/restarts-model.sh` turns on those that each rule needs. See journal/2027-01-08-modelling-restarts.md.
 #[derive(Debug, Clone, Args)]
 pub struct Options {
     /// The size of the fleet.

@@ -1,4 +1,4 @@
-//! The report, as it is written in JSON. docs/lab.md says what each key means.
+//! The report, as it is written in JSON. The crate's README.md says what each key means.
 
 use serde::Serialize;
 use viewsync::Settings;

@@ -28,6 +28,8 @@ pub struct Args {
     /// The group that has no primary
     #[arg(required_unless_present = "all")]
     pub group: Option<Name>,
+    // Gains: one command for every stopped group. Off because each may lose data. Turn it on after reading what
+    // `status` offers for each. Nothing was measured, and it has no journal entry.
     /// Every group for which `status` offers a `force`
     #[arg(long, conflicts_with = "group")]
     pub all: bool,
@@ -38,6 +40,9 @@ pub struct Args {
     /// neither this group nor another with the same data. If one was forced onto them, use --gone
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     pub absent: Vec<Name>,
+    // Gains: an order that too few servers can record is carried out. Off because a named server that starts with its
+    // files then resumes, as a second primary. Turn it on once those files are deleted. Nothing was measured. See
+    // journal/2027-01-09-irrevocable-orders.md.
     /// Your word that no server named above will ever start with its files of the group. Needed only
     /// if the plan says CANNOT BE FENCED
     #[arg(long)]

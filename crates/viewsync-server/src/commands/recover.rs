@@ -26,6 +26,7 @@ pub struct Args {
     /// unless --yes: all that must be named]
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
+    // As `force --erased`, which says what it gains and why it is off.
     /// With --yes, your word that no named server will ever start with its files. Needed only if the
     /// plan says CANNOT BE FENCED
     #[arg(long)]

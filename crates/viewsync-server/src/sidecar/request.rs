@@ -85,9 +85,10 @@ pub struct Message {
     pub payload: Bytes,
     pub view: Option<ViewId>,
     // `COMMITTED` gains: no one slow member holds up the answer. Beside one that pauses for 120 ms
-    // each second, the p99.9 was 10 ms, against 133 to stable (docs/performance.md). Off because a
+    // each second, the p99.9 was 10 ms, against 133 to stable. Off because a
     // committed send can be lost with a majority although a member lives. Turn it on where the
-    // wait matters more than that. See journal/2027-01-05-committed-sends.md.
+    // wait matters more than that. See journal/2027-01-05-committed-sends.md, and
+    // journal/2027-01-05-the-first-releases-figures.md for the figures.
     /// Whether the client wants to hear when the message is committed.
     pub committed: bool,
 }

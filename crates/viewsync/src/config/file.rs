@@ -21,7 +21,7 @@ pub(super) struct FleetFile {
     // saved about 8% of the CPU in a group of 40; what tokens cost was not measured. Off because
     // whoever reaches such a port can read and change everything. Turn it on only for a trial on a
     // network that nobody else can reach. See journal/2027-01-04-client-port.md, and
-    // docs/performance.md for the figure.
+    // journal/2027-01-05-the-first-releases-figures.md for the figure.
     #[serde(default, skip_serializing_if = "is_default")]
     pub insecure: bool,
     // Gains: groups start with no `init`. The time that saves an operator was not measured. Off
@@ -39,12 +39,15 @@ pub(super) struct FleetFile {
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
     // Gains: peers prove their names, and traffic is encrypted. It costs about 8% more CPU and 0.2
-    // ms at the median in a group of 40 (docs/performance.md). Off because it needs the fleet's
+    // ms at the median in a group of 40. Off because it needs the fleet's
     // own certificates. Turn it on for any fleet that leaves the loopback address, which is
-    // otherwise refused. See journal/tls.md.
+    // otherwise refused. See journal/tls.md, and
+    // journal/2027-01-05-the-first-releases-figures.md for the figures.
     pub tls: Option<TlsEntry>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub auth: Auth,
+    // Gains: each service can use only its own keys and commands. Off because only the fleet knows its services. Turn
+    // it on for a cache that several share. See journal/2027-01-10-users.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub users: BTreeMap<Name, UserSpec>,
     #[serde(default)]
@@ -69,6 +72,8 @@ pub(super) struct ServerEntry {
     pub address: String,
     pub listen: Option<String>,
     pub client: Option<String>,
+    // Gains: Redis Cluster clients reach owners directly. Off because it opens a port, and such clients resend. Turn it
+    // on for clients whose writes are safe to repeat. See journal/2027-01-09-the-cluster-port.md.
     pub cluster: Option<String>,
     pub http: Option<String>,
     pub rack: Option<Arc<str>>,
