@@ -219,7 +219,9 @@ impl Clients {
     /// so none is due to be shed. If they can all be tried at this `is_member`, they wait for that.
     pub fn following_run(&self, id: ClientId, group: GroupId, is_member: bool) -> usize {
         let count = |it: &Connection| {
-            let is_plain = it.unanswered_bytes < MODEST_BYTES && !it.handshake.is_operator();
+            let is_plain = it.unanswered_bytes < MODEST_BYTES
+                && !it.handshake.is_operator()
+                && !it.has_left_a_try();
             let requests = it.backlogs.get(&group).filter(|_| is_plain)?.followers();
             let may_send = self.memory.may_send(it, requests.clone().next()?.slot);
             let is_local = is_member && requests.clone().all(|one| it.habits.is_worth_trying(one));

@@ -96,6 +96,13 @@ impl Backlog {
         self.requests.range(from..).take_while(|it| !matches!(it.kind, Kind::Order))
     }
 
+    /// For a backlog whose first run has ended. Gives nothing while a later one is under way.
+    pub(super) fn withdraw_last(&mut self) -> Option<Request> {
+        let request = self.requests.pop_back_if(|_| self.sent.len() <= 1)?;
+        self.encoded.truncate(self.encoded.len() - request.encoded_bytes as usize);
+        Some(request)
+    }
+
     pub(super) fn pop(&mut self) -> Option<Request> {
         let request = self.requests.pop_front()?;
         self.encoded.advance(request.encoded_bytes as usize);

@@ -171,14 +171,19 @@ impl Connection {
         self.stage = if self.stage == Stage::Aborted { Stage::Aborted } else { Stage::Finishing };
     }
 
+    /// Whether a try is unanswered, and its client has hung up.
+    pub fn has_left_a_try(&self) -> bool {
+        self.stage > Stage::Open
+            && self.waiting.as_ref().is_some_and(|it| matches!(it.state, State::Trying(_)))
+    }
+
     /// Drops a try that is about to be sent, if its client has hung up while it waited for the group.
     pub fn withdraw_try(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
-        if self.stage > Stage::Open
-            && let Some(State::Trying(slot)) = self.waiting.as_ref().map(|it| it.state)
-            && let Some(first) = self.backlogs.get(&id).and_then(|it| it.requests.front())
-            && first.slot == slot
-            && net.clock.running - first.arrived >= PATIENCE
-            && let Some(request) = self.backlogs.get_mut(&id).and_then(Backlog::pop)
+        if self.has_left_a_try()
+            && let Some(last) = self.backlogs.get(&id).and_then(|it| it.requests.back())
+            && self.waiting.as_ref().is_some_and(|it| it.state == State::Trying(last.slot))
+            && net.clock.running - last.arrived >= PATIENCE
+            && let Some(request) = self.backlogs.get_mut(&id).and_then(Backlog::withdraw_last)
         {
             self.finish(net, stats, id, request, b"");
             self.give_up();
