@@ -61,7 +61,7 @@ def clean_up() -> None:
 
 def main(
     test: Test,
-    seconds: int = 115,
+    seconds: int = 240,
     *,
     on_disk: bool = False,
     prepare: Callable[[Path], object] | None = None,
