@@ -98,7 +98,10 @@ impl Backlog {
 
     /// For a backlog whose first run has ended. Gives nothing while a later one is under way.
     pub(super) fn withdraw_last(&mut self) -> Option<Request> {
-        let request = self.requests.pop_back_if(|_| self.sent.len() <= 1)?;
+        if self.sent.len() > 1 {
+            return None;
+        }
+        let request = self.requests.pop_back()?;
         self.encoded.truncate(self.encoded.len() - request.encoded_bytes as usize);
         Some(request)
     }
