@@ -462,6 +462,27 @@ fn a_view_with_a_member_that_answered_an_unfinished_order_goes_on() {
     assert_eq!(stage.epochs(), 1);
 }
 
+/// A server that was down meanwhile sees only servers that the order passed over, as it would after a false one.
+#[test]
+#[should_panic(expected = "a healthy group stops")]
+// known issue: An unfinished order stops a group that has moved
+fn known_issue_a_view_that_outlived_an_unfinished_order_goes_on_without_those_who_answered() {
+    let ((mut stage, ..), everyone @ [_, b, c]) = (after_a_sale_in_a_fleet_of::<3>(5), [0, 1, 2]);
+    cut_power(&mut stage, &[b, c]);
+    stage.wait(SECOND);
+    assert!(stage.record_force_only(0, &[b, c]));
+    cut_power(&mut stage, &[4]);
+    stage.start_all(&[b, c]);
+    stage.until_view_of(&everyone);
+    stage.edit(&[b, c]);
+    stage.until_view_of(&[b, c]);
+    stage.wait(SECOND);
+    stage.start(4, Disk::Kept);
+    stage.wait(10 * SECOND);
+    let alarms = stage.count("servers that an order said were stopped are running the group");
+    assert_eq!(alarms, 0, "a healthy group stops");
+}
+
 /// The first restore leaves a gap, since all but one would otherwise lack the record unawares. The second must keep that.
 #[test]
 fn the_simulator_lets_no_second_restore_hide_that_a_record_was_lost() {

@@ -168,9 +168,13 @@ fn the_record_goes_back_to_before_the_move_at_every_step() {
 fn a_key_that_is_watched_before_a_move_and_written_during_it_fails_its_transaction() {
     let groups = GROUPS.map(|it| (it.into(), Delivery::OnReceipt)).into();
     let (cache, plain) = (Some(AnswerAt::Stable), Layout::plain(6, Delivery::OnReceipt));
-    let mut stage = Stage::boot(Layout { cache, moves: true, groups, ..plain });
+    let mut stage =
+        Stage::boot(Layout { cache, moves: true, groups, starts_by_itself: false, ..plain });
+    assert!(stage.init(0, &[]) && stage.init(1, &[]));
     stage.await_moves().unwrap();
     stage.wait(5 * SECOND);
+    let [source, target] = [0, 1].map(|group| stage.latest_view(group).unwrap().id.epoch.nonce);
+    assert_eq!(source, target);
     let mut say = |console, lines: &str| {
         stage.say((0, console), lines);
         stage.wait(SECOND);
