@@ -11,6 +11,9 @@ use crate::piece::Piece;
 
 /// A part ends with the edit that takes it past this size. The other group applies one in about 2 ms.
 const PART_BYTES: usize = 64 << 10;
+/// That time goes by the number of keys, and each part costs a round. So a part of large keys may be larger.
+const LARGE_PART_BYTES: usize = 192 << 10;
+const LARGE_PART_EDITS: usize = 1200;
 
 /// It includes edits that are not settled, so it ends when any are [taken back](crate::Engine::discard).
 pub struct PieceCopy {
@@ -57,8 +60,11 @@ impl PieceCopy {
 
     /// The next edits, for an [`Edit::Hidden`] at the other group. There may be none.
     pub fn next_part(&mut self) -> Vec<u8> {
-        let mut part = Vec::new();
-        while let Some(writer) = self.writer.as_mut().filter(|_| part.len() < PART_BYTES) {
+        let (mut part, mut edits) = (Vec::new(), 0);
+        while let Some(writer) = &mut self.writer
+            && part.len() < if edits < LARGE_PART_EDITS { LARGE_PART_BYTES } else { PART_BYTES }
+        {
+            edits += 1;
             if writer.advance(&mut part).is_none() {
                 self.writer = None;
             }

@@ -21,10 +21,12 @@ pub fn measure() {
     for (what, template, count) in [
         ("1,000 seats", "SET|seat:{gala}:#|buyer-#|PX|1#", 1000),
         ("1 GiB of seats", "SET|seat:{gala}:#|buyer-#|PX|1#", 4_400_000),
+        ("1 GiB of larger values", &format!("SET|seat:#|{}|PX|1#", "x".repeat(200)), 2_600_000),
         ("one hash of a million", "HSET|seats|#|buyer-#", 1_000_000),
     ] {
         copy(what, template, count);
     }
+    cut(2_600_000);
     [1, 2, 10, 100].into_iter().for_each(requests);
 }
 
@@ -45,17 +47,30 @@ fn copy(what: &str, template: &str, count: usize) {
         taken.push(timed(|| target.make_edits(usize::MAX, [edit]).map(|()| decide(&mut target))).1);
     }
     assert_eq!(target.memory_bytes(), source.memory_bytes());
-    let show = |times: &[Duration]| {
-        format!(
-            "{:.1?} (longest {:.1?})",
-            times.iter().sum::<Duration>(),
-            times.iter().max().unwrap()
-        )
-    };
     println!("{what}: {} parts, made in {}, taken in {}", made.len(), show(&made), show(&taken));
     let ends = [PieceChange::Hide, PieceChange::Erase].map(|it| change(&mut source, it, &all));
     let open = change(&mut target, PieceChange::Show, &all);
     println!("    begin {begin:.0?}, give {:.0?}, open {open:.0?}, erase {:.0?}", ends[0], ends[1]);
+}
+
+fn cut(count: usize) {
+    let (mut owner, all, mut steps) = (engine(), piece(0, 1), Vec::new());
+    for number in 0..count {
+        owner.execute(&context(), &words("SET|seat:#|buyer-#|PX|1#", number));
+        decide(&mut owner);
+    }
+    change(&mut owner, PieceChange::Name, &all);
+    let begin = Edit::Cut { piece: &all.encode(), at: SLOTS / 2, below: 0 };
+    owner.make_edits(usize::MAX, [begin]).unwrap();
+    while owner.is_cutting() {
+        steps.push(timed(|| owner.cut_some()).1);
+        decide(&mut owner);
+    }
+    println!("{count} seats are cut in half in {} steps, and {}", steps.len(), show(&steps));
+}
+
+fn show(times: &[Duration]) -> String {
+    format!("{:.1?} (longest {:.1?})", times.iter().sum::<Duration>(), times.iter().max().unwrap())
 }
 
 fn requests(pieces: u16) {

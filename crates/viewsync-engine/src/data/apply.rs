@@ -7,7 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::entry::Change;
-use super::holdings::{Cut, Holdings, Spot};
+use super::holdings::{Cut, CutStep, Holdings, LAST_ORDER, Spot};
 use super::keyspace::{Scripts, as_collection};
 use super::stream::is_record;
 use super::{Collection, Entry, Keyspace, Kind, Member, Value, digest};
@@ -30,6 +30,7 @@ pub enum Undo {
     Removed { spot: Spot, entry: Entry, earlier_removal: u64 },
     Changed { spot: Spot, inverse: Change, version: u64 },
     Holdings { holdings: Box<Holdings>, horizon: u64 },
+    Cut(Box<CutStep>),
     Note(Option<Arc<[u8]>>),
     Scripts { scripts: Scripts, bytes: usize },
 }
@@ -43,7 +44,7 @@ impl Undo {
             }
             Undo::Changed { inverse: Change::InsertRun(_, run), .. } => run.len() > 64,
             Undo::Holdings { .. } | Undo::Scripts { .. } => true,
-            Undo::Created(_) | Undo::Changed { .. } | Undo::Note(_) => false,
+            Undo::Created(_) | Undo::Changed { .. } | Undo::Cut(_) | Undo::Note(_) => false,
         }
     }
 }
@@ -139,7 +140,15 @@ impl Keyspace {
                 }
             }
             Edit::Cut { piece, at, below } => {
-                self.log_holdings(log).cut(&Piece::decode(piece)?, Cut { at, below })?
+                let piece = &Piece::decode(piece)?;
+                if self.holdings.of_piece(piece).len() == 1 {
+                    self.log_holdings(log).begin_cut(piece, at)?;
+                }
+                let step = self.holdings.advance_cut(piece, Cut { at, below })?;
+                log.push_back(Undo::Cut(step.into()));
+                if below >= LAST_ORDER {
+                    self.log_holdings(log).end_cut(piece)?;
+                }
             }
             Edit::Hidden { edits } => {
                 let each = |edit: Edit| self.try_hidden(edit, log).ok_or(FormatError::Misfit);
@@ -277,6 +286,7 @@ impl Keyspace {
                 Undo::Holdings { holdings, horizon } => {
                     (self.holdings, self.horizon) = (*holdings, horizon)
                 }
+                Undo::Cut(step) => self.holdings.undo_cut_step(*step),
                 Undo::Note(note) => self.note = note,
                 Undo::Scripts { scripts, bytes } => {
                     (self.scripts, self.script_bytes) = (scripts, bytes)

@@ -106,21 +106,35 @@ impl Contents {
         old
     }
 
-    /// Moves some of the entries that have these orders.
+    /// Moves some of the entries that have these orders to the end of `other`. Returns where they were.
     pub fn move_to(
         &mut self,
         other: &mut Contents,
         orders: Range<u64>,
         is_moved: impl Fn(&Entry) -> bool,
-    ) {
+    ) -> Vec<Place> {
         let [first, end] = [orders.start, orders.end].map(|it| self.entries.rank(it, |_| false));
         let seen = Vec::from_iter(self.entries.range(first..end));
         fetch(seen.iter().map(|it| &it.1));
         let moved = seen.into_iter().zip(first..).filter(|(it, _)| is_moved(&it.1));
-        let moved = Vec::from_iter(moved.map(|(it, rank)| (it.0, rank)));
-        for (before, (order, rank)) in moved.into_iter().enumerate() {
-            let entry = self.remove(Place { order, rank: rank - before });
-            other.insert(Place { order, rank: other.entries.len() }, entry);
+        let moved = Vec::from_iter(moved.enumerate().map(|(before, ((order, entry), rank))| {
+            (Place { order: *order, rank: rank - before }, entry.deadline_ms())
+        }));
+        for batch in moved.chunks(PREFETCH_BATCH) {
+            for index in [&self.deadlines, &other.deadlines] {
+                drop(index.prefetch(batch.iter().filter_map(|it| it.1)));
+            }
+            for &(place, _) in batch {
+                other.insert(Place { rank: other.entries.len(), ..place }, self.remove(place));
+            }
+        }
+        moved.into_iter().map(|it| it.0).collect()
+    }
+
+    /// Undoes [`Contents::move_to`].
+    pub fn take_back(&mut self, other: &mut Contents, places: Vec<Place>) {
+        for place in places.into_iter().rev() {
+            self.insert(place, other.remove(Place { rank: other.entries.len() - 1, ..place }));
         }
     }
 

@@ -46,6 +46,16 @@ impl Cut {
     }
 }
 
+/// How to take back one step of a cut. To keep the trees as they were would make the step copy a path for each key.
+#[derive(Clone)]
+pub struct CutStep {
+    /// The index of the second tree.
+    holding: usize,
+    before: Cut,
+    /// Where each key was in the first tree, as it was taken out.
+    places: Vec<Place>,
+}
+
 /// In [the order of their pieces](Piece::order), which do not overlap.
 #[derive(Clone)]
 pub struct Holdings(SmallVec<[Holding; 1]>);
@@ -184,24 +194,42 @@ impl Holdings {
         Some(())
     }
 
-    /// Takes a cut this far. At the [`LAST_ORDER`] the piece becomes two. Gives `None` if it does not fit what is held.
-    pub fn cut(&mut self, piece: &Piece, cut: Cut) -> Option<()> {
-        let ([narrow, wide], indices) = (cut.halves(piece), self.indices_of(piece));
-        (!narrow.is_empty() && !indices.is_empty()).then_some(())?;
-        let first = indices.start;
-        if indices.len() == 1 {
-            let (cut, contents) = (Some(Cut { below: 0, ..cut }), Contents::default());
-            self.0.insert(first, Holding { cut, contents, ..self.0[first].clone() });
-        }
-        let [new, old] = &mut self.0[first..first + 2] else { return None };
-        let so_far = new.cut.replace(cut).filter(|it| it.at == cut.at && it.below <= cut.below)?;
+    /// Gives the piece an empty second tree. Gives `None` if it does not fit what is held.
+    pub fn begin_cut(&mut self, piece: &Piece, at: u16) -> Option<()> {
+        let (cut, indices) = (Cut { at, below: 0 }, self.indices_of(piece));
+        (!cut.halves(piece)[0].is_empty() && indices.len() == 1).then_some(())?;
+        let (cut, contents) = (Some(cut), Contents::default());
+        self.0.insert(indices.start, Holding { cut, contents, ..self.0[indices.start].clone() });
+        Some(())
+    }
+
+    /// Takes a cut this far. Gives `None`, and changes nothing, if it does not fit what is held.
+    pub fn advance_cut(&mut self, piece: &Piece, cut: Cut) -> Option<CutStep> {
+        let ([narrow, _], indices) = (cut.halves(piece), self.indices_of(piece));
+        let [new, old] = &mut self.0[indices.clone()] else { return None };
+        let before = new.cut.filter(|it| it.at == cut.at && it.below <= cut.below)?;
+        new.cut = Some(cut);
         let is_moved = |it: &Entry| narrow.contains(&slot(it.key()));
-        old.contents.move_to(&mut new.contents, so_far.below..cut.below, is_moved);
-        if cut.below >= LAST_ORDER {
-            let is_reversed = wide.start < narrow.start;
-            (new.piece, new.cut) = (Some(piece.in_slots(narrow).into()), None);
-            old.piece = Some(piece.in_slots(wide).into());
-            self.0.swap(first, first + usize::from(is_reversed));
+        let places = old.contents.move_to(&mut new.contents, before.below..cut.below, is_moved);
+        Some(CutStep { holding: indices.start, before, places })
+    }
+
+    pub fn undo_cut_step(&mut self, CutStep { holding, before, places }: CutStep) {
+        let [new, old, ..] = &mut self.0[holding..] else { unreachable!("a cut has two trees") };
+        new.cut = Some(before);
+        old.contents.take_back(&mut new.contents, places);
+    }
+
+    /// The piece becomes two. Its cut must have come to the [`LAST_ORDER`].
+    pub fn end_cut(&mut self, piece: &Piece) -> Option<()> {
+        let indices = self.indices_of(piece);
+        let [new, old] = &mut self.0[indices] else { return None };
+        let [narrow, wide] = new.cut.take()?.halves(piece);
+        let is_reversed = wide.start < narrow.start;
+        new.piece = Some(piece.in_slots(narrow).into());
+        old.piece = Some(piece.in_slots(wide).into());
+        if is_reversed {
+            std::mem::swap(new, old);
         }
         Some(())
     }
