@@ -16,6 +16,9 @@ use crate::error::Error;
 use crate::record_files::{describe, fleet_of};
 use crate::words::few;
 
+/// Each request has the whole description, which is megabytes in a large fleet.
+const COMPARED_AT_ONCE: usize = 64;
+
 /// An adoption that has been planned, and has changed nothing yet.
 pub struct Proposal {
     client: Client,
@@ -152,8 +155,10 @@ async fn plan(
         bail!("{server} has no `http` address, which every server of a managed fleet needs");
     }
     adoption.plan_from_files(generation, cluster.clone(), &files, &BTreeMap::new())?;
-    let requests = adoption.answers.keys().map(|it| (it.clone(), Request::Compare(files.clone())));
-    all_agree(client.ask_directories(requests).await)?;
+    for some in Vec::from_iter(adoption.answers.keys()).chunks(COMPARED_AT_ONCE) {
+        let requests = some.iter().map(|&it| (it.clone(), Request::Compare(files.clone())));
+        all_agree(client.ask_directories(requests).await)?;
+    }
     Ok(adoption.plan_from_files(generation, cluster, &files, &holders(client).await?)?)
 }
 

@@ -23,6 +23,8 @@ type tally struct {
 	sync.Mutex
 	waits         []time.Duration
 	failed, twice int
+	longest       time.Duration
+	longestDue    time.Time
 	sold          map[string]bool
 }
 
@@ -42,6 +44,9 @@ func (t *tally) buy(client *redis.ClusterClient, due time.Time, batch int) {
 	wait := time.Since(due)
 	t.Lock()
 	defer t.Unlock()
+	if wait > t.longest {
+		t.longest, t.longestDue = wait, due
+	}
 	for _, reply := range replies {
 		t.waits = append(t.waits, wait)
 		if seat := reply.Args()[1].(string); errors.Is(reply.Err(), redis.Nil) && reply.Name() == "set" {
@@ -70,12 +75,12 @@ func main() {
 	}()
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		t.Lock()
-		waits, failed, twice := t.waits, t.failed, t.twice
-		t.waits, t.failed, t.twice = nil, 0, 0
+		waits, failed, twice, longestDue := t.waits, t.failed, t.twice, t.longestDue
+		t.waits, t.failed, t.twice, t.longest = nil, 0, 0, 0
 		t.Unlock()
 		slices.Sort(waits)
 		ms := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].Seconds() * 1000 }
-		fmt.Printf("%s: %d requests, %d failed, %d sold twice; p50 %.1f, p99.9 %.1f, longest %.1f ms\n",
-			lines.Text(), len(waits), failed, twice, ms(0.5), ms(0.999), ms(1))
+		fmt.Printf("%s: %d requests, %d failed, %d sold twice; p50 %.1f, p99.9 %.1f, longest %.1f ms, from %s\n",
+			lines.Text(), len(waits), failed, twice, ms(0.5), ms(0.999), ms(1), longestDue.UTC().Format("15:04:05.000"))
 	}
 }
