@@ -56,7 +56,8 @@ all_answer() { for port in 700{1..4}; do client $port PING || return; done; }
 has_primary() { [[ $(status --json "$1") == *'"has_primary": true'* ]]; }
 has_format() { [ "$(status --json | grep -oE '"format": [0-9]+' | sort -u)" = "\"format\": $1" ]; }
 halts() { status | grep -oE 'REFILL [^ ]+ [0-9]+-[0-9a-f]+' | sort -u >halts.txt && [ "$(wc -l <halts.txt)" = "$1" ]; }
-resume_halts() { while read -r _ group epoch; do [ "$(operator RESUME "$group" EPOCH "$epoch")" = OK ]; done <halts.txt; }
+resumes() { [ "$(operator RESUME "$1" EPOCH "$2")" = OK ]; }
+resume_halts() { while read -r _ group epoch; do resumes "$group" "$epoch"; done <halts.txt; }
 
 # refuses WORDS COMMAND...
 refuses() { ! timeout 20 "${@:2}" >last.txt 2>&1 && grep -qF -- "$1" last.txt; }
@@ -99,6 +100,12 @@ DEL $key:gone
 END
   done
 }
+
+write_stream() {
+  printf '%s\n' "XADD logged:$1:stream 1-1 seat A6" "XGROUP CREATE logged:$1:stream mail 0" \
+    "XREADGROUP GROUP mail ann STREAMS logged:$1:stream >" | client 7001 >/dev/null
+}
+has_stream() { [ "$(client 7004 XREADGROUP GROUP mail ann STREAMS "$1:stream" 0 | xargs)" = "$1:stream 1-1 seat A6" ]; }
 
 has_keys() {
   for key; do
