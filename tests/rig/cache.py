@@ -3,6 +3,7 @@
 import contextlib
 import re
 from collections.abc import Iterable
+from functools import partial
 from typing import Self
 
 from .fleet import Fleet, Said
@@ -65,7 +66,10 @@ class Cache(Fleet):
         sleep(1)  # A group that will halt may not have done so yet.
         if (status := self.status(group))["health"] == "halted":
             for command in ("REFILL", group, status["view"]["epoch"]), ("RESUME", group, "EPOCH", status["view"]["epoch"]):
-                need((reply := self.client(name, operator=True)(*command)) == "OK", f"{command[0]} got {reply}")
+                # After an adoption, a group takes no order until the directory has heard from every group.
+                send = partial(self.client(name, operator=True), *command)
+                reply = wait_for(lambda: "yet to be told" not in (it := send()) and it, 20, "it is not told its keys")  # noqa: B023
+                need(reply == "OK", f"{command[0]} got {reply}")
         need(self.serves(name, 10), "the group does not serve after RESUME")
 
     def keys_after_force(self, group: str, name: Name) -> object:
@@ -95,10 +99,11 @@ class Cache(Fleet):
 
 
 class Buyer:
-    """Claims a new seat through one server every 10 ms, and notes its longest wait and its errors."""
+    """Claims a new seat through one server every 10 ms, and notes its seats, its longest wait and its errors."""
 
     def __init__(self, cache: Cache, name: Name, prefix: str = "seat:"):
         self.errors: list[str] = []
+        self.bought: list[str] = []
         self._longest, self._is_stopping = 0.0, False
         self._asked_at: float | None = None
         self._client, self._prefix = cache.client(name, 100), f"{prefix}{name}:"
@@ -115,6 +120,7 @@ class Buyer:
             if isinstance(reply, Err):
                 self.errors.append(reply.split()[0])
             else:
+                self.bought.append(f"{self._prefix}{number}")
                 self._longest, self._asked_at = max(self._longest, now() - self._asked_at), None
             sleep(0.01)
 

@@ -5,8 +5,8 @@ mod health;
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use tokio::task::{spawn_blocking, unconstrained, yield_now};
 use tokio::time::Instant;
 use viewsync::owners::{Decision, Heard, Port};
 use viewsync::{AppState, Error, Fleet, JoinError, Name, Server, SnapshotWriter};
+use viewsync_ops::managed::Custodian;
 use viewsync_owners::Input;
 use viewsync_replica::{
     Batch, Config, Moment, Replica, Run, SharedLongRequests, Surroundings, Trouble,
@@ -61,6 +62,7 @@ pub struct GroupMember {
 pub struct Common {
     pub long_requests: SharedLongRequests,
     pub has_one_group: AtomicBool,
+    pub custodian: OnceLock<Custodian>,
     /// A setting at the top of the fleet file, where it has no effect.
     pub misplaced_setting: watch::Sender<Option<&'static str>>,
 }
@@ -89,10 +91,15 @@ impl Surroundings for Process {
         self.common.has_one_group.load(Relaxed)
     }
 
-    fn is_recorded_as_movable(&self) -> bool {
+    fn may_have_moved_keys(&self) -> bool {
+        // A record that has gone back may lack the move, until the audit finds it.
+        let record = self.common.custodian.get().and_then(Custodian::record);
         let fleet = self.fleet.borrow().clone();
         let settings = fleet.group(&self.group).and_then(|it| layout::wanted(&fleet, it).ok());
         settings.is_some_and(|it| it.is_movable)
+            || record.is_some_and(|it| {
+                it.custody_needs_audit() || it.custody().contains_key(&self.group)
+            })
     }
 }
 

@@ -11,8 +11,6 @@ use crate::ledger::{Holding, Ledger};
 use crate::step::{BUSY_EVERY, Facts, Step};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// The rest is for a fleet that has never moved keys.
-const IDLE_FOR: Duration = Duration::from_secs(60);
 
 type Round = BTreeMap<Name, Report>;
 
@@ -35,12 +33,7 @@ impl Audit {
     }
 
     pub fn poll(&mut self, now: Time, facts: &Facts, serial: Serial) -> (Step, Duration) {
-        let is_wanted = !facts.ledger.groups.is_empty()
-            || !facts.movable.is_empty()
-            || self.last.values().any(|it| it.is_movable);
-        if self.is_steady && !is_wanted {
-            return (Step::Instruct(Vec::new()), IDLE_FOR);
-        } else if self.is_steady && self.last.keys().eq(facts.groups.keys()) {
+        if self.is_steady && self.last.keys().eq(facts.groups.keys()) {
             return (Step::Record(settle(facts, &self.last, serial)), BUSY_EVERY);
         }
         self.is_steady = false;

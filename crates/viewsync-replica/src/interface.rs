@@ -41,8 +41,8 @@ pub trait Surroundings: Send + Sync {
     /// Whether the fleet has no other group.
     fn has_one_group(&self) -> bool;
 
-    /// Whether this server's copy of the record says that the group is movable, whatever its view says. It may be slow.
-    fn is_recorded_as_movable(&self) -> bool {
+    /// Whether the group may have been in a move by this server's copy of the record, whatever its view says. It may be slow.
+    fn may_have_moved_keys(&self) -> bool {
         false
     }
 }

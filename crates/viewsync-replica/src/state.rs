@@ -123,9 +123,9 @@ impl State {
         Some(since).filter(|it| Some(*it) != self.move_record().assigned_in)
     }
 
-    /// It has been forced from such a note, and will await its pieces once a view has the record's settings.
+    /// It may have been forced from such a note. If so, it will await its pieces once a view has the record's settings.
     pub fn will_await_pieces(&self) -> bool {
-        self.is_halted && !self.is_movable && self.host.surroundings.is_recorded_as_movable()
+        self.is_halted && !self.is_movable && self.host.surroundings.may_have_moved_keys()
     }
 
     /// Its share, until the engine has pieces.

@@ -358,8 +358,14 @@ impl Port {
     }
 
     fn check(&self, DryRun { fleet, census }: DryRun) -> Response {
+        let forced = census.iter().filter(|it| it.is_for_force()).flat_map(|it| &it.starting);
+        let vetoes = forced.filter_map(|it| Some((it.clone(), self.keeper.check_force(it).err()?)));
+        let vetoes = Vec::from_iter(vetoes);
         match self.reloader.preview(&fleet, census) {
-            Ok(preview) => json(&preview),
+            Ok(mut verdict) => {
+                verdict.preview.start_vetoes.extend(vetoes);
+                json(&verdict)
+            }
             Err(error) => say(StatusCode::CONFLICT, error),
         }
     }

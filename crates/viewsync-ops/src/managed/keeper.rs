@@ -133,12 +133,16 @@ impl Keeper {
             Err("this fleet is managed, so new groups take `viewsync create`".into())
         } else if record.is_starting(group) && plan.identity.is_none() {
             Err("it was never seen to start: remove it, and create it again".into())
-        } else if record.lives().contains_key(group)
-            && !record.description().groups.contains_key(group)
-        {
-            Err("it has been removed".into())
         } else {
-            Ok(())
+            self.check_force(group)
+        }
+    }
+
+    /// An old disk or an old file can bring back a group that has been removed, whose keys another may now hold.
+    pub fn check_force(&self, group: &Name) -> Result<(), String> {
+        match self.record().is_none_or(|it| it.description().groups.contains_key(group)) {
+            true => Ok(()),
+            false => Err("it has been removed or merged, by the fleet's record".into()),
         }
     }
 

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use viewsync::{Name, Plan};
 use viewsync_ops::managed::Command;
-use viewsync_ops::{Client, Overview, Survey};
+use viewsync_ops::{Client, Health, Overview, Survey};
 
 use super::adopt;
 use super::force::{self, Forcing};
@@ -73,11 +73,10 @@ pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Re
     let groups = caches::settled(&client, &forced).await;
     let stopped = Vec::from_iter(groups.iter().filter(|it| !it.has_primary || it.remedy.is_some()));
     stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
-    let ledger =
-        orders.target.reach().await?.1.map(|it| viewsync_plan::pieces::ledger(it.record()));
-    let ledger = ledger.transpose()?.unwrap_or_default();
-    let halted = groups.iter().filter(|it| caches::say_refill(it, client.fleet(), &ledger)).count();
-    if halted > 0 || !stopped.is_empty() {
+    let halted = Vec::from_iter(groups.iter().filter(|it| it.health == Health::Halted));
+    let managed = orders.target.reach().await?.1;
+    caches::say_refills(&halted, client.fleet(), managed, stopped.is_empty()).await?;
+    if !halted.is_empty() || !stopped.is_empty() {
         say("\nNot every group is serving: see `viewsync status`.");
         return Ok(TROUBLE.into());
     }

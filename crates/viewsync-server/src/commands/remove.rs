@@ -88,10 +88,13 @@ async fn by_tombstone(mut fleet: ManagedFleet, name: &Name, yes: bool) -> anyhow
     if let Some(why) = fleet.record().custody().get(name).and_then(|it| it.objection.as_ref()) {
         anyhow::bail!("{name} cannot be removed, since {why}");
     }
-    if let Some(holding) = viewsync_plan::pieces::ledger(fleet.record())?.groups.get(name) {
-        holding
-            .pieces()
-            .for_each(|it| say(format_args!("It holds {it}, which no group will then serve.")));
+    let pieces = viewsync_plan::pieces::of_record(fleet.record())?.remove(name);
+    if let Some(pieces) = pieces.filter(|it| !it.is_empty()) {
+        say(format_args!(
+            "It holds {}, which no group will then serve, even one with a shorter prefix. \
+             To hand them to another, use `viewsync merge` instead.",
+            few(pieces, 8)
+        ));
     }
     match fleet.record().description().groups.get(name) {
         Some(group) => say(format_args!("{name} is on {}.", few(&group.roster, 8))),

@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         // Last, because that is what is still on the screen after 150 groups.
         say_remedies(&overview, &args.target.file);
         if let Some(fleet) = &managed {
-            super::keys::say_moves(&client, fleet.record(), &overview.groups).await?;
+            super::keys::say_moves(&client, fleet, &overview.groups).await?;
         }
         say_summary(&overview, directory.as_ref());
     }

@@ -7,7 +7,8 @@ use anyhow::ensure;
 use futures_util::future::join_all;
 use viewsync::Name;
 use viewsync::directory::{Record, is_directory_group};
-use viewsync_ops::managed::PATIENCE;
+use viewsync_moves::Ledger;
+use viewsync_ops::managed::{ManagedFleet, PATIENCE};
 use viewsync_ops::{Client, GroupOverview, Health, Overview, size};
 use viewsync_plan::{pieces, settings};
 use viewsync_replica::{Piece, slot};
@@ -62,7 +63,7 @@ pub async fn moves(MovesArgs { cancel, target }: MovesArgs) -> anyhow::Result<()
             .failure
             .inspect(|why| say(format_args!("the last move from {group} ended early: {why}")));
     }
-    say_moves(&client, fleet.record(), &[]).await
+    say_moves(&client, &fleet, &[]).await
 }
 
 async fn cancel(group: &Name, target: RunningFleet) -> anyhow::Result<()> {
@@ -83,19 +84,43 @@ async fn cancel(group: &Name, target: RunningFleet) -> anyhow::Result<()> {
 /// A line for each move, and for each of these groups that must be refilled with other keys than its prefix says.
 pub async fn say_moves(
     client: &Client,
-    record: &Record,
+    fleet: &ManagedFleet,
     groups: &[GroupOverview],
 ) -> anyhow::Result<()> {
-    let ledger = pieces::ledger(record)?;
+    let ledger = pieces::ledger(fleet.record())?;
     join_all(ledger.plans().map(|(from, plan)| progress(client, from, plan)))
         .await
         .iter()
         .for_each(say);
     for group in groups.iter().filter(|it| it.health == Health::Halted).map(|it| &it.group) {
-        let held = ledger.groups.get(group).map(|it| few(it.pieces(), usize::MAX));
-        held.inspect(|it| say(format_args!("a refill of {group} must have just these keys: {it}")));
+        match moved_keys(fleet, &ledger, group) {
+            Ok(Some(it)) => {
+                say(format_args!("a refill of {group} must have just these keys: {it}"))
+            }
+            Ok(None) => {}
+            Err(why) => say(why),
+        }
     }
     Ok(())
+}
+
+/// What a halted group's refill must have, unless that is its share. It is an error while that may still change.
+pub fn moved_keys(
+    fleet: &ManagedFleet,
+    ledger: &Ledger,
+    group: &Name,
+) -> Result<Option<String>, String> {
+    let holding = ledger.groups.get(group);
+    let until = if fleet.record().custody_needs_audit() {
+        "every cache group has run since `adopt`, or been removed"
+    } else if ledger.plan_of(group).is_some() {
+        "its move has ended, for which both groups must run"
+    } else if holding.is_some() && fleet.summary().is_none_or(|it| !it.can_publish) {
+        "the directory is running"
+    } else {
+        return Ok(holding.map(|it| few(it.pieces(), usize::MAX)));
+    };
+    Err(format!("do not refill {group} yet: which keys it holds is not known until {until}"))
 }
 
 pub async fn where_is(WhereArgs { keys, target }: WhereArgs) -> anyhow::Result<()> {

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use viewsync::{Fleet, Name, Origin, Plan};
-use viewsync_moves::Ledger;
+use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Client, GroupOverview, Health, Overview};
-use viewsync_plan::settings;
+use viewsync_plan::{pieces, settings};
 use viewsync_replica::{GroupSettings, OnLoss};
 
+use crate::commands::keys::moved_keys;
 use crate::commands::target::LOOK_EVERY;
-use crate::commands::text::{few, say};
+use crate::commands::text::say;
 
 /// For a group that has just been forced to halt and choose an owner.
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
@@ -49,14 +50,37 @@ pub async fn settled(client: &Client, forced: &BTreeMap<Name, Plan>) -> Vec<Grou
     }
 }
 
-/// Says what a halted group needs, and returns whether it is halted.
-pub fn say_refill(group: &GroupOverview, fleet: &Fleet, ledger: &Ledger) -> bool {
+/// Says what each of these needs. If every group runs, the directory is given time to say which keys they hold.
+pub async fn say_refills(
+    halted: &[&GroupOverview],
+    fleet: &Fleet,
+    mut managed: Option<ManagedFleet>,
+    all_run: bool,
+) -> anyhow::Result<()> {
+    let are_known = |fleet: &ManagedFleet| {
+        let ledger = pieces::ledger(fleet.record()).unwrap_or_default();
+        halted.iter().all(|it| moved_keys(fleet, &ledger, &it.group).is_ok())
+    };
+    if let Some(fleet) = managed.as_mut().filter(|it| all_run && !are_known(it)) {
+        fleet.wait_until(SETTLES_WITHIN, |it, _| are_known(it)).await;
+    }
+    let ledger = managed.as_ref().map(|it| pieces::ledger(it.record())).transpose()?;
+    for group in halted {
+        let known = managed.as_ref().zip(ledger.as_ref());
+        match known.map_or(Ok(None), |(fleet, ledger)| moved_keys(fleet, ledger, &group.group)) {
+            Ok(keys) => say_refill(group, fleet, keys),
+            Err(why) => say(format_args!("\n{} is halted, but {why}.", group.group)),
+        }
+    }
+    Ok(())
+}
+
+fn say_refill(group: &GroupOverview, fleet: &Fleet, moved_keys: Option<String>) {
     let name = &group.group;
     let member =
         group.figures.owner.as_ref().or(group.view.as_ref().and_then(|it| it.members.first()));
     let address = member.and_then(|it| fleet.server(it)?.client.as_deref()?.rsplit_once(':'));
     match (halt_of(group), cache_settings(group), address) {
-        _ if group.health != Health::Halted => return false,
         (Some(epoch), Some(settings), Some((host, port))) => {
             let tls = fleet
                 .tls_dir()
@@ -78,10 +102,7 @@ pub fn say_refill(group: &GroupOverview, fleet: &Fleet, ledger: &Ledger) -> bool
                     first line, and then one SET or DEL for each of those keys:\n     REFILL {name} {epoch}\n\
                  2. {cli} --pipe <FILE\n   After any error but NOTHALTED, send the whole file again.\n\
                  3. {cli} RESUME {name} EPOCH {epoch}",
-                ledger
-                    .groups
-                    .get(name)
-                    .map_or(settings.share.to_string(), |it| few(it.pieces(), usize::MAX))
+                moved_keys.unwrap_or(settings.share.to_string())
             ));
         }
         _ => say(format_args!(
@@ -89,7 +110,6 @@ pub fn say_refill(group: &GroupOverview, fleet: &Fleet, ledger: &Ledger) -> bool
             group.app_trouble().unwrap_or("see `viewsync status`")
         )),
     }
-    true
 }
 
 fn quoted(path: &std::path::Path) -> String {
