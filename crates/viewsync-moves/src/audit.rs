@@ -111,7 +111,9 @@ fn settle(facts: &Facts, round: &Round, serial: Serial) -> Ledger {
     words.sort_by_key(|it| Reverse(it.0));
 
     let (mut ledger, mut taken) = (Ledger::default(), Vec::<Piece>::new());
-    let heir = round.iter().find(|(_, it)| it.may_have_lost).map(|it| it.0);
+    // One that carries on would serve the piece, empty, with no refill.
+    let losers = round.iter().filter(|(_, it)| it.may_have_lost);
+    let heir = losers.min_by_key(|(_, it)| !it.is_halted).map(|it| it.0);
     for (_, group, piece) in words {
         for won in piece.without(&taken) {
             // Whoever got it from a sure group would remember that, but for a loss.

@@ -242,6 +242,17 @@ fn a_piece_that_a_sure_group_has_passed_on_goes_to_one_that_may_have_forgotten_i
 }
 
 #[test]
+fn such_a_piece_goes_to_a_group_that_has_halted_before_one_that_carries_on() {
+    let mut fleet = Fleet::adopted();
+    fleet.facts.groups.insert(name("c"), Vec::new());
+    let carries_on = Report { is_halted: false, ..lost(idle()) };
+    let says = [("a", closed(serial(7), idle())), ("b", carries_on), ("c", lost(idle()))];
+    fleet.says = says.map(|(group, report)| (name(group), report)).into();
+    fleet.run(Duration::from_millis(1500));
+    assert_eq!(fleet.holder(), "c");
+}
+
+#[test]
 fn an_audit_first_ends_the_moves_that_the_record_lacks() {
     let (mut fleet, open) = (Fleet::adopted(), serial(7));
     fleet.hear(in_move(open, Role::Sending(name("b"))), in_move(open, Role::Receiving));

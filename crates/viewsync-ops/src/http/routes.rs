@@ -358,9 +358,9 @@ impl Port {
     }
 
     fn check(&self, DryRun { fleet, census }: DryRun) -> Response {
-        let forced = census.iter().filter(|it| it.is_for_force()).flat_map(|it| &it.starting);
-        let vetoes = forced.filter_map(|it| Some((it.clone(), self.keeper.check_force(it).err()?)));
-        let vetoes = Vec::from_iter(vetoes);
+        let is_force = census.as_ref().is_some_and(|it| it.is_for_force());
+        let veto = |it: &Name| Some((it.clone(), self.keeper.check_order(it, is_force).err()?));
+        let vetoes = Vec::from_iter(census.iter().flat_map(|it| &it.starting).filter_map(veto));
         match self.reloader.preview(&fleet, census) {
             Ok(mut verdict) => {
                 verdict.preview.start_vetoes.extend(vetoes);

@@ -127,22 +127,24 @@ impl Keeper {
     }
 
     /// In a managed fleet only the record starts a group (D4), whatever file an operator's command has read.
-    pub fn check_plan(&self, group: &Name, plan: &Plan) -> Result<(), String> {
+    /// Every server is asked, since an old disk or file can bring back a group whose keys another now holds.
+    pub fn check_order(&self, group: &Name, is_force: bool) -> Result<(), String> {
         let Some(record) = self.record() else { return Ok(()) };
-        if !matches!(plan.order, Some(Order::Force { .. })) {
+        if !is_force {
             Err("this fleet is managed, so new groups take `viewsync create`".into())
-        } else if record.is_starting(group) && plan.identity.is_none() {
-            Err("it was never seen to start: remove it, and create it again".into())
+        } else if !record.description().groups.contains_key(group) {
+            Err("it has been removed or merged, by the fleet's record".into())
         } else {
-            self.check_force(group)
+            Ok(())
         }
     }
 
-    /// An old disk or an old file can bring back a group that has been removed, whose keys another may now hold.
-    pub fn check_force(&self, group: &Name) -> Result<(), String> {
-        match self.record().is_none_or(|it| it.description().groups.contains_key(group)) {
-            true => Ok(()),
-            false => Err("it has been removed or merged, by the fleet's record".into()),
+    /// The founder's own check.
+    pub fn check_plan(&self, group: &Name, plan: &Plan) -> Result<(), String> {
+        self.check_order(group, matches!(plan.order, Some(Order::Force { .. })))?;
+        match self.record().is_some_and(|it| it.is_starting(group)) && plan.identity.is_none() {
+            true => Err("it was never seen to start: remove it, and create it again".into()),
+            false => Ok(()),
         }
     }
 

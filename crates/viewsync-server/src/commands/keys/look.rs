@@ -118,7 +118,8 @@ pub fn moved_keys(
     } else if holding.is_some() && fleet.summary().is_none_or(|it| !it.can_publish) {
         "the directory is running"
     } else {
-        return Ok(holding.map(|it| few(it.pieces(), usize::MAX)));
+        let listed = holding.map(|it| few(it.pieces(), usize::MAX));
+        return Ok(listed.map(|it| if it.is_empty() { "no keys".into() } else { it }));
     };
     Err(format!("do not refill {group} yet: which keys it holds is not known until {until}"))
 }
