@@ -73,8 +73,15 @@ class Reporters:
                     disk = self.disk
                     send(not self.is_adopted())
 
+    async def keep_reporting(self, name: str, groups: dict[str, tuple[list[str], bytes]]) -> None:
+        while True:
+            try:
+                await self.report(name, groups)
+            except* (OSError, EOFError):
+                await asyncio.sleep(1)
+
     async def run(self, servers: dict[str, dict[str, tuple[list[str], bytes]]], is_adopted: Callable[[], bool]) -> None:
         """Each server is given with the roster and the `app` table of each of its groups."""
         self.looking, self.connecting, self.is_adopted = asyncio.Lock(), asyncio.Semaphore(32), is_adopted
         await self.wait_for_model(0)
-        await asyncio.gather(*(self.report(name, groups) for name, groups in servers.items()))
+        await asyncio.gather(*(self.keep_reporting(name, groups) for name, groups in servers.items()))
