@@ -19,6 +19,10 @@ const STEP: Micros = 4 * MS;
 const PROMPT_HOPS: u64 = 16;
 /// However short the hops are, a large view's passes are about this far apart.
 const SHORTEST_TICK: Micros = MS;
+/// A datagram that parity cannot mend is sent over TCP after two round trips and this long.
+const REPAIR_WAIT: Micros = 16 * MS;
+/// While datagrams are lost, so many of a send's hops may need that.
+const REPAIRS: u64 = 3;
 /// With hops of a millisecond: ample time to go around a relay, or to turn to another root.
 const WAY_AROUND: Micros = 180 * MS;
 
@@ -38,11 +42,14 @@ pub(crate) fn surge(world: &mut World, dice: &mut Dice) -> Checked {
     // The first one's part of the traffic shrinks while it is still using its share.
     let last = surge.hiccups(&[first, second, second, second], 400 * MS)?;
     surge.demand_stability(second, last)?;
-    // These deadlines are for a network that loses nothing.
     surge.world.spoils_udp = false;
-    surge.demand_promptness()?;
+    surge.demand_promptness(0)?;
     surge.demand_a_way_around()?;
     surge.world.spoils_udp = true;
+    if surge.world.layout().lossy {
+        surge.demand_promptness(REPAIRS)?;
+        surge.demand_a_way_around()?;
+    }
     if surge.dice.one_in(2) { surge.fill_windows(second) } else { Ok(()) }
 }
 
@@ -129,10 +136,12 @@ impl Surge<'_> {
 
     /// A send is stable as soon as the last application has delivered it and word of that has gone
     /// round. If a wake-up is lost, a retry still comes to the rescue, so only a deadline shows it.
-    fn demand_promptness(&mut self) -> Checked {
+    fn demand_promptness(&mut self, repairs: u64) -> Checked {
         let layout = self.world.layout();
-        let deadline =
-            PROMPT_HOPS * layout.longest_hop() + 3 * SHORTEST_TICK + layout.longest_sync();
+        let deadline = PROMPT_HOPS * layout.longest_hop()
+            + 3 * SHORTEST_TICK
+            + layout.longest_sync()
+            + repairs * (REPAIR_WAIT + 5 * layout.longest_hop());
         for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
             await_that(self.world, "no-lost-sends", TIMEOUT, |world| unfinished(world))?;
             let (sender, world) = (self.anyone(), &mut *self.world);
