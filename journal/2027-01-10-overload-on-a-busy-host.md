@@ -23,7 +23,8 @@ The script also demands now that half of the flood's answers are in time, which 
 
 ## The other scripts
 
-All of `fairness` ran three at a time on five cores, with a quarter of each core taken, beside compilers. Three failed and two came close. No test of `overload.rs`, `fronts.rs`, `limits.rs` or `stalls.rs` failed in six runs with 30% taken.
+All of `fairness` ran three at a time on five cores, with a quarter of each core taken, beside compilers. Three failed and two came close. The 30 tests of `overload.rs`, `fronts.rs`, `limits.rs` and `stalls.rs` ran six times with 30% taken.
+One failed once: the write of 10 MB that sets the scene of `news_that_is_too_large…` passed a request's 80 ms. That refusal has no effect, so it is now sent again.
 
 | Script | What depended on speed | Now | With its cure taken out |
 | --- | --- | --- | --- |
