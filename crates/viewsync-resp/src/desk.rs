@@ -26,6 +26,8 @@ const UNTAKEN_BYTES: usize = 16 << 20;
 /// A front is given about this much of a connection's output at once.
 const OUTPUT_BYTES: usize = 256 << 10;
 const VISITS_UNTIMED: usize = 8;
+/// A pass through so many mailboxes outlasts a front's nap.
+const LONG_PASS: usize = 128;
 
 /// What all the fronts share.
 #[derive(Default)]
@@ -38,6 +40,8 @@ pub(crate) struct Desk {
 struct Queue {
     mailboxes: VecDeque<Arc<Mailbox>>,
     idle_desk: Option<Waker>,
+    /// How many the desk took for its present pass.
+    pass: usize,
 }
 
 /// The mailboxes that one front has written to. They go to the desk together, which wakes it once.
@@ -158,15 +162,18 @@ impl Desk {
     fn refill(&self, cx: &Context<'_>, empty: &mut VecDeque<Arc<Mailbox>>) {
         let mut queue = lock(&self.queue);
         std::mem::swap(&mut queue.mailboxes, empty);
+        queue.pass = empty.len();
         queue.idle_desk = empty.is_empty().then(|| cx.waker().clone());
     }
 
-    fn add(&self, mailboxes: impl IntoIterator<Item = Arc<Mailbox>>) {
+    /// Returns whether they must wait for a long pass.
+    fn add(&self, mailboxes: impl IntoIterator<Item = Arc<Mailbox>>) -> bool {
         let mut queue = lock(&self.queue);
         queue.mailboxes.extend(mailboxes);
-        let idle_desk = queue.idle_desk.take();
+        let (idle_desk, is_busy) = (queue.idle_desk.take(), queue.pass >= LONG_PASS);
         drop(queue);
         idle_desk.into_iter().for_each(Waker::wake);
+        is_busy
     }
 }
 
@@ -175,12 +182,10 @@ impl Tray {
         Tray { desk, mailboxes: Mutex::default() }
     }
 
-    /// Call it after each slice.
-    pub fn hand_in(&self) {
+    /// Call it after each slice. Returns whether there were any, and they must wait for a long pass.
+    pub fn hand_in(&self) -> bool {
         let mut mailboxes = lock(&self.mailboxes);
-        if !mailboxes.is_empty() {
-            self.desk.add(mailboxes.drain(..));
-        }
+        !mailboxes.is_empty() && self.desk.add(mailboxes.drain(..))
     }
 }
 

@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -29,6 +30,9 @@ const FEW: usize = 64;
 const MOST_FRONTS: usize = 8;
 /// A front may accept while it has fewer than this more than the emptiest, so that they need not take turns.
 const SLACK: usize = 8;
+/// While the desk is what holds clients up, a front that has run out of work sleeps for this long, and is not woken.
+/// Waking fronts took a fifth of the desk's time.
+const NAP: Duration = Duration::from_micros(300);
 /// The listener's own thread, among the [`Station`]s.
 const HOME: usize = 0;
 
@@ -169,8 +173,12 @@ impl Crew {
             let mut station = pin!(crew.run_station(at, begin));
             let mut closed = pin!(open.changed());
             runtime.block_on(poll_fn(|cx| {
+                let began = Instant::now();
                 let _ = station.as_mut().poll(cx);
-                tray.hand_in();
+                if tray.hand_in() && began.elapsed() < scheduler::SLICE {
+                    std::thread::sleep(NAP);
+                    scheduler::wake_after_others(cx);
+                }
                 closed.as_mut().poll(cx).map(drop)
             }));
         });

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use tokio::task::unconstrained;
 
 /// With a quarter of this, a few deep pipelines made smaller batches, and lost a seventh of their rate.
-const SLICE: Duration = Duration::from_millis(1);
+pub(crate) const SLICE: Duration = Duration::from_millis(1);
 /// A pause of the server counts as this long.
 const LONGEST_STEP: Duration = Duration::from_millis(4);
 /// A connection is late if it has waited this long for others.

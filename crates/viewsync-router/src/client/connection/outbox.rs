@@ -78,8 +78,10 @@ impl Outbox {
     }
 
     pub fn take(&mut self) -> Option<Bytes> {
-        self.seal();
-        let (block, is_shared) = self.blocks.pop_front()?;
+        // The tail does not go by way of the blocks, whose memory is seldom in the processor's cache.
+        let Some((block, is_shared)) = self.blocks.pop_front() else {
+            return (!self.tail.is_empty()).then(|| std::mem::take(&mut self.tail).into());
+        };
         self.shared_taken_bytes += if is_shared { block.len() } else { 0 };
         Some(block)
     }
