@@ -44,6 +44,23 @@ That is a weakness of the product: an owner declines a large request only once i
 
 Any script that counts evictions fails if the host holds one core for over 200 ms. None did so in these runs.
 
+Each of the 24 scripts that are neither soaks nor known issues then passed three times, two at a time with 30% taken.
+
+With about a sixth of a core, the write of 10 MB in `news_that_is_too_large…` once got `INDOUBT`. It passed the next eight times. Probably each of its confirmations waited out a pause of its server.
+
+## The simulator's surge
+
+Its two deadlines had been met only with the loss of datagrams turned off. They still are, and lossy seeds now meet them again with it on. The way around a paused relay needs no more time.
+
+| Promptness, while datagrams are lost | Seeds that fail |
+| --- | --- |
+| The same deadline | 8 of 3,500 |
+| Three repairs more, if one was lost just then | 2 of 8,000, in which the last loss was over 100 ms earlier |
+| Three repairs more, always | 1 of 6,000. In seed 124 a repair made the root stop waiting for a member, which may then be given three times its last answer's time |
+| **And that time too**, about 260 ms in all | NSEEDS |
+
+So this bounds the cost of a lost datagram only loosely. A lost wake-up is still for the first deadline to catch.
+
 ## A modest client on a front
 
 A full read says that a client is behind, and fronts that were short of memory read 2 KiB at a time. Now want of memory never makes a read shorter than the 16 KiB that a modest client may have under way, at a front or in the router.

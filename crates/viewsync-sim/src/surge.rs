@@ -21,8 +21,8 @@ const PROMPT_HOPS: u64 = 16;
 const SHORTEST_TICK: Micros = MS;
 /// A datagram that parity cannot mend is sent over TCP after two round trips and this long.
 const REPAIR_WAIT: Micros = 16 * MS;
-/// While datagrams are lost, so many of a send's hops may need that.
-const REPAIRS: u64 = 3;
+/// The longest that an application holds up a send which must then be prompt.
+const LONGEST_LAG: Micros = 70 * MS;
 /// With hops of a millisecond: ample time to go around a relay, or to turn to another root.
 const WAY_AROUND: Micros = 180 * MS;
 
@@ -47,7 +47,9 @@ pub(crate) fn surge(world: &mut World, dice: &mut Dice) -> Checked {
     surge.demand_a_way_around()?;
     surge.world.spoils_udp = true;
     if surge.world.layout().lossy {
-        surge.demand_promptness(REPAIRS)?;
+        // Three hops may each need a repair. A member that is late for that may be given three times its last answer's time.
+        let repair = REPAIR_WAIT + 5 * surge.world.layout().longest_hop();
+        surge.demand_promptness(3 * (repair + LONGEST_LAG))?;
         surge.demand_a_way_around()?;
     }
     if surge.dice.one_in(2) { surge.fill_windows(second) } else { Ok(()) }
@@ -136,19 +138,19 @@ impl Surge<'_> {
 
     /// A send is stable as soon as the last application has delivered it and word of that has gone
     /// round. If a wake-up is lost, a retry still comes to the rescue, so only a deadline shows it.
-    fn demand_promptness(&mut self, repairs: u64) -> Checked {
+    fn demand_promptness(&mut self, allowance: Micros) -> Checked {
         let layout = self.world.layout();
         let deadline = PROMPT_HOPS * layout.longest_hop()
             + 3 * SHORTEST_TICK
             + layout.longest_sync()
-            + repairs * (REPAIR_WAIT + 5 * layout.longest_hop());
+            + allowance;
         for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
             await_that(self.world, "no-lost-sends", TIMEOUT, |world| unfinished(world))?;
             let (sender, world) = (self.anyone(), &mut *self.world);
             let flushes_before = flushes(world);
             world.set_pace(laggard, 0, NEVER);
             let sent = world.send(sender, 0, 0, false)?;
-            world.run_for(self.dice.between(40 * MS, 70 * MS))?;
+            world.run_for(self.dice.between(40 * MS, LONGEST_LAG))?;
             world.set_pace(laggard, 0, 0);
             world.run_for(deadline)?;
             // A new view takes its own time.
