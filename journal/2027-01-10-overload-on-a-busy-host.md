@@ -57,7 +57,7 @@ Its two deadlines had been met only with the loss of datagrams turned off. They 
 | The same deadline | 8 of 3,500 |
 | Three repairs more, if one was lost just then | 2 of 8,000, in which the last loss was over 100 ms earlier |
 | Three repairs more, always | 1 of 6,000. In seed 124 a repair made the root stop waiting for a member, which may then be given three times its last answer's time |
-| **And that time too**, about 260 ms in all | NSEEDS |
+| **And that time too**, about 260 ms in all | 0 of 2,000 |
 
 So this bounds the cost of a lost datagram only loosely. A lost wake-up is still for the first deadline to catch.
 
