@@ -2,6 +2,7 @@
 # The emulated network and the simulated disks really slow the lab's servers and the on-sale's, and every promise holds there.
 # Only lower bounds on time are checked, which a busy machine cannot break.
 # needs: iproute2 nftables python3 util-linux
+# cores: 4
 set -euo pipefail
 
 out=$(mktemp -d)

@@ -2,6 +2,7 @@
 # The lab's cuts really drop packets, and the group comes through them. Where an independent checker
 # lies beside the repository, it judges the same run from its history.
 # needs: iproute2 nftables python3 util-linux
+# cores: 4
 set -euo pipefail
 
 out=$(mktemp -d)

@@ -2,6 +2,7 @@
 # A path that loses large packets is a dead path: on real sockets with TLS, at an ordinary MTU and with jumbo frames.
 # Three caches each have a network namespace, and this one routes between them.
 # needs: iproute2 nftables redis-tools util-linux
+# cores: 4
 set -euo pipefail
 if [ $# = 0 ]; then
   tests/lib/private-network "$0" 1500 1450

@@ -2,6 +2,7 @@
 # The Python and Java examples share a group while members are killed and come back, and two
 # redis-cli terminals talk through a channel.
 # needs: curl default-jdk-headless iproute2 maven python3 python3-venv redis-tools util-linux
+# cores: 4
 set -euo pipefail
 
 deps=$PWD/target/sidecar-examples

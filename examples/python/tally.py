@@ -113,9 +113,11 @@ class Handler(BaseHTTPRequestHandler):
         self.answer(*self.server.tally.count(name) if valid else (400, "use letters and digits"))
 
     def answer(self, status, text):
+        body = f"{text}\n".encode()
         self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))  # or an answer that a crash cuts short would look whole
         self.end_headers()
-        self.wfile.write(f"{text}\n".encode())
+        self.wfile.write(body)
 
     def log_message(self, *_):
         pass

@@ -42,6 +42,7 @@ class Shop(BaseHTTPRequestHandler):
             status, body = 504 if isinstance(error, viewsync.InDoubt) else 503, json.dumps(str(error))
         self.send_response(status)
         self.send_header("Content-Type", "application/json")
+        self.send_header("Content-Length", str(len(body.encode()) + 1))
         self.end_headers()
         self.wfile.write(f"{body}\n".encode())
 
