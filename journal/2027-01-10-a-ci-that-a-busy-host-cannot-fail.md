@@ -22,11 +22,11 @@ Three more had failed in CI itself.
 
 ## Three rules
 
-- **Soaks leave CI.** Eight of the ten scripts that had ever failed by chance guard a wait, an eviction or a size. The 48 such scripts that take over 15 s, with the long ones that are expected to fail, now need `./test --all`. They include `buyers-who-retry…`, which failed the last CI, and which was mended too. The cost is that CI no longer sees those regressions.
+- **Soaks leave CI.** Eight of the ten scripts that had lately failed on a busy machine guard a wait, an eviction or a size. The 48 such scripts that take over 15 s, with the long ones that are expected to fail, now need `./test --all`. They include `buyers-who-retry…`, which failed the last CI, and which was mended too. The cost is that CI no longer sees those regressions.
 - **Simulations run beside the builds.** They took 4,800 s of CPU while real servers ran, and the builds end on a few cores.
 - **A hang is four minutes.** Six scripts had taken 75 to 108 s of their 115.
 
-**Not chosen.** To play a failed test again, even only when the host's count of stolen time is high. That hides real faults, and one of the six above was one.
+**Not chosen.** To play a failed test again, even only when the host's count of stolen time is high. That hides real faults, and the example's was one.
 
 ## The Python replica under steady doubts
 
