@@ -4,8 +4,10 @@ A mock keeps no copy of the record. It acknowledges a version as soon as one rea
 """
 
 import asyncio
+import gc
 import random
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Any
 
 import cbor2
@@ -17,6 +19,13 @@ REPORT_EVERY_S = 2
 
 def envelope(kind: int, *fields: object) -> bytes:
     return FORMAT + cbor2.dumps(["bench", None, [kind, fields]])
+
+
+@lru_cache
+def count_after(offer: bytes) -> int:
+    """Of the version that it leads to, or 0."""
+    whole, entries = cbor2.loads(offer[len(FORMAT) :])[:2]
+    return int(entries[-1][0][1] + 1 if entries else whole[1][0][1] if whole else 0)
 
 
 class Reporters:
@@ -67,9 +76,8 @@ class Reporters:
             tasks.create_task(repeat())
             while True:
                 offer = await reader.readexactly(int.from_bytes(await reader.readexactly(4)))
-                whole, entries = cbor2.loads(offer[len(FORMAT) :])[:2]
-                if whole or entries:
-                    await self.wait_for_model(entries[-1][0][1] + 1 if entries else whole[1][0][1])
+                if count := count_after(offer):
+                    await self.wait_for_model(count)
                     disk = self.disk
                     send(not self.is_adopted())
 
@@ -83,5 +91,6 @@ class Reporters:
     async def run(self, servers: dict[str, dict[str, tuple[list[str], bytes]]], is_adopted: Callable[[], bool]) -> None:
         """Each server is given with the roster and the `app` table of each of its groups."""
         self.looking, self.connecting, self.is_adopted = asyncio.Lock(), asyncio.Semaphore(32), is_adopted
+        gc.disable()
         await self.wait_for_model(0)
         await asyncio.gather(*(self.keep_reporting(name, groups) for name, groups in servers.items()))

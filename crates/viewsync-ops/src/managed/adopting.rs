@@ -70,7 +70,7 @@ impl Proposal {
         });
         ensure!(
             has_settled.await,
-            "the directory has started, and has yet to publish: see `viewsync status`"
+            "the directory has started, and has yet to publish or to note every group: see `viewsync status`"
         );
         Ok(fleet)
     }

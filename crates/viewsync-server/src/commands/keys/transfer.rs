@@ -152,10 +152,12 @@ impl Transfer {
         let (mut all_bytes, mut count) = (0, held.remove(to).unwrap_or_default().len());
         for (from, pieces) in &self.selection {
             let report = serving(fleet, from).await?;
+            let is_cut = |it: &Piece| report.served().any(|held| held.includes(it) && held != it);
             for piece in pieces {
                 let (keys, bytes) = size_of(&report, piece);
+                let guess = if is_cut(piece) { " if every slot has as many" } else { "" };
                 say(format_args!(
-                    "{piece}: from {from} to {to}, about {keys} keys in {}",
+                    "{piece}: from {from} to {to}, about {keys} keys in {}{guess}",
                     size(bytes)
                 ));
                 all_bytes += bytes;
@@ -163,7 +165,6 @@ impl Transfer {
             if let Some(setting) = Promises::in_record(fleet, from)?.stronger_than(&target) {
                 bail!("{to} has a weaker `{setting}` than {from}: change one of them first");
             }
-            let is_cut = |it: &Piece| report.served().any(|held| held.includes(it) && held != it);
             count += pieces.len();
             if pieces.iter().any(is_cut) {
                 self.check_cut(from, &report)?;
