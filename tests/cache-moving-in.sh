@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Keys come in from a real Redis and go back, and the commands of docs/moving-in.md answer as it says. REDIS_SERVER may be set.
-# needs: iproute2 python3 redis-server redis-tools util-linux
+# Keys come in from a real Redis and go back, its operators' commands and exporter work, and docs/moving-in.md is true.
+# REDIS_SERVER may be set.
+# needs: iproute2 prometheus-redis-exporter python3 redis-server redis-tools util-linux
 set -euo pipefail
 
 for script in tests/cache-moving-in/[a-z]*.py; do

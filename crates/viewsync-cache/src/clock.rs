@@ -26,8 +26,12 @@ pub fn read() -> Moment {
     }
 }
 
+pub fn time_of_day() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 fn wall_us() -> i64 {
-    UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+    time_of_day().as_micros() as i64
 }
 
 pub fn steady_us() -> i64 {

@@ -361,6 +361,11 @@ impl Engine {
         self.call.keys.key_count()
     }
 
+    /// How many of those have deadlines.
+    pub fn expiring_key_count(&self) -> usize {
+        self.call.keys.holdings.served().map(|it| it.deadline_count()).sum()
+    }
+
     /// What counts against [`Context::max_memory_bytes`], with unsettled edits counted.
     pub fn memory_bytes(&self) -> usize {
         self.call.keys.bytes()

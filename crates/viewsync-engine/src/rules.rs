@@ -103,6 +103,12 @@ impl<'a> Rules<'a> {
         if self.allows(category) { Ok(()) } else { Err(self.refusal(name)) }
     }
 
+    /// The same, for a command that may name any key in its reply.
+    pub fn require_all_keys(self, name: &str) -> Result {
+        self.require(Category::Read, name)?;
+        if self.has_all_keys() { Ok(()) } else { Err(self.refusal(name)) }
+    }
+
     fn refusal(self, name: &str) -> Error {
         format!("NOPERM User {} has no permissions to run the '{name}' command", self.user()).into()
     }

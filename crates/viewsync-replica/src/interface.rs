@@ -105,6 +105,8 @@ pub struct Summary {
     pub answers_locally: bool,
     /// How many keys it holds.
     pub keys: usize,
+    /// How many of them have deadlines.
+    pub expiring_keys: usize,
     /// What they count against the limit.
     pub memory_bytes: usize,
     /// That limit.

@@ -287,6 +287,7 @@ impl Replica {
             is_owner: self.owner.is_some() && !self.is_in_minority,
             answers_locally: self.giver_of_marks().is_some(),
             keys: self.state.engine.key_count(),
+            expiring_keys: self.state.engine.expiring_key_count(),
             memory_bytes: self.state.engine.memory_bytes(),
             max_memory_bytes: self.settings.max_memory_bytes(),
             evicts: self.settings.evicts(),

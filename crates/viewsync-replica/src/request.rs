@@ -86,6 +86,17 @@ fn put_order(out: &mut impl BufMut, kind: u8, epoch: Epoch) {
     out.put_u64(epoch.nonce);
 }
 
+/// The first request in these bytes, for a person. A transaction is `EXEC`, and then the words of its commands.
+pub fn words(bytes: &[u8]) -> Vec<&[u8]> {
+    match Request::all(bytes).next() {
+        Some(Request::Command(words) | Request::InPiece(_, words)) => words.into_vec(),
+        Some(Request::Transaction { commands, .. }) => {
+            [&b"EXEC"[..]].into_iter().chain(commands.into_iter().flatten()).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 /// What decides which group a request is for.
 pub enum Destination {
     /// There is at least one.

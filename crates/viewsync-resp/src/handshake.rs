@@ -1,5 +1,6 @@
 //! The commands that concern only the connection, which stock clients send as they connect.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -80,6 +81,8 @@ pub struct Handshake {
     pub connected_at: Option<Instant>,
     /// It came to a [port for Redis Cluster clients](crate::Listener::add_cluster).
     pub is_cluster: bool,
+    /// For a [`Conversation`](crate::Conversation) over TCP: the client's end.
+    pub address: Option<SocketAddr>,
 }
 
 impl Handshake {
@@ -111,6 +114,7 @@ impl Handshake {
             protocol: Protocol::Resp2,
             connected_at: None,
             is_cluster: false,
+            address: None,
         };
         // If there is no room, it may yet prove to be the operator. A client is told at its first command.
         let _ = handshake.admit_if_open();
@@ -131,6 +135,21 @@ impl Handshake {
     pub fn takes(name: &[u8]) -> bool {
         let mut names = COMMANDS.iter().map(|it| it.name).chain(HTTP);
         names.any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
+    }
+
+    /// That command's name in lower case.
+    pub fn name_of(command: &[u8]) -> Option<&'static str> {
+        COMMANDS.iter().map(|it| it.name).find(|it| command.eq_ignore_ascii_case(it.as_bytes()))
+    }
+
+    /// What `CLIENT SETNAME` has given it.
+    pub fn name(&self) -> &[u8] {
+        self.name.as_deref().unwrap_or_default()
+    }
+
+    /// How many clients its listener admits at once, and how many that has refused for want of a place.
+    pub fn head_count(&self) -> (usize, u64) {
+        (self.admission.limits.clients, self.admission.refused.load(Relaxed))
     }
 
     /// What `CLIENT ID` answers.

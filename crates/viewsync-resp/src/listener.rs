@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 
-use crate::admission::{Admission, Gate, Security, Source, Unprotected};
+use crate::admission::{Admission, Gate, Security, Unprotected};
 use crate::command::CommandSpec;
 use crate::connection::{self, Caller};
 use crate::conversation::Conversation;
@@ -53,7 +53,7 @@ pub struct Listener {
 }
 
 /// With whether it came to a cluster port.
-type Accepted = (Box<dyn RawSocket>, Source, bool);
+type Accepted = (Box<dyn RawSocket>, Option<SocketAddr>, bool);
 
 enum Door {
     Tcp { listener: TcpListener, is_cluster: bool },
@@ -214,7 +214,11 @@ impl Door {
             Door::Unix(listener, _) => (Box::new(ready!(listener.poll_accept(cx))?.0), None, false),
             Door::Tcp { listener, is_cluster } => {
                 let (socket, from) = ready!(listener.poll_accept(cx))?;
-                (Box::new(socket), Some(from.ip().to_canonical()), *is_cluster)
+                (
+                    Box::new(socket),
+                    Some(SocketAddr::new(from.ip().to_canonical(), from.port())),
+                    *is_cluster,
+                )
             }
         }))
     }

@@ -15,11 +15,13 @@
 mod client;
 mod courier;
 mod feed;
+mod hot_tags;
 mod interface;
 mod lane;
 mod limits;
 mod net;
 mod router;
+mod slow_log;
 mod stats;
 mod timing;
 #[doc(hidden)]

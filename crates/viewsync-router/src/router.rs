@@ -129,6 +129,12 @@ impl Router {
         self.clients.stats.resident_bytes = bytes;
     }
 
+    /// The time since 1970, which only `INFO` and `SLOWLOG` use.
+    pub fn set_time_of_day(&mut self, now: Duration) {
+        self.clients.stats.time_of_day = now;
+        self.clients.stats.started_at.get_or_insert(now);
+    }
+
     /// How many connections are open.
     pub fn connections(&self) -> usize {
         self.clients.len()

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use viewsync_engine::{COMMANDS, Command};
 
+use crate::hot_tags::HotTags;
+use crate::slow_log::SlowLog;
+
 /// Each is twice the last, from an eighth of a millisecond to 16 s, and then there is one for the rest.
 const BUCKETS: usize = 19;
 const FIRST_BUCKET_US: u64 = 125;
@@ -43,6 +46,14 @@ pub struct Stats {
     pub answered_locally: u64,
     /// Why the latest `CLUSTERDOWN` was answered.
     pub(crate) last_clusterdown: String,
+    /// Since 1970: now, and when the router was first told.
+    pub(crate) time_of_day: Duration,
+    pub(crate) started_at: Option<Duration>,
+    pub(crate) connections_opened: u64,
+    /// With those that a connection answers itself, and those that are refused.
+    pub(crate) all_commands: u64,
+    pub(crate) slow_log: SlowLog,
+    pub(crate) hot_tags: HotTags,
 }
 
 /// One command's counts.
@@ -64,6 +75,12 @@ impl Default for Stats {
             resident_bytes: 0,
             answered_locally: 0,
             last_clusterdown: String::new(),
+            time_of_day: Duration::ZERO,
+            started_at: None,
+            connections_opened: 0,
+            all_commands: 0,
+            slow_log: SlowLog::default(),
+            hot_tags: HotTags::default(),
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::format::effects::NO_EVENT;
 use crate::reply::Reply;
 use crate::text::number::{float, integer};
 
-/// It goes on with the ID that has been reached in each stream.
+/// For `XREAD`, it goes on with the ID that has been reached in each stream.
 const WAIT: &[u8] = b"+WAIT";
 /// Redis refuses a timeout that would overflow its clock.
 const LONGEST_MS: i64 = i64::MAX - (1 << 42);
@@ -44,7 +44,8 @@ pub struct Wait {
     pub rivals: Option<Vec<u8>>,
     /// The command.
     pub words: Vec<Vec<u8>>,
-    /// A read, whose reply [is empty](Wait::note_reply) if the command would still get nothing.
+    /// A read, whose reply [is empty](Wait::note_reply) if the command would still get nothing. It asks just what
+    /// the command does, and remembers nothing that another client can change.
     pub probe: Vec<Vec<u8>>,
 }
 
@@ -52,23 +53,24 @@ impl Wait {
     /// `None` if this [resolved](Command::resolve) command is answered at once, if only with an error.
     pub fn of(command: &Command, words: &Words) -> Option<Wait> {
         let (blocking, mut keys) = (command.blocking?, command.keys(words).map(Vec::from));
-        let (timeout, rivals, probe): (_, _, &Words) = match blocking {
-            Blocking::Read => {
-                let read = Read::parse(words).ok()?;
-                let probe: &Words = &[b"XREAD", b"COUNT", b"1", b"BLOCK", b"0", b"STREAMS"];
-                (read.timeout?, read.group.map(|it| it.0.into()), probe)
-            }
-            Blocking::CountedPop => {
-                (timeout_in_seconds(words[1]).ok()?, Some(Vec::new()), &[b"EXISTS"])
-            }
-            _ => (timeout_in_seconds(words.last()?).ok()?, Some(Vec::new()), &[b"EXISTS"]),
+        let exists = |timeout| (timeout, Some(&b""[..]), vec![&b"EXISTS"[..]], &[][..]);
+        let (timeout, rivals, probe, ids) = match blocking {
+            Blocking::Read => match Read::parse(words).ok()? {
+                Read { timeout, group: Some((group, _)), .. } => {
+                    (timeout?, Some(group), vec![b"XUNREAD", group], &[][..])
+                }
+                Read { timeout, ids, .. } => {
+                    let probe: &Words = &[b"XREAD", b"COUNT", b"1", b"BLOCK", b"0", b"STREAMS"];
+                    (timeout?, None, probe.into(), ids)
+                }
+            },
+            Blocking::CountedPop => exists(timeout_in_seconds(words[1]).ok()?),
+            _ => exists(timeout_in_seconds(words.last()?).ok()?),
         };
         let keys = match blocking {
             Blocking::Move => Vec::from_iter(keys.next()),
             _ => Vec::from_iter(keys),
         };
-        let ids =
-            if let Blocking::Read = blocking { &words[words.len() - keys.len()..] } else { &[] };
         let probe =
             probe.iter().copied().chain(keys.iter().map(Vec::as_slice)).chain(ids.iter().copied());
         Some(Wait {
@@ -76,7 +78,7 @@ impl Wait {
             probe: probe.map(Vec::from).collect(),
             words: words.iter().copied().map(Vec::from).collect(),
             keys,
-            rivals,
+            rivals: rivals.map(Vec::from),
         })
     }
 
@@ -85,8 +87,7 @@ impl Wait {
     pub fn note_reply(&mut self, reply: &[u8]) -> bool {
         let Some(ids) = reply.strip_prefix(WAIT) else { return reply == b":0\r\n" };
         let ids = ids.trim_ascii_end().rsplit(|it| *it == b' ').filter(|it| !it.is_empty());
-        let plain = self.rivals.is_none().then_some(&mut self.words);
-        for words in plain.into_iter().chain([&mut self.probe]) {
+        for words in [&mut self.words, &mut self.probe] {
             words.iter_mut().rev().zip(ids.clone()).for_each(|(word, id)| id.clone_into(word));
         }
         true

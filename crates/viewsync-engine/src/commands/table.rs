@@ -356,6 +356,8 @@ pub static COMMANDS: &[Command] = &[
         .help("key group consumer min-idle-ms id [id ...] [IDLE ms] [TIME ms] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]", "Takes over pending entries"),
     writes("xautoclaim", -6, claims::xautoclaim)
         .help("key group consumer min-idle-ms start [COUNT count] [JUSTID]", "Finds idle pending entries, and takes them over"),
+    reads("xunread", -3, reading::xunread).keys_at(2, -1, 1)
+        .help("group key [key ...]", "Counts the streams that a consumer of the group would not wait for"),
     writes("xload", -4, entries::xload).event("restore")
         .help("key name value [name value ...]", "Adds the records of a backup to a stream, for viewsync-cache restore"),
 

@@ -56,6 +56,10 @@ impl Contents {
         }
     }
 
+    pub fn deadline_count(&self) -> usize {
+        self.deadlines.len()
+    }
+
     pub fn next_deadline_ms(&self) -> Option<u64> {
         self.deadlines.first_order()
     }

@@ -165,6 +165,12 @@ fn a_probe_changes_nothing_and_finds_something_just_when_its_command_would() {
         ("XREAD BLOCK 1500 STREAMS a sales $ $", "XADD sales 4 a 1", "[[sales [[4-0 [a 1]]]]]"),
         ("XREAD BLOCK 1500 STREAMS a sales $ $", "XADD a 1 a 1", "[[a [[1-0 [a 1]]]]]"),
         ("XREADGROUP GROUP g ann BLOCK 1500 STREAMS sales >", "XADD sales 4 a 1", "[[sales [[4-0"),
+        (
+            "XREADGROUP GROUP g ann BLOCK 1500 STREAMS sales >",
+            "XGROUP SETID sales g 2",
+            "[[sales [[3-0",
+        ),
+        ("XREADGROUP GROUP g ann BLOCK 1500 STREAMS sales >", "FLUSHALL", "NOGROUP"),
     ] {
         let (mut owner, words) =
             (with_sales(3), Vec::from_iter(line.split(' ').map(str::as_bytes)));

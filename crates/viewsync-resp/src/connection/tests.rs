@@ -34,7 +34,8 @@ impl Session for NoCommands {
 fn connect(admission: &Arc<Admission>, id: u64, from: &str) -> DuplexStream {
     let ((near, far), source) = (tokio::io::duplex(1 << 20), from.parse().ok());
     tokio::spawn(run(
-        Caller::new(Box::new(far), source, false, id, admission).unwrap(),
+        Caller::new(Box::new(far), source.map(|ip| SocketAddr::new(ip, 1)), false, id, admission)
+            .unwrap(),
         NoCommands,
     ));
     near

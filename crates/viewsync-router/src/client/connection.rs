@@ -6,6 +6,7 @@ mod by_group;
 mod cluster;
 mod dispatch;
 mod habits;
+mod info;
 mod listening;
 pub mod memory;
 mod orders;
@@ -19,6 +20,7 @@ pub mod sentinel;
 mod topology;
 mod transaction;
 pub mod turns;
+mod watching;
 
 use std::collections::HashMap;
 
@@ -130,6 +132,12 @@ pub struct Connection {
     /// Only on the cluster port.
     redirects: Option<Redirects>,
 
+    /// For `CLIENT LIST`: when it opened, when it last started a command, which that was, and how many it has.
+    opened_at: Time,
+    active_at: Time,
+    last_command: &'static str,
+    commands: u64,
+
     /// What the server's totals include for it.
     pub counted: Usage,
     /// Its driver has yet to look since it was last woken.
@@ -173,6 +181,10 @@ impl Connection {
             orders: Orders::new(now),
             listening,
             refusals: None,
+            opened_at: now,
+            active_at: now,
+            last_command: "NULL",
+            commands: 0,
             counted,
             is_woken,
             has_unread,
@@ -301,6 +313,8 @@ impl Connection {
             }
         }
         self.held_since = None;
+        (self.commands, self.active_at) = (self.commands + 1, cx.net.clock.running);
+        cx.stats.all_commands += 1;
         self.end_command(words[0]);
         Some(())
     }

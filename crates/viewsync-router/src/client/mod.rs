@@ -52,6 +52,7 @@ impl Clients {
 
     pub fn open(&mut self, handshake: Handshake, now: Time) -> ClientId {
         let id = handshake.id();
+        self.stats.connections_opened += 1;
         self.connections.insert(id, Box::new(Connection::new(handshake, now)));
         self.memory.connections = self.connections.len();
         id
@@ -216,7 +217,7 @@ impl Clients {
     }
 
     /// How many of its requests may go to the owner behind those that are under way. Only a modest connection has any,
-    /// so none is due to be shed. If they can all be tried at this `is_member`, they wait for that.
+    /// so none is due to be shed or withdrawn. If they can all be tried at this `is_member`, they wait for that.
     pub fn following_run(&self, id: ClientId, group: GroupId, is_member: bool) -> usize {
         let count = |it: &Connection| {
             let is_plain = it.unanswered_bytes < MODEST_BYTES

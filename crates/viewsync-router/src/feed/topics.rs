@@ -130,6 +130,11 @@ impl Topics {
         self.topics[kind as usize].get(&client).into_iter().flatten().cloned().collect()
     }
 
+    /// For each kind.
+    pub fn counts_of(&self, client: ClientId) -> [usize; 3] {
+        self.topics.each_ref().map(|it| it.get(&client).map_or(0, BTreeSet::len))
+    }
+
     pub fn all(&self, kind: Kind) -> &BTreeMap<Bytes, BTreeMap<ClientId, bool>> {
         &self.subscribers[kind as usize]
     }

@@ -72,6 +72,10 @@ impl Waiters {
         self.waiters.contains_key(&client)
     }
 
+    pub fn count(&self) -> usize {
+        self.waiters.len()
+    }
+
     pub(super) fn keys(&self) -> impl Iterator<Item = &Bytes> {
         self.keys.keys()
     }

@@ -21,7 +21,7 @@ pub struct Read<'a, 'b> {
     /// With its consumer.
     pub group: Option<(&'a [u8], &'a [u8])>,
     pub keys: &'b Words<'a>,
-    ids: &'b Words<'a>,
+    pub ids: &'b Words<'a>,
     count: usize,
     needs_ack: bool,
 }
@@ -182,9 +182,9 @@ fn write_key(reply: &mut Reply, key: &[u8]) {
 pub fn xread(call: &mut Call, words: &Words) -> Result {
     let read = Read::parse(words)?;
     let starts = read.keys.iter().zip(read.ids).map(|(key, word)| read.start(call, key, word));
-    let mut starts = starts.collect::<Result<Vec<Id>>>()?;
+    let starts = starts.collect::<Result<Vec<Id>>>()?;
     let (first, mut found) = (call.reply.bytes.len(), 0);
-    for (&key, start) in read.keys.iter().zip(&mut starts) {
+    for (&key, start) in read.keys.iter().zip(&starts) {
         let before = call.reply.bytes.len();
         call.budget.search(key)?;
         if let Some((name, consumer)) = read.group {
@@ -193,18 +193,34 @@ pub fn xread(call: &mut Call, words: &Words) -> Result {
                 None => read.deliver(call, at, consumer),
                 Some(from) => read.deliver_again(call, at, consumer, from).map(|()| false),
             })?;
-            *start = stream(&call.keys, key)?.group(name).map_or(*start, |it| it.last_delivered);
         } else {
             read.read(call, key, *start)?;
         }
         found += usize::from(call.reply.bytes.len() > before);
     }
     match found {
-        0 if read.timeout.is_some() => find_nothing(call, &starts, Reply::null_array),
+        0 if read.timeout.is_some() => {
+            find_nothing(call, if read.group.is_some() { &[] } else { &starts }, Reply::null_array)
+        }
         0 => call.reply.null_array(),
         _ => call
             .reply
             .insert(first, |it| if it.is_resp3() { it.map(found) } else { it.array(found) }),
     }
+    Ok(())
+}
+
+/// Counts the keys at which `XREADGROUP` would get new entries for this group, or an error.
+pub fn xunread(call: &mut Call, words: &Words) -> Result {
+    let mut count = 0;
+    for key in &words[2..] {
+        call.budget.search(key)?;
+        let group =
+            stream(&call.keys, key).ok().and_then(|held| Some((held, held.group(words[1])?)));
+        count += i64::from(
+            group.is_none_or(|(held, it)| !held.entry_ranks_after(it.last_delivered).is_empty()),
+        );
+    }
+    call.reply.integer(count);
     Ok(())
 }

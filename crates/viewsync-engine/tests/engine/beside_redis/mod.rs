@@ -58,7 +58,7 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
         "msetex" => command
             .windows(2)
             .any(|it| it[0].ends_with(b"XAT") && matches!(&it[1][..], b"1" | b"2")),
-        "xload" | "dumppage" => true,
+        "xload" | "xunread" | "dumppage" => true,
         "memory" => !command.get(1).is_some_and(|it| it.eq_ignore_ascii_case(b"usage")),
         // So short an idle time would race with the clocks.
         "xclaim" | "xautoclaim" | "xpending" => {
@@ -303,7 +303,7 @@ impl<S: Subject> Pair<S> {
             self.redis.ask(&[&[b"COMMAND".into(), b"GETKEYS".into()], &command[..]].concat()).items;
         let ours = Command::resolve(&command).unwrap().keys(&command);
         assert!(
-            matches!(&*name(&command), "spublish" | "xload" | "dumppage")
+            matches!(&*name(&command), "spublish" | "xload" | "xunread" | "dumppage")
                 || theirs.is_empty() && name(&command) == "xinfo"
                 || ours.eq(theirs.iter().map(|it| &it.text)),
             "{}",
@@ -365,7 +365,8 @@ fn compare_with_redis(ours: impl Subject, lag_ms: u64) {
     redis.ask(&["CONFIG", "SET", "stream-node-max-entries", "1", "hz", "500"]);
     // Redis gives the places of keys for each subcommand.
     let is_comparable = |it: &&Command| {
-        is_redis_8 && !matches!(it.name, "xgroup" | "xinfo" | "xload" | "dumppage" | "memory")
+        is_redis_8
+            && !matches!(it.name, "xgroup" | "xinfo" | "xload" | "xunread" | "dumppage" | "memory")
     };
     for ours in viewsync_engine::COMMANDS.iter().filter(is_comparable) {
         let theirs = redis.ask(&["COMMAND", "INFO", ours.name]).items.remove(0).items;

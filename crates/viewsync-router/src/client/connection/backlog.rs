@@ -161,6 +161,7 @@ impl Connection {
         let (Sent { given_up, left }, before) = (run.unwrap_or_default(), backlog.encoded.len());
         let mut writes = 0;
         for reply in replies.iter().skip(given_up).take(left) {
+            self.note_if_slow(stats, net.clock.now, &backlog);
             let request = backlog.pop().expect("what was sent is still there");
             backlog.sent[0].left -= 1;
             writes += usize::from(request.writes);
@@ -210,6 +211,7 @@ impl Connection {
     }
 
     fn fail_first(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
+        self.backlogs.get(&id).inspect(|it| self.note_if_slow(stats, net.clock.now, it));
         let Some(backlog) = self.backlogs.get_mut(&id) else { return };
         let Some(request) = backlog.pop() else { return };
         let run = backlog.sent.iter_mut().find(|it| it.left > 0);

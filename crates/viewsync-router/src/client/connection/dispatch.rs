@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use viewsync_engine::{CROSS_SLOT, Command, Route, Wait};
 use viewsync_replica::{Piece, request};
-use viewsync_resp::Step;
+use viewsync_resp::{Handshake, Step};
 
 use super::backlog::Kind;
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
@@ -62,6 +62,7 @@ impl Connection {
             Ok(command) => command,
             Err(error) => return self.start_own(cx, words).unwrap_or_else(|| fail(error.text())),
         };
+        self.last_command = command.name;
         if matches!(command.name, "ping" | "echo") && !self.transaction.is_open() {
             return self.ping(cx, words);
         }
@@ -83,11 +84,13 @@ impl Connection {
         self.orders.has_written |= command.writes && self.handshake.is_operator();
         self.log_any_flush(command, words);
         cx.stats.of(command).started += 1;
+        cx.stats.hot_tags.note(cx.net.clock.now, || command.keys(words).next());
         Ok(())
     }
 
     /// A command that the handshake knows.
     pub(super) fn greet(&mut self, cx: &mut Context, words: &Words) -> Outcome {
+        self.last_command = Handshake::name_of(words[0]).unwrap_or(self.last_command);
         match self.handshake.step(words.iter().map(|it| Bytes::copy_from_slice(it)).collect()) {
             Step::Answer(reply) => self.say(cx, reply),
             Step::AnswerAndClose(reply) => {

@@ -88,6 +88,10 @@ impl Listening {
         self.counts != [0, 0]
     }
 
+    pub fn is_tracking(&self) -> bool {
+        self.tracking.is_some()
+    }
+
     pub fn is_active(&self) -> bool {
         self.has_subscriptions() || self.tracking.is_some()
     }
@@ -446,7 +450,7 @@ impl Connection {
         new.prefixes.extend(old.iter().flat_map(|it| it.prefixes.clone()));
         new.prefixes.sort();
         new.prefixes.dedup_by(|next, kept| next.starts_with(kept));
-        let is_own_user = |to| cx.others.get(&to).is_some_and(|it| self.may_redirect_to(it));
+        let is_own_user = |to| cx.others.get(&to).is_some_and(|it| self.may_know_of(it));
         if new.redirect.is_some_and(|to| to != client && !is_own_user(to)) {
             return fail("ERR The client ID you want redirect to does not exist");
         } else if old.as_ref().is_some_and(|old| old.mode != new.mode) {

@@ -1,16 +1,18 @@
 //! The commands that this server answers itself.
 
-use std::fmt::Write;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use viewsync_engine::{COMMANDS, Command};
-use viewsync_replica::{Route, Stage};
-use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
+use viewsync_replica::Stage;
+use viewsync_resp::{CommandSpec, Handshake, Protocol, Value};
 
+use super::info::{Totals, info};
 use super::{Connection, Context, Outcome, Words, fail, number};
-use crate::feed::{EventFilter, Feeds, Kind};
+use crate::feed::{EventFilter, Kind};
 use crate::limits::MODEST_BYTES;
 use crate::net::{GroupId, Net};
+use crate::slow_log;
 use crate::work::{MOST_STEPS, Work};
 
 /// Each has its name, its arity as Redis counts it, its syntax and its summary.
@@ -29,6 +31,9 @@ const OWN: &[(&str, i64, &str, &str)] = &[
     ),
     ("sentinel", -2, "GET-MASTER-ADDR-BY-NAME group|MASTERS|...", "Says who owns a group"),
     ("info", -1, "", "Describes this server and its groups"),
+    ("slowlog", -2, "GET [count]|LEN|RESET", "Gives the requests that waited long at this server"),
+    ("hottags", -1, "[count]", "Gives the tags that this server's clients use most"),
+    ("latency", -2, "LATEST|HISTOGRAM", "Gives nothing, like a Redis that does not track it"),
     ("config", -2, "GET name [name ...]", "Gives the settings that libraries ask for"),
     ("acl", -2, "WHOAMI", "Names the connection's user"),
     ("role", 1, "", "Says master, since every server takes every command"),
@@ -48,6 +53,7 @@ const OWN: &[(&str, i64, &str, &str)] = &[
 const SETTINGS: [(&str, &str); 4] =
     [("save", ""), ("appendonly", "no"), ("databases", "1"), ("timeout", "0")];
 
+const SLOW_SETTING: &str = "slowlog-log-slower-than";
 const EVENTS_SETTING: &str = "notify-keyspace-events";
 
 pub fn specs() -> &'static [CommandSpec] {
@@ -96,6 +102,7 @@ impl Connection {
 
     fn run_own(&mut self, cx: &mut Context, name: &'static str, words: &Words) -> Outcome {
         let args = &words[1..];
+        self.last_command = name;
         self.check_own_permitted(name, args)?;
         let reply = match name {
             "subscribe" => return self.subscribe(cx, name, Kind::Channel, args),
@@ -109,8 +116,16 @@ impl Connection {
             "refill" => self.refill(cx, args)?,
             "pubsub" => self.describe_topics(cx, args[0], &args[1..])?,
             "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
-            "info" => Value::bulk(info(cx, &self.handshake)),
-            "config" => config(cx.feeds, memory_policy(cx.net), args[0], &args[1..])?,
+            "info" => Value::bulk(info(cx, &self.handshake, args)),
+            "slowlog" => self.slowlog(cx, args[0], &args[1..])?,
+            "hottags" => self.hot_tags(cx, args)?,
+            // redis_exporter asks for both, and would add two errors to each count that it reads.
+            "latency" => match &args[0].to_ascii_lowercase()[..] {
+                b"latest" => Value::array([]),
+                b"histogram" => Value::map([]),
+                _ => return fail("ERR LATENCY takes only LATEST and HISTOGRAM: see SLOWLOG"),
+            },
+            "config" => config(cx, &self.handshake, args[0], &args[1..])?,
             "acl" => self.acl(args)?,
             "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
             "cluster" => self.cluster(cx, args[0], &args[1..])?,
@@ -142,6 +157,19 @@ impl Connection {
             (Some(b"deadline"), [milliseconds]) => {
                 self.deadline_ms = Some(number(milliseconds)?);
                 Some(Value::OK)
+            }
+            (Some(b"list"), args) => {
+                self.last_command = "client|list";
+                Some(self.list_clients(cx, args)?)
+            }
+            (Some(b"info"), []) => {
+                let mut line = String::new();
+                self.last_command = "client|info";
+                self.describe(cx, &mut line);
+                Some(Value::bulk(line))
+            }
+            (Some(b"info"), _) => {
+                return fail("ERR wrong number of arguments for 'client|info' command");
             }
             (Some(b"no-evict" | b"no-touch"), [_]) => Some(Value::OK),
             (Some(verb), args) => self.control_tracking(cx, verb, args).transpose()?,
@@ -191,13 +219,7 @@ fn copies_in(net: &Net, id: GroupId) -> Option<i64> {
     })
 }
 
-/// Redis's name for it. This server may have groups of both kinds, and then says that keys may be evicted.
-fn memory_policy(net: &Net) -> &'static str {
-    let mut memberships = net.groups.all().filter_map(|it| it.membership.as_ref());
-    if memberships.any(|it| it.summary.evicts) { "volatile-ttl" } else { "noeviction" }
-}
-
-fn config(feeds: &mut Feeds, policy: &'static str, verb: &[u8], args: &Words) -> Outcome<Value> {
+fn config(cx: &mut Context, handshake: &Handshake, verb: &[u8], args: &Words) -> Outcome<Value> {
     match (&verb.to_ascii_lowercase()[..], args) {
         (b"get", [_, ..]) => {
             if args.iter().map(|it| it.len() + 1).sum::<usize>() > MODEST_BYTES {
@@ -208,67 +230,31 @@ fn config(feeds: &mut Feeds, policy: &'static str, verb: &[u8], args: &Words) ->
                 args.iter()
                     .any(|it| work.matches(&it.to_ascii_lowercase(), name.as_bytes()) == Some(true))
             };
-            let fixed = SETTINGS
-                .into_iter()
-                .chain([("maxmemory-policy", policy)])
-                .map(|(name, value)| (name, Value::bulk(value)));
+            let (totals, threshold) = (Totals::of(cx.net), cx.stats.slow_log.threshold);
+            let all = SETTINGS.into_iter().map(|(name, value)| (name, value.into())).chain([
+                ("maxmemory-policy", totals.memory_policy().into()),
+                ("maxmemory", totals.max_memory_bytes.to_string()),
+                ("maxclients", handshake.head_count().0.to_string()),
+                ("slowlog-max-len", slow_log::ENTRIES.to_string()),
+                (SLOW_SETTING, threshold.map_or(-1, |it| it.as_micros() as i64).to_string()),
+            ]);
+            let all = all.map(|(name, value): (_, String)| (name, Value::bulk(value)));
             let all =
-                fixed.chain([(EVENTS_SETTING, Value::bulk(feeds.topics.event_filter.letters()))]);
+                all.chain([(EVENTS_SETTING, Value::bulk(cx.feeds.topics.event_filter.letters()))]);
             Ok(Value::map(all.filter(|(name, _)| is_asked(name))))
         }
         (b"set", [name, letters]) if name.eq_ignore_ascii_case(EVENTS_SETTING.as_bytes()) => {
             let Some(filter) = EventFilter::parse(letters) else {
                 return fail("ERR Invalid event class character. Use 'Ag$lshzxeKEtmdn'.");
             };
-            feeds.filter_events(filter);
+            cx.feeds.filter_events(filter);
+            Ok(Value::OK)
+        }
+        (b"set", [name, micros]) if name.eq_ignore_ascii_case(SLOW_SETTING.as_bytes()) => {
+            let micros = u64::try_from(number::<i64>(micros)?).ok();
+            cx.stats.slow_log.threshold = micros.map(Duration::from_micros);
             Ok(Value::OK)
         }
         _ => fail("ERR settings are changed in the fleet file"),
     }
-}
-
-fn info(cx: &Context, handshake: &Handshake) -> String {
-    let (net, clients, last_clusterdown) =
-        (&cx.net, cx.others.len() + 1, &cx.stats.last_clusterdown);
-    let (mode, is_cluster) = (handshake.mode(), u8::from(handshake.is_cluster));
-    let (mut groups, mut loading, mut used, mut limit) = (String::new(), 0, 0, 0_usize);
-    let (policy, mut evicted) = (memory_policy(net), 0);
-    for group in net.groups.all() {
-        let Some(membership) = &group.membership else { continue };
-        let summary = membership.summary;
-        let (state, view, members) = match &membership.route {
-            Route::Loading => ("loading", 0, 0),
-            Route::Minority => ("minority", 0, 0),
-            Route::Primary(placement) => {
-                let state = if summary.is_halted { "halted" } else { "serving" };
-                (state, placement.view().id.number, placement.view().members.len())
-            }
-        };
-        let (keys, bytes, owns) = (summary.keys, summary.memory_bytes, u8::from(summary.is_owner));
-        loading += usize::from(state == "loading");
-        used += bytes;
-        evicted += summary.evicted_keys;
-        limit = limit.saturating_add(summary.max_memory_bytes);
-        let _ = write!(
-            groups,
-            "group_{}:state={state},view={view},members={members},keys={keys},bytes={bytes},owns={owns}\r\n",
-            group.name,
-        );
-    }
-    // Some clients send nothing while this is set, so it must not be while any key can be served.
-    let loading = loading > 0 && loading == net.groups.all().count();
-    format!(
-        "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:{mode}\r\nviewsync_version:{}\r\n\
-         server_name:{}\r\nprocess_id:{}\r\n\r\n# Clients\r\nconnected_clients:{clients}\r\n\r\n\
-         # Persistence\r\nloading:{}\r\n\r\n# Memory\r\nused_memory:{used}\r\nused_memory_rss:{}\r\n\
-         maxmemory:{limit}\r\nmaxmemory_policy:{policy}\r\n\r\n# Stats\r\nevicted_keys:{evicted}\r\n\r\n\
-         # Replication\r\nrole:master\r\nconnected_slaves:0\r\n\r\n\
-         # Cluster\r\ncluster_enabled:{is_cluster}\r\nlast_clusterdown:{last_clusterdown}\r\n\r\n\
-         # Groups\r\n{groups}",
-        env!("CARGO_PKG_VERSION"),
-        net.config.server,
-        net.config.process_id,
-        u8::from(loading),
-        cx.stats.resident_bytes,
-    )
 }

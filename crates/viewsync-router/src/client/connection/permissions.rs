@@ -21,7 +21,7 @@ fn takes_rules(net: &Net, id: GroupId) -> bool {
 }
 
 impl Connection {
-    fn rules(&self) -> Option<Rules<'_>> {
+    pub(super) fn rules(&self) -> Option<Rules<'_>> {
         self.handshake.user().map(|it| Rules(&it.rules))
     }
 
@@ -109,6 +109,10 @@ impl Connection {
             "config" if args[0].eq_ignore_ascii_case(b"set") => {
                 rules.require(Category::Config, "config|set")
             }
+            "slowlog" if args[0].eq_ignore_ascii_case(b"reset") => {
+                rules.require(Category::Config, "slowlog|reset")
+            }
+            "hottags" => rules.require_all_keys(name),
             "pubsub" => rules.require(Category::PubSub, name),
             _ => Ok(()),
         })
@@ -169,8 +173,8 @@ impl Connection {
         (!is_whole).then(|| keys.iter().filter(|it| self.may_read(it)).cloned().collect())
     }
 
-    /// A named user can send its invalidations only to its own connections.
-    pub(super) fn may_redirect_to(&self, other: &Connection) -> bool {
+    /// A named user can list only its own connections, and send its invalidations only to them.
+    pub(super) fn may_know_of(&self, other: &Connection) -> bool {
         self.rules().is_none() || self.handshake.user_name() == other.handshake.user_name()
     }
 

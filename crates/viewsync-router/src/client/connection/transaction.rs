@@ -43,6 +43,10 @@ impl Transaction {
         self.queued.is_some()
     }
 
+    pub fn queued_count(&self) -> Option<usize> {
+        Some(self.queued.as_ref()?.count)
+    }
+
     /// With `MULTI` or with `WATCH`.
     pub fn has_begun(&self) -> bool {
         self.is_open() || self.watched_span != Span::Any
