@@ -9,8 +9,9 @@ use crate::scratch;
 
 /// The longest word that Redis takes by default.
 const REDIS_WORD_BYTES: usize = 512 << 20;
-/// So many parts of one collection are under way at a time.
+/// So many parts of one collection are written at a time, and so many pages read.
 const PARTS_AT_ONCE: usize = 8;
+const PAGES_AT_ONCE: usize = 32;
 
 pub struct Held {
     pub value: Dumped,
@@ -161,19 +162,33 @@ impl Store {
         found.collect()
     }
 
+    /// A page's length is known only once it has come. So those that are asked for ahead are guessed to be like the last.
     fn read_pages(&mut self, key: &[u8], first: Value) -> anyhow::Result<Found> {
-        let (mut pages, mut page) =
-            (DumpPages::default(), self.connection.parse::<Option<Vec<u8>>>(first)?);
-        while let Some(bytes) = page {
-            let changed =
-                |_| anyhow!("it has changed meanwhile: stop the programs that write to the cache");
-            if let Some((value, deadline_ms)) = pages.add(&bytes).map_err(changed)? {
-                return Ok(Found::Value(Held { value, deadline_ms }));
+        let (mut pages, mut asked) = (DumpPages::default(), vec![(0, first)]);
+        loop {
+            let (mut step, mut fitted) = (0, 0);
+            for (rank, reply) in asked {
+                if rank != pages.rank() {
+                    break;
+                }
+                let Some(page) = self.connection.parse::<Option<Vec<u8>>>(reply)? else {
+                    return Ok(Found::Nothing);
+                };
+                let changed = |_| {
+                    anyhow!("it has changed meanwhile: stop the programs that write to the cache")
+                };
+                if let Some((value, deadline_ms)) = pages.add(&page).map_err(changed)? {
+                    return Ok(Found::Value(Held { value, deadline_ms }));
+                }
+                (step, fitted) = (pages.rank() - rank, fitted + 1);
             }
-            page =
-                self.connection.call(&[b"DUMPPAGE", key, pages.rank().to_string().as_bytes()])?;
+            let ranks = (pages.rank()..).step_by(step).take(PAGES_AT_ONCE.min(2 * fitted));
+            let mut pipeline = Pipeline::default();
+            for rank in ranks.clone() {
+                pipeline.add(&[b"DUMPPAGE", key, rank.to_string().as_bytes()]);
+            }
+            asked = ranks.zip(self.connection.exchange(&pipeline)?).collect();
         }
-        Ok(Found::Nothing)
     }
 
     fn read_dump(&mut self, key: &[u8], mut next: impl FnMut() -> Value) -> anyhow::Result<Found> {
