@@ -59,7 +59,8 @@ impl Remedy {
             command += &format!(" --gone {names}");
         }
         if !absent.is_empty() {
-            condition += &format!(", and neither it nor a group with the same data is on {absent}");
+            condition +=
+                &format!(", and neither {group} nor a group with the same data is on {absent}");
             command += &format!(" --absent {absent}");
         }
         if obstacle.cause == Cause::NotStarted {

@@ -1,6 +1,6 @@
 //! `viewsync force`: it can lose data, and can make two primaries, so it shows its plan and asks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -97,6 +97,16 @@ impl Forcing {
         let names = Vec::from_iter(groups.iter().map(|it| it.group.clone()));
         if let [group] = &groups[..] {
             say_servers(&Overview::of_groups(fleet, &survey, []), group);
+        }
+        if let Some(record) = managed.as_ref().map(|it| it.record()).filter(|_| adoption.is_some())
+        {
+            let past = names.iter().filter_map(|it| survey.past_servers.get(it)).flatten();
+            let retired = few(BTreeSet::from_iter(past.filter(|it| record.is_retired(it))), 8);
+            if !retired.is_empty() {
+                say(format_args!(
+                    "Retired, but counted as absent while the directory is down: {retired}"
+                ));
+            }
         }
         check_names(&order, &names, fleet, &survey)?;
         let plans = args.plans(&groups, fleet, &survey)?;

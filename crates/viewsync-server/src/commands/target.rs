@@ -55,8 +55,13 @@ pub struct RunningFleet {
 impl RunningFleet {
     /// A client for a managed fleet's record, or else for the file.
     pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
-        let timeout = Duration::from_millis(self.timeout_ms);
-        Ok(ManagedFleet::reach(&self.file.fleet, &self.seeds, timeout).await?)
+        let (timeout, path) = (Duration::from_millis(self.timeout_ms), &self.file.fleet);
+        anyhow::ensure!(
+            path.try_exists().unwrap_or(true),
+            "{}: cannot be read, since it does not exist: name the fleet file with --fleet or VIEWSYNC_FLEET",
+            path.display()
+        );
+        Ok(ManagedFleet::reach(path, &self.seeds, timeout).await?)
     }
 
     pub async fn client(&self) -> anyhow::Result<Client> {

@@ -154,13 +154,15 @@ impl Transfer {
             let report = serving(fleet, from).await?;
             let is_cut = |it: &Piece| report.served().any(|held| held.includes(it) && held != it);
             for piece in pieces {
-                let (keys, bytes) = size_of(&report, piece);
-                let guess = if is_cut(piece) { " if every slot has as many" } else { "" };
+                // Keys are not counted by slot, and one tag may have any number of them.
+                let whole = report.served().find(|it| it.includes(piece) && *it != piece);
+                let (keys, bytes) = size_of(&report, whole.unwrap_or(piece));
+                let how_many = if whole.is_some() { "some of its piece's" } else { "about" };
                 say(format_args!(
-                    "{piece}: from {from} to {to}, about {keys} keys in {}{guess}",
+                    "{piece}: from {from} to {to}, {how_many} {keys} keys in {}",
                     size(bytes)
                 ));
-                all_bytes += bytes;
+                all_bytes += size_of(&report, piece).1;
             }
             if let Some(setting) = Promises::in_record(fleet, from)?.stronger_than(&target) {
                 bail!("{to} has a weaker `{setting}` than {from}: change one of them first");
