@@ -126,8 +126,8 @@ _TRADERS = _logged((_group("three", 1, 3), _group("five", 4, 5)))
 _MANAGED = Plan("cache-managed", True, _TRADERS, 100, bouts=(*_ZONED, "only_moves"), zoned=True, managed=True)
 _DEPLOYED = (
     Plan("zones", False, _logged((_group("twelve", 1, 12),)), 20, bouts=_ZONED, zoned=True),
-    replace(_MANAGED, groups=_stable(_TRADERS, "three", "five")),
-    replace(_MANAGED, name="cache-managed-heard", rate=20, listeners=True),
+    _MANAGED,  # at "committed", where a member can lack a write that has been answered
+    replace(_MANAGED, name="cache-managed-heard", groups=_stable(_TRADERS, "three", "five"), rate=20, listeners=True),
 )
 
 _FULL = (
