@@ -78,6 +78,8 @@ def test():
     for words in ("SLOWLOG", "RESET"), ("HOTTAGS",), ("MEMORY", "USAGE", "secret"), ("CONFIG", "SET", "slowlog-log-slower-than", 5):
         need(isinstance(reply := buyer(*words), Err) and reply.startswith("NOPERM"), f"{words} got {reply}")
 
+    need("at most 20000" in admin("CLIENT", "LIST", "ID", *[admin("CLIENT", "ID")] * 20_001), "a listing has no limit")
+
     admin.many([("GET", f"seat:{{gala}}:{it}") for it in range(900)] + [("GET", "secret")] * 500 + [("GET", f"cold:{it}") for it in range(300)])
     need([it[0] for it in admin("HOTTAGS", 2)[5]] == ["{gala}", "secret"], "the wrong tags are hot")
     used = sum(admin("MEMORY", "USAGE", it) for it in ("secret", "seat:{gala}:A1"))

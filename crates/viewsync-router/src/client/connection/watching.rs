@@ -18,8 +18,10 @@ use crate::slow_log::{Entry, shortened};
 /// `SLOWLOG GET` and `HOTTAGS` give so many, unless they are told.
 const USUAL_COUNT: usize = 10;
 /// To write one line of `CLIENT LIST`, and to pass over a connection.
-const STEPS_PER_LINE: usize = 60;
-const STEPS_PER_CONNECTION: usize = 10;
+const STEPS_PER_LINE: usize = 240;
+const STEPS_PER_CONNECTION: usize = 20;
+/// The server is silent for about 40 ms while it lists so many.
+const MOST_LINES: usize = 20_000;
 
 impl Connection {
     /// Call it before the first request of this backlog ends.
@@ -156,11 +158,15 @@ impl Connection {
                 && self.may_know_of(it)
                 && subscribers.is_none_or(|wanted| wanted == it.listening.has_subscriptions())
         });
+        cx.feeds.listing.pay(&cx.net.clock, passed * STEPS_PER_CONNECTION);
+        if all.len() > MOST_LINES {
+            return fail(format!(
+                "ERR CLIENT LIST gives at most {MOST_LINES} clients: name some with ID"
+            ));
+        }
+        cx.feeds.listing.pay(&cx.net.clock, all.len() * STEPS_PER_LINE);
         all.sort_by_cached_key(|it| it.id());
         all.dedup_by_key(|it| it.id());
-        cx.feeds
-            .listing
-            .pay(&cx.net.clock, passed * STEPS_PER_CONNECTION + all.len() * STEPS_PER_LINE);
         let mut text = String::with_capacity(all.len() * 160);
         all.iter().for_each(|it| it.describe(cx, &mut text));
         Ok(Value::bulk(text))
