@@ -643,5 +643,5 @@ fn a_drain_that_has_fallen_behind_takes_larger_slices() {
         ring.begin_write().unwrap().finish(Duration::MAX).unwrap();
     }
     let slices = std::iter::repeat_with(|| writer.drain_slice().unwrap()).take_while(|&it| it);
-    assert_eq!(slices.count(), 6);
+    assert_eq!(slices.count(), 5);
 }

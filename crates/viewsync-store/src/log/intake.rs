@@ -12,8 +12,9 @@ use crate::record::FRAME_BYTES;
 use crate::ring::{Done, Lane};
 use crate::ticket::Ticket;
 
-/// A drain syncs after about so much, so that commits on the same disk wait little.
-const SLICE_BYTES: u64 = 128 << 10;
+/// A drain syncs after about so much, so that commits on the same disk wait little. Each slice costs three wake-ups,
+/// so it is nearly all that a cloud disk takes in one request.
+const SLICE_BYTES: u64 = 240 << 10;
 /// What a drain may lose by ending a batch.
 const ROUNDING_BYTES: u64 = 2 * PAGE_BYTES as u64;
 
