@@ -188,3 +188,21 @@ fn a_small_durable_view_spends_waves_on_light_traffic_where_another_waits_for_co
     });
     assert!(prompt + MS < thrifty, "{prompt} and {thrifty}");
 }
+
+#[test]
+fn the_busiest_sender_of_a_large_durable_view_waits_for_no_wave_to_hear_what_is_stable() {
+    let layout = Layout { durable: true, ..Layout::plain(14, Delivery::OnReceipt) };
+    let (mut stage, ranks) = Stage::from::<14>(layout);
+    let (mut unstable, mut waits) = (Vec::new(), [0; 14]);
+    for turn in 0..400 {
+        for (rank, &server) in ranks.iter().enumerate().skip(1) {
+            let bytes = if rank < 4 { 1500 } else { 100 };
+            unstable.push((rank, stage.send_bytes(server, bytes, false).unwrap()));
+        }
+        stage.wait(MS / 2);
+        unstable.retain(|&(_, message)| !stage.is_stable(message));
+        unstable.iter().filter(|_| turn >= 200).for_each(|&(rank, _)| waits[rank] += MS / 2);
+    }
+    let [busy, quiet] = [waits[2], waits[5]].map(|it| it / 200);
+    assert!(busy + MS < quiet, "{busy} and {quiet} µs");
+}

@@ -40,6 +40,8 @@ pub(super) struct Root {
     /// What each sender has been told, and those for whom there may be more.
     told: Vec<(Agreed, u64)>,
     untold: Ranks,
+    /// Those who are told what is stable even while a wave is about to say so.
+    busiest: Ranks,
 }
 
 impl Root {
@@ -59,6 +61,7 @@ impl Root {
             unannounced_since: Time::NEVER,
             told: vec![Default::default(); size],
             untold: Ranks::NONE,
+            busiest: Ranks::NONE,
         }
     }
 
@@ -329,6 +332,10 @@ impl Root {
         };
         (self.is_pressed, self.untold) = (false, Ranks::NONE);
         self.timed.get_or_insert(stamp);
+        self.busiest = match view.configuration.durable && streams.len() > DIRECT_UP_TO {
+            true => busiest_of(posters - Ranks::only(me), streams),
+            false => Ranks::NONE,
+        };
 
         for sender in self.tree.senders.iter() {
             self.told[sender] = self.outcome(streams, sender);
@@ -343,13 +350,15 @@ impl Root {
 
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
         self.tree.transmit(cx, view, streams);
-        // One frame usually says both "committed" and "stable".
-        if self.tree.header.is_followed
-            || !self.routes.is_answered() && self.has_unreleased(streams)
-        {
-            return;
-        }
-        for sender in (std::mem::take(&mut self.untold) - Ranks::only(self.tree.root)).iter() {
+        let is_more_stable = |&it: &Rank| streams.agreed(it).stable > self.told[it].0.stable;
+        let due = match self.tree.header.is_followed {
+            true => (self.untold & self.busiest).iter().filter(is_more_stable).collect(),
+            // One frame usually says both "committed" and "stable".
+            false if !self.routes.is_answered() && self.has_unreleased(streams) => return,
+            false => self.untold,
+        };
+        self.untold = self.untold - due;
+        for sender in (due - Ranks::only(self.tree.root)).iter() {
             let outcome = self.outcome(streams, sender);
             if outcome == self.told[sender] {
             } else if cursor::has_room(cx, view, sender) {
@@ -361,4 +370,12 @@ impl Root {
             }
         }
     }
+}
+
+/// The few senders with the most on its way. The waves of a large durable view are far apart, so a frame of its own
+/// saves their sends a fifth of their time. One for every sender would be more than a root can write.
+fn busiest_of(senders: Ranks, streams: &Streams) -> Ranks {
+    let mut ranked = Vec::from_iter(senders.iter().map(|it| (streams.unreleased_bytes(it), it)));
+    ranked.sort_unstable();
+    ranked.iter().rev().take(streams.len().isqrt()).map(|it| it.1).collect()
 }
