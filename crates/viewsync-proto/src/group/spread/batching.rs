@@ -30,8 +30,7 @@ const INTERVAL_PER_LATENESS: u32 = 32;
 pub(super) struct Batching {
     size: usize,
     is_prompt: bool,
-    /// How many are under way at a time. In a large durable view a third would cost a core, and only wait for the disks.
-    most_waves: u32,
+    is_durable: bool,
     /// How long a majority takes to answer a wave, smoothed.
     pub round: Duration,
     pub batch_interval: Duration,
@@ -51,11 +50,7 @@ impl Batching {
         Batching {
             size,
             is_prompt: view.configuration.durable && size <= super::DIRECT_UP_TO,
-            most_waves: if view.configuration.durable && size > super::DIRECT_UP_TO {
-                2
-            } else {
-                3
-            },
+            is_durable: view.configuration.durable,
             round,
             batch_interval: Duration::ZERO,
             fits_one_writer: false,
@@ -137,9 +132,17 @@ impl Batching {
         round: Duration,
     ) -> Duration {
         let (span, least) = (round * 6 / 5, batch_interval.max(SHORTEST_OVERLAP));
-        let shortest = (2..=self.most_waves).rev().map(|it| span / it).find(|&it| it >= least);
-        let pace = shortest.unwrap_or(span.max(least * 3 / 2)).min(LONG_BATCH_INTERVAL);
-        batch_interval.max(pace) + cx.steady_lateness().min(2 * LONG_BATCH_INTERVAL)
+        let is_large = self.size > super::DIRECT_UP_TO;
+        // In a large durable view a third would cost a core, and only wait for the disks.
+        let most_waves = if is_large && self.is_durable { 2 } else { 3 };
+        let pace = match (2..=most_waves).rev().map(|it| span / it).find(|&it| it >= least) {
+            Some(shortest) => shortest,
+            // On quick paths the last of many answers is seldom long, and a wave that went without it would lack the outcome.
+            None if is_large && !self.is_durable => LONG_BATCH_INTERVAL,
+            None => span.max(least * 3 / 2),
+        };
+        batch_interval.max(pace.min(LONG_BATCH_INTERVAL))
+            + cx.steady_lateness().min(2 * LONG_BATCH_INTERVAL)
     }
 }
 
