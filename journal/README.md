@@ -200,6 +200,9 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Many machines
 
+- [The main job on 40 machines](2027-01-10-the-main-job-on-40-machines.md)
+- [Six servers to a core, with a third of it spare](2027-01-10-a-third-of-a-core.md)
+- [Should an owner pace itself by its members?](2027-01-10-pacing-by-the-members.md)
 - [The cache's tail on 100 machines](2027-01-10-the-tail-on-100-machines.md)
 - [A file of 6,000 servers](2027-01-08-a-file-of-6000.md)
 - [Why a large fleet was slow to start](2027-01-08-slow-starts.md)
