@@ -23,7 +23,7 @@ The build had the waves and the ring of 49ef1ac0, with link-time optimisation, a
 | **`deployed-churn`** | 75 | **39, 102, 223** | | 0 | 13.5 |
 | 80,000, and a site is silenced and loses power for 10 s | 45 | 38, 215, 307 | | 0 | 13.3 |
 
-**It misses the target of 25 ms by nine times, and so would any program on these machines.** Nine of the ten evictions under load were for lagging.
+**It misses the target of 25 ms by nine times**, though the limit below misses it too. Nine of the ten evictions under load were for lagging.
 The one run with the older waves had the best median at that rate. The newer ones were tuned on one machine, but runs of one build differ by more than that, so it is only a lead.
 
 ## Beside the limit
