@@ -36,10 +36,6 @@ I guessed at a herd: every waiting call wakes at each batch, and takes the minim
 
 That script is now a soak. `python-endless-doubts-starve-a-sale` guards its bug in CI with buyers who hardly wait, so no queue can build. With the bug put back it failed three runs of three, and without it passed three of three at 35%.
 
-## A wait behind a write
-
-[A tester](2027-01-10-testing-recover.md) found that a `BLPOP` behind a `SET` took a job for a client that had hung up while the group was down: 20 of 20. Only a backlog's first request was withdrawn. A try is always its last, so that is now the one looked at, and it no longer follows a run that is under way.
-
 ## Tests that were restored
 
 Of [the review's list](2027-01-10-a-review-of-changed-tests.md): the story of two hubs runs with the rule for dead machines on, the `--moves` workload has its old chances of a move and a cancel, and the engine's run of replication is a third longer.

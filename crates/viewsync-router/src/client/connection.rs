@@ -100,6 +100,7 @@ pub struct Connection {
     pub held_since: Option<Time>,
     /// A command that has started, and that waits for something to take. Nothing after it starts.
     pub waiting: Option<Box<Waiting>>,
+    presence: blocking::Presence,
     pub lag: Lag,
     pub place: Place,
     pub habits: Habits,
@@ -160,6 +161,7 @@ impl Connection {
             held,
             held_since,
             waiting: None,
+            presence: blocking::Presence::default(),
             lag,
             place: Place::default(),
             habits: Habits::default(),
@@ -312,7 +314,9 @@ impl Connection {
                 return None;
             }
         }
-        self.held_since = None;
+        if let Some(since) = self.held_since.take() {
+            self.note_stall(since, cx.net.clock.running);
+        }
         (self.commands, self.active_at) = (self.commands + 1, cx.net.clock.running);
         cx.stats.all_commands += 1;
         self.end_command(words[0]);

@@ -27,6 +27,7 @@ const NO_ROOM: &str = "ERR the commands that wait at this server would come to m
 pub struct Waiting {
     command: &'static Command,
     wait: Wait,
+    began_at: Time,
     ends_at: Time,
     state: State,
 }
@@ -46,13 +47,52 @@ enum State {
     Answered,
 }
 
+/// Whether the client is still there, for a command's first try.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Presence {
+    #[default]
+    Assumed,
+    /// Its commands have stalled, so the next may be old.
+    Doubted,
+    Unseen,
+    BeingSeen,
+    Seen,
+}
+
 impl Connection {
+    /// An earlier command has ended a stall that began then.
+    pub(super) fn note_stall(&mut self, since: Time, now: Time) {
+        if now - since >= PATIENCE {
+            self.presence = Presence::Doubted;
+        }
+    }
+
+    /// After a stall, a first try waits for a look at the socket, as every later one does.
+    pub(super) fn await_presence(&mut self, cx: &mut Context) -> Outcome {
+        let is_late = self.held_since.is_some_and(|it| cx.net.clock.running - it >= PATIENCE);
+        match self.presence {
+            Presence::Assumed if !is_late => return Ok(()),
+            _ if self.stage > Stage::Open => self.give_up(),
+            Presence::Seen => {
+                self.presence = Presence::Assumed;
+                return Ok(());
+            }
+            Presence::Unseen | Presence::BeingSeen => {}
+            Presence::Assumed | Presence::Doubted => {
+                self.presence = Presence::Unseen;
+                crate::client::wake(cx.net, self);
+            }
+        }
+        Err(Halt::Later)
+    }
+
     /// The command's first try has just been sent.
     pub(super) fn block(&mut self, cx: &Context, command: &'static Command, wait: Wait) {
         let longest = Duration::from_secs(u32::MAX.into());
-        let ends_at = cx.net.clock.running + wait.timeout.unwrap_or(longest).min(longest);
+        let began_at = cx.net.clock.running;
+        let ends_at = began_at + wait.timeout.unwrap_or(longest).min(longest);
         let state = State::Trying(self.last_slot);
-        self.waiting = Some(Box::new(Waiting { command, wait, ends_at, state }));
+        self.waiting = Some(Box::new(Waiting { command, wait, began_at, ends_at, state }));
     }
 
     /// Gives what the client is to get of the reply for this slot.
@@ -81,6 +121,7 @@ impl Connection {
             return outcome.ok();
         }
         cx.feeds.waiters.remove(self.id());
+        self.note_stall(waiting.began_at, cx.net.clock.running);
         self.forget_lateness(cx.net.clock.running);
         Some(())
     }
@@ -145,16 +186,21 @@ impl Connection {
 
     /// Whether its driver is to measure its socket now.
     pub fn take_need_of_measure(&mut self) -> bool {
+        if self.presence == Presence::Unseen {
+            self.presence = Presence::BeingSeen;
+            return true;
+        }
         let unseen = self.waiting.as_mut().filter(|it| it.state == State::Unseen);
         unseen.map(|it| it.state = State::BeingSeen).is_some() | self.place.take_need_of_measure()
     }
 
     /// Its socket has been measured. Returns whether a try was waiting for that.
     pub fn note_presence(&mut self, has_hung_up: bool) -> bool {
-        let Some(waiting) = self.waiting.as_mut().filter(|it| it.state == State::BeingSeen) else {
-            return false;
-        };
-        waiting.state = State::Present;
+        match self.waiting.as_mut().filter(|it| it.state == State::BeingSeen) {
+            Some(waiting) => waiting.state = State::Present,
+            None if self.presence == Presence::BeingSeen => self.presence = Presence::Seen,
+            None => return false,
+        }
         if has_hung_up {
             self.give_up();
         }

@@ -143,6 +143,10 @@ impl Connection {
             (Span::Several, Route::EveryGroup) => self.send_to_every_group(cx, command, words),
             _ => {
                 let (id, kind) = (span.group(cx)?, Kind::Command(command));
+                let wait = Wait::of(command, words);
+                if wait.is_some() && command.writes {
+                    self.await_presence(cx)?;
+                }
                 if !self.refuses_unread(cx, id) {
                     let first = cx.net.groups.first_piece().filter(|_| span == Span::Any);
                     let piece = first
@@ -151,7 +155,7 @@ impl Connection {
                     self.send(cx, id, kind, command.writes, words, |out| {
                         encode_for(out, piece, words)
                     });
-                    Wait::of(command, words).into_iter().for_each(|it| self.block(cx, command, it));
+                    wait.into_iter().for_each(|it| self.block(cx, command, it));
                 }
                 Ok(())
             }
