@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Plays one part of the scripts in tests/bugs, but for the soaks. See tests/bugs/README.md.
-# needs: default-jdk-headless e2fsprogs gcc git iproute2 maven nftables openssl python3-venv redis-tools rsync tzdata util-linux xfsprogs
+# needs: default-jdk-headless e2fsprogs gcc git iproute2 maven nftables openssl python3-venv redis-server redis-tools rsync tzdata util-linux xfsprogs
 # build: tests/bugs/prepare
 # cores: 8
 # minutes: 5

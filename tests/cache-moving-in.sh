@@ -4,6 +4,6 @@
 # needs: iproute2 prometheus-redis-exporter python3 redis-server redis-tools util-linux
 set -euo pipefail
 
-for script in tests/cache-moving-in/[a-z]*.py; do
+for script in tests/cache-moving-in/*.py; do
   PYTHONPATH=tests python3 -B "$script" "${BIN:-target/release}"
 done

@@ -3,13 +3,13 @@
 import os
 import re
 
-from _redis import start_redis
 from rig import BIN, ROOT, Cache, main, need, sh
+from rig.real_redis import start_redis
 
 
 def test():
     Cache("a", {"seats": ("a", "")}, "format = 8").up()
-    start_redis(6379)
+    start_redis(port=6379)
     os.environ["PATH"] = f"{BIN}:{os.environ['PATH']}"
     blocks = re.findall(r"^```console\n(.*?)^```", (ROOT / "docs/moving-in.md").read_text(), re.MULTILINE | re.DOTALL)
     steps = [it.partition("\n")[::2] for block in blocks for it in re.split(r"^\$ ", block, flags=re.MULTILINE)[1:]]

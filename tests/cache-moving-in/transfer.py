@@ -6,12 +6,13 @@ import os
 import socket
 import time
 
-from _redis import SERVER, start_redis
 from rig import WORK, Cache, main, need, sh, spawn, wait_for
+from rig.real_redis import start_redis
 
 OLD, BACK = "redis://127.0.0.1:6390", "redis://127.0.0.1:6391"
 TOMORROW_MS = int(time.time() + 86400) * 1000 + 123
 LARGE = 5000
+EVICTING = 'app = { max_memory_mib = 64, when_full = "evict_expiring", on_loss = "carry_on" }'
 
 
 def fill(redis):
@@ -85,11 +86,11 @@ def relay_once(port, to, most_bytes, watch=len):
 def test():
     os.environ["TMPDIR"] = str(scratch := WORK / "tmp")
     scratch.mkdir()
-    fleet = Cache("ab", {"one": ("a", "app.max_memory_mib = 64"), "two": ("a", "app.max_memory_mib = 64")}, "format = 8").up()
-    url, cache, old = fleet.url("b"), fleet.client("a"), start_redis(6390)
+    fleet = Cache("ab", {"one": ("a", "app.max_memory_mib = 64"), "two": ("a", EVICTING)}, "format = 8").up()
+    url, cache, old = fleet.url("b"), fleet.client("a"), start_redis()
 
     def run(code, says, *words):
-        said = fleet.tool(*words, "--redis-server", SERVER, program="viewsync-cache")
+        said = fleet.tool(*words, "--redis-server", os.environ.get("REDIS_SERVER", "redis-server"), program="viewsync-cache")
         need(said.code == code and says in said.words, f"`{' '.join(words)}` should exit with {code} and say {says!r}")
 
     def refuse(says, *words):
@@ -130,20 +131,20 @@ def test():
     run(0, "replaced ", "import", OLD, url, "--if-different", "replace")
     check_same(cache, wanted, "the cache, after a replacement,")
 
-    back = start_redis(6391)
+    back = start_redis(port=6391)
     run(0, f"copied and verified {len(wanted)} keys", "export", url, BACK)
     need(back("DBSIZE") == len(wanted), "the half of a list was exported")
     check_same(back, wanted, "the exported Redis")
-    run(0, "wrote 6392.rdb", "export", url, "6392.rdb")
-    run(1, "exists already", "export", url, "6392.rdb")
-    check_same(start_redis(6392), wanted, "the exported file")
+    run(0, "wrote seats.rdb", "export", url, "seats.rdb")
+    run(1, "exists already", "export", url, "seats.rdb")
+    check_same(start_redis("--dbfilename", "seats.rdb", port=6392), wanted, "the exported file")
 
     old("SAVE")
     cache("FLUSHALL")
-    sh("head -c 20000 6390.rdb >short.rdb")
+    sh("head -c 20000 dump.rdb >short.rdb")
     refuse("has failed", "short.rdb", url)
     refuse("not an RDB file", "fleet.toml", url)
-    run(0, f"copied and verified {len(wanted)} keys", "import", "6390.rdb", url)
+    run(0, f"copied and verified {len(wanted)} keys", "import", "dump.rdb", url)
     check_same(cache, wanted, "the cache, after a file,")
     wait_for(lambda: not [*scratch.iterdir(), *WORK.glob(".viewsync-*")], 30, "a private Redis has left files")
 

@@ -6,8 +6,8 @@ import subprocess
 import time
 import urllib.request
 
-from _redis import start_redis
 from rig import Cache, Client, Err, main, need, wait_for
+from rig.real_redis import start_redis
 
 USERS = """format = 8
 [users.checkout]
@@ -60,7 +60,7 @@ def observe(connect):
 
 def test():
     fleet = Cache("a", {"seats": ("a", "")}, USERS, secure=True).up()
-    start_redis(6390)
+    start_redis()
     for ours, theirs in zip(observe(lambda: fleet.client("a")), observe(lambda: Client(("127.0.0.1", 6390), 30)), strict=True):
         need(ours == theirs, f"the cache says {ours!r}, and Redis {theirs!r}")
 

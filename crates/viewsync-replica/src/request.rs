@@ -90,6 +90,7 @@ fn put_order(out: &mut impl BufMut, kind: u8, epoch: Epoch) {
 pub fn words(bytes: &[u8]) -> Vec<&[u8]> {
     match Request::all(bytes).next() {
         Some(Request::Command(words) | Request::InPiece(_, words)) => words.into_vec(),
+        Some(Request::Watch(keys)) => [&b"WATCH"[..]].into_iter().chain(keys).collect(),
         Some(Request::Transaction { commands, .. }) => {
             [&b"EXEC"[..]].into_iter().chain(commands.into_iter().flatten()).collect()
         }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use viewsync_ops::{few, print_line};
+use viewsync_ops::{few, print_error, print_line};
 
 use crate::connection::{Connection, Login, is_url};
 use crate::private_redis::PrivateRedis;
@@ -110,6 +110,11 @@ impl Export {
     pub fn run(self) -> anyhow::Result<()> {
         let Export { cache, redis, options } = self;
         let mut cache = options.cache(&cache)?;
+        if cache.key_count().is_none() {
+            print_error(
+                "the cache does not count its keys for this user, who may see only some of them",
+            );
+        }
         let mut transfer = Transfer::new(options.choices.clone());
         if !is_url(&redis) {
             let written = write_file(transfer, &mut cache, Path::new(&redis), &options);
@@ -143,6 +148,8 @@ fn write_file(
         let (mut saved, _reader) = options.file(Some(&draft), &std::env::temp_dir())?;
         transfer.verify(cache, &mut saved)?;
         draft.persist_noclobber(path)?;
+        // Many network shares cannot sync a directory, and need not.
+        let _ = std::fs::File::open(&dir).and_then(|it| it.sync_all());
         print_line(format!("wrote {}", path.display()));
     }
     transfer.report(&store);

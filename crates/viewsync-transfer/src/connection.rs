@@ -10,8 +10,10 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 /// The cache can hold a command for 10 s, and Redis takes as long to dump a few gigabytes.
 const ANSWER_WITHIN: Duration = Duration::from_secs(120);
 
+/// Whether it is meant as a server, and not as a file.
 pub fn is_url(text: &str) -> bool {
-    text.contains("://")
+    let has_port = text.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok());
+    text.contains("://") || has_port && !text.contains('/')
 }
 
 /// What is given beside a URL.

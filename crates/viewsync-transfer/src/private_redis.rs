@@ -15,6 +15,10 @@ use viewsync_ops::print_error;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 const SHOW_EVERY: Duration = Duration::from_secs(1);
+/// An append-only file begins as an RDB file does, but has one of these fields set to 1 in its header.
+const APPEND_ONLY_MARKS: [&[u8]; 2] =
+    [b"\xfa\x0caof-preamble\xc0\x01", b"\xfa\x08aof-base\xc0\x01"];
+const HEADER_BYTES: u64 = 512;
 const FILE: &str = "dump.rdb";
 
 /// Becomes the server. However this process ends, the pipe on the script's input closes, and it then removes the two
@@ -41,8 +45,18 @@ impl PrivateRedis {
         let (run_dir, data_dir) = (private.tempdir()?, private.tempdir_in(dir)?);
         if let Some(path) = loaded {
             let mut start = Vec::new();
-            File::open(path)?.take(6).read_to_end(&mut start)?;
-            ensure!(start.starts_with(b"REDIS") || start == b"VALKEY", "it is not an RDB file");
+            File::open(path)?.take(HEADER_BYTES).read_to_end(&mut start)?;
+            ensure!(
+                start.starts_with(b"REDIS") || start.starts_with(b"VALKEY"),
+                "it is not an RDB file"
+            );
+            ensure!(
+                !APPEND_ONLY_MARKS
+                    .iter()
+                    .any(|mark| start.windows(mark.len()).any(|it| it == *mark)),
+                "it is an append-only file, or the first part of one, so its latest writes would be missed: \
+                 import from the running Redis, or from the file that SAVE writes"
+            );
             std::os::unix::fs::symlink(path.canonicalize()?, data_dir.path().join(FILE))?;
         }
         let log = File::create(run_dir.path().join("log"))?;
@@ -69,6 +83,12 @@ impl PrivateRedis {
                 let log = std::fs::read(self.path("log"))?;
                 let log = String::from_utf8_lossy(&log);
                 let lines = Vec::from_iter(log.lines().filter(|it| !it.is_empty()));
+                ensure!(
+                    !lines
+                        .iter()
+                        .any(|it| it.contains("RDB file contains") && it.contains("module")),
+                    "it has a module's data: load it in a Redis that has the module, and import from that"
+                );
                 bail!(
                     "{} has failed. Name one that is as new as the file's own with --redis-server. It said:\n{}",
                     program.display(),

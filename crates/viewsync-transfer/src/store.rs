@@ -56,6 +56,10 @@ pub fn quoted(key: &[u8]) -> String {
     )
 }
 
+fn forbids_a_key(error: &str) -> bool {
+    error.starts_with("NOPERM") && error.contains("permissions to access")
+}
+
 fn field<'a>(info: &'a str, name: &str) -> Option<&'a str> {
     info.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(':'))
 }
@@ -71,6 +75,8 @@ impl Store {
             field(&info, "cluster_enabled") != Some("1"),
             "give the cache's client port, and not its cluster port"
         );
+        // Its pipelines are long, and it would rather wait than be refused.
+        connection.call::<()>(&["CLIENT", "DEADLINE", "0"])?;
         Ok(Store { connection, dialect: Dialect::Cache })
     }
 
@@ -90,6 +96,20 @@ impl Store {
         self.connection.name
     }
 
+    pub fn is_cache(&self) -> bool {
+        self.dialect == Dialect::Cache
+    }
+
+    /// Fails for a replica that may lack its primary's writes.
+    pub fn check_current(&mut self) -> anyhow::Result<()> {
+        let info: String = self.connection.call(&["INFO", "replication"])?;
+        ensure!(
+            field(&info, "master_link_status").is_none_or(|it| it == "up"),
+            "Redis is a replica that has no link to its primary, and may lack writes: use the primary"
+        );
+        Ok(())
+    }
+
     /// Those that have keys.
     pub fn other_databases(&mut self) -> anyhow::Result<Vec<String>> {
         let info: String = self.connection.call(&["INFO", "keyspace"])?;
@@ -103,7 +123,7 @@ impl Store {
         self.connection.call(&["DBSIZE"]).ok()
     }
 
-    /// The most that the cache has room for. A server knows that only if it is a member of every group.
+    /// The most that the cache has room for, with no key evicted. A server knows that only if it is a member of every group.
     pub fn room_bytes(&mut self) -> anyhow::Result<Option<u64>> {
         if self.dialect != Dialect::Cache {
             return Ok(None);
@@ -116,8 +136,7 @@ impl Store {
             .filter(|it| it.starts_with("group_") && it.contains(":state=serving"))
             .count();
         let number = |name| field(&info, name)?.parse::<u64>().ok();
-        let knows = groups.is_ok_and(|all| all == own)
-            && field(&info, "maxmemory_policy") == Some("noeviction");
+        let knows = groups.is_ok_and(|all| all == own);
         Ok(number("maxmemory")
             .zip(number("used_memory"))
             .filter(|_| knows)
@@ -232,7 +251,25 @@ impl Store {
             Some(part) => trial.add(&part),
             None => trial.add(&[b"RESTORE", &name[..], b"0", &value.payload()]),
         };
-        self.succeed(trial.add(&[b"DEL", &name[..]]).add(&["EXEC"])).map(drop)
+        let replies = self.connection.exchange(trial.add(&[b"DEL", &name[..]]).add(&["EXEC"]))?;
+        match first_error(&Value::Array(replies)) {
+            // A user may have the key and not its scratch key. Then nothing can be tried.
+            Some(error) if !forbids_a_key(&error) => bail!("{} says: {error}", self.name()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if this value needs a scratch key, which this user may not have.
+    pub fn check_scratch(&mut self, key: &[u8], value: &Dumped) -> anyhow::Result<()> {
+        if self.is_one_command(value) {
+            return Ok(());
+        }
+        self.connection.call(&[b"EXISTS", &scratch::beside(key)[..]]).with_context(|| {
+            format!(
+                "{} is large, so it is built under a longer name, which the user must be allowed",
+                quoted(key)
+            )
+        })
     }
 
     fn succeed(&mut self, pipeline: &Pipeline) -> anyhow::Result<Vec<Value>> {

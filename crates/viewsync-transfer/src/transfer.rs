@@ -50,14 +50,14 @@ enum IfDifferent {
 enum Standing {
     Missing,
     Same,
-    /// The same value expires later. The cache postpones every deadline when its time steps forward.
+    /// The same value expires later there, or in the cache. The cache postpones every deadline when its time steps forward.
     Later,
     Different,
     Unsupported,
 }
 
 impl Standing {
-    fn of(source: &Held, destination: &Found) -> Standing {
+    fn of(source: &Held, destination: &Found, is_from_cache: bool) -> Standing {
         let own = match destination {
             Found::Nothing => return Standing::Missing,
             Found::Value(own) if own.value == source.value => own,
@@ -66,7 +66,7 @@ impl Standing {
         match (source.deadline_ms, own.deadline_ms) {
             (None, None) => Standing::Same,
             (Some(wanted), Some(own)) if wanted.abs_diff(own) <= CLOCKS_DIFFER_MS => Standing::Same,
-            (Some(wanted), Some(own)) if own > wanted => Standing::Later,
+            (Some(wanted), Some(own)) if own > wanted || is_from_cache => Standing::Later,
             _ => Standing::Different,
         }
     }
@@ -139,6 +139,7 @@ impl Choices {
         source: &mut Store,
         mut take: impl FnMut(Batch) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        source.check_current()?;
         let pattern = self.pattern.as_deref();
         let total = pattern.is_none().then(|| source.key_count()).flatten();
         let total = total.map(|it| format!(" of {it}")).unwrap_or_default();
@@ -156,7 +157,7 @@ impl Choices {
                         (count * BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_KEYS.min(2 * count));
                     cursor = next;
                     if read.send(batch).is_err() || cursor == 0 {
-                        return anyhow::Ok(());
+                        return source.check_current();
                     }
                 }
             });
@@ -263,7 +264,7 @@ impl Transfer {
             freed_bytes,
             ..
         } = self;
-        let mut samples = BTreeMap::new();
+        let (mut samples, is_from_cache) = (BTreeMap::new(), source.is_cache());
         choices.pass("checking", source, |mut batch| {
             batch.retain(|it| !notes.contains_key(&it.0));
             let pairs = beside(batch, destination, |key, why| {
@@ -271,7 +272,7 @@ impl Transfer {
                 notes.insert(key, Note { standing: Standing::Unsupported, unverified: None });
             })?;
             for (key, held, found) in pairs {
-                let standing = Standing::of(&held, &found);
+                let standing = Standing::of(&held, &found, is_from_cache);
                 match standing {
                     Standing::Different => different.add(&key, ""),
                     Standing::Later if choices.writes(standing) => different.add(&key, ""),
@@ -279,6 +280,7 @@ impl Transfer {
                     _ => {}
                 }
                 if choices.writes(standing) {
+                    destination.check_scratch(&key, &held.value)?;
                     *added_bytes += held.value.memory_bytes(&key) as u64;
                     *freed_bytes += memory_bytes(&key, &found) as u64;
                     if scratch::has_room(&key) {
@@ -340,6 +342,7 @@ impl Transfer {
     pub fn verify(&mut self, source: &mut Store, destination: &mut Store) -> anyhow::Result<()> {
         let Transfer { choices, notes, later, .. } = self;
         let (mut wrong, from, to) = (Tally::default(), source.name(), destination.name());
+        let is_from_cache = source.is_cache();
         *later = 0;
         let verified = choices.pass("verifying", source, |mut batch| {
             let is_left_out = |it: &Note| {
@@ -349,7 +352,7 @@ impl Transfer {
             };
             batch.retain(|it| !notes.get(&it.0).is_some_and(is_left_out));
             for (key, held, found) in beside(batch, destination, |key, why| wrong.add(&key, why))? {
-                match Standing::of(&held, &found) {
+                match Standing::of(&held, &found, is_from_cache) {
                     Standing::Missing if !has_passed(held.deadline_ms) => {
                         wrong.add(&key, "missing")
                     }
@@ -395,7 +398,7 @@ impl Transfer {
         }
         if self.later > 0 {
             print_line(format!(
-                "{name} has later deadlines than the source for {}",
+                "{name} has the same values with other deadlines for {}",
                 keys(self.later)
             ));
         }

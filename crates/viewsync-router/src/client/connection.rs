@@ -23,6 +23,7 @@ pub mod turns;
 mod watching;
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use foldhash::fast::FixedState;
@@ -373,7 +374,8 @@ impl Connection {
             encoded_bytes: 0,
             sent_bytes: words.iter().map(|word| word.len() as u32 + 1).sum(),
             arrived: self.lag.arrived,
-            started: cx.net.clock.now,
+            started: cx.net.clock.now
+                - self.held_since.map_or(Duration::ZERO, |it| cx.net.clock.running - it),
             writes,
             needs_owner: match kind {
                 Kind::Command(command) => command.always_needs_owner(words),

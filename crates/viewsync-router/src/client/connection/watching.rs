@@ -28,7 +28,7 @@ impl Connection {
     #[inline]
     pub(super) fn note_if_slow(&self, stats: &mut Stats, now: Time, backlog: &Backlog) {
         if let Some(first) = backlog.requests.front()
-            && let Kind::Command(_) = first.kind
+            && let Kind::Command(_) | Kind::Watch = first.kind
             && let Some(id) = stats.slow_log.admit(first.started, now)
         {
             stats.slow_log.add(Entry {
