@@ -32,6 +32,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Broadcast and its speed
 
+- [Where the main job's time goes](2027-01-10-where-the-time-goes.md)
 - [The deployed figures](2027-01-10-the-deployed-figures.md)
 - [A flush takes the way that waves go](2027-01-10-a-flush-takes-the-waves-way.md)
 - [Where the slowest sends go, as deployed](2027-01-10-the-slowest-sends-as-deployed.md)
@@ -90,6 +91,9 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Rosters and recovery
 
+- [Recovery after a move](2027-01-10-recovery-after-a-move.md)
+- [What managed fleets and moves have shown](2027-01-10-what-managed-fleets-and-moves-show.md)
+- [Testing `recover`, `force` and `RESUME` beside moves](2027-01-10-testing-recover.md)
 - [Placement, replacement and recovery](2027-01-10-placement.md)
 - [`recover` resumes nothing](2027-01-10-recover-resumes-nothing.md)
 - [Testing placement and `recover`](2027-01-10-testing-placement.md)
@@ -138,6 +142,13 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## The cache
 
+- [Where a hot event's time goes](2027-01-10-where-a-hot-events-time-goes.md)
+- [Moves under load, and a managed fleet of 6,000](2027-01-10-moves-under-load.md)
+- [Import, export, and seeing who is hot](2027-01-10-moving-in-from-redis.md)
+- [Testing import, export and the commands that watch clients](2027-01-10-testing-moving-in.md)
+- [Waits behind other commands](2027-01-10-waits-behind-other-commands.md)
+- [Tests of overload on a busy host](2027-01-10-overload-on-a-busy-host.md)
+- [The cache's older figures](2027-01-10-the-caches-older-figures.md)
 - [Fronts: a crowd's sockets and TLS on other threads](2027-01-10-fronts.md)
 - [Testing fronts, large flushes and checkpoints](2027-01-10-testing-fronts.md)
 - [Keys move: the mover, turning back, cuts, and the commands](2027-01-10-keys-move.md)
@@ -303,6 +314,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## The repository
 
+- [Making CI depend less on its host](2027-01-10-a-ci-that-a-busy-host-cannot-fail.md)
 - [A shorter manual](2027-01-10-a-shorter-manual.md)
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
 - [Tests on a busy machine](2027-01-10-tests-on-a-busy-machine.md)
