@@ -271,6 +271,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 ## Independent checks and reviews
 
 - [A stranger follows the manual](2027-01-10-a-stranger-follows-the-manual.md)
+- [A last review of changed tests](2027-01-10-a-last-review-of-changed-tests.md)
 - [A review of changed tests](2027-01-10-a-review-of-changed-tests.md)
 - [Testing a majority of disks, and batches that follow others](2027-01-10-testing-disks-and-batches.md)
 - [The tests that changed since 0.3.0](2027-01-09-the-changed-tests.md)
