@@ -14,7 +14,15 @@
 
 The third rule needed the audit to end in every fleet. It used to idle, unrecorded, in one that had never moved a key, so that special case is gone. The refusal also covers a group that the ledger has and the settings do not yet call movable, or there would be a gap of one edit after the audit.
 
-One of the tester's leads is mended too, with a test of the mover and no script. A piece that nobody remembers goes to a group that has halted, before one that carries on.
+## A second tester's finds
+
+A tester of those cures sold seats twice in three more ways, within a quarter of an hour. The scripts are in `tests/bugs/managed`.
+
+| Script | What happened | Rule, and why |
+| --- | --- | --- |
+| `recover-misses-that-the-fleet-is-managed` | Empty servers answered 250 ms before the rest, so `recover` took the fleet for a fixed one. It forced a source from its first file, with its whole share. The record had that group, so nobody objected. | **A server with a record objects to an order that was planned without one.** To wait longer for the other servers would only move the race. |
+| `an-audit-overlooks-a-stopped-group` | The record went back to before a split, whose target was stopped. The audit gave its slots to the forced source, and the target then restarted. | **While the record is in doubt, nothing is forced beside a stopped group that the record lacks.** The command checks that, from the same answers as the operator's word. The audit could have waited instead, but it may end before that server has reported, and reports do not tell a group's members from servers that have left it. |
+| `an-audit-gives-seats-to-a-group-that-carries-on` | The target of such a split had lost its disk. The only group that might have lost data held sessions, and served the seats empty. A first mend had only preferred a halted heir. With no heir, `backup` replaced the only file that had those seats. | **The piece of a group that halts goes to a halted group, or to none**, and `backup` compares a copy from before a group's first move with the record's pieces too. To give the piece back and halt the source is better, but a sure group takes no assignment, and that is a new rule for the model. So those keys are served nowhere, which is a known issue. |
 
 ## What it costs
 
@@ -26,4 +34,4 @@ One of the tester's leads is mended too, with a test of the mover and no script.
 
 - A group with `carry_on` never halts. If it is forced from before its first move while the record has also gone back, it serves its old share and takes no assignment. This was only reasoned.
 - If both groups of an open move lose data, the piece returns to the source, even one that carries on.
-- No model or seed has any of the three rules. Each rests on its script.
+- No model or seed has any of these rules. Each rests on its script.

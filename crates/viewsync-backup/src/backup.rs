@@ -82,8 +82,9 @@ impl Backup {
         recorded.retain(|name, _| !lacks.contains(name));
         let recorded = Vec::from_iter(recorded.into_values().flatten());
         let will_not_replace = || format!("will not replace {shown}");
-        let earlier =
-            self.check_earlier(client, &groups, &recorded).with_context(will_not_replace)?;
+        let earlier = self
+            .check_earlier(client, &groups, record, &recorded)
+            .with_context(will_not_replace)?;
         let cannot_write = || format!("cannot write {shown}");
         let path = draft::follow_links(&self.file).with_context(cannot_write)?;
         let dir = path.parent().context("that is not a file's name")?;
@@ -149,6 +150,7 @@ impl Backup {
         &self,
         client: &Client,
         groups: &[GroupOverview],
+        record: Option<&directory::Record>,
         pieces: &[Piece],
     ) -> anyhow::Result<Option<(Header, BTreeMap<Name, Held>)>> {
         let Some(earlier) = self.earlier()? else { return Ok(None) };
@@ -159,9 +161,13 @@ impl Backup {
             cluster == client.fleet().cluster(),
             "it is of cluster {cluster}: give another name"
         );
+        let is_movable = |name: &Name| record.is_some_and(|it| it.custody().contains_key(name));
         let is_dropped =
             |(name, copy): &(&Name, &Held)| match groups.iter().any(|it| it.group == **name) {
-                true => copy.share.is_none() && !are_within(&copy.pieces, pieces.iter()),
+                true => {
+                    (copy.share.is_none() || is_movable(name))
+                        && !are_within(&copy.pieces, pieces.iter())
+                }
                 false => copy.pieces.iter().any(|it| !it.without(pieces).is_empty()),
             };
         let dropped = few(held.iter().filter(is_dropped).map(|it| it.0), 8);

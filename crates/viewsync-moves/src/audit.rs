@@ -111,10 +111,12 @@ fn settle(facts: &Facts, round: &Round, serial: Serial) -> Ledger {
     words.sort_by_key(|it| Reverse(it.0));
 
     let (mut ledger, mut taken) = (Ledger::default(), Vec::<Piece>::new());
-    // One that carries on would serve the piece, empty, with no refill.
     let losers = round.iter().filter(|(_, it)| it.may_have_lost);
-    let heir = losers.min_by_key(|(_, it)| !it.is_halted).map(|it| it.0);
+    let heir = losers.min_by_key(|(_, it)| !it.is_halted);
     for (_, group, piece) in words {
+        // One that carries on would serve the piece, empty, with no refill. It is better served by none.
+        let heir =
+            heir.filter(|it| it.1.is_halted || !facts.halting.contains(group)).map(|it| it.0);
         for won in piece.without(&taken) {
             // Whoever got it from a sure group would remember that, but for a loss.
             let report = round.get(group).filter(|it| is_sure(it));

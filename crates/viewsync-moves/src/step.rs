@@ -25,6 +25,8 @@ pub struct Facts {
     pub groups: BTreeMap<Name, Vec<Piece>>,
     /// Those of them whose settings say so.
     pub movable: BTreeSet<Name>,
+    /// Those of them that halt after a loss, or did as they began.
+    pub halting: BTreeSet<Name>,
 }
 
 /// What the driver is to do.

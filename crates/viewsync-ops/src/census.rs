@@ -33,6 +33,9 @@ pub struct Census {
     pub planned: BTreeMap<Name, Arc<Configuration>>,
     /// The order that would start them. Unless it loses nothing, the operator has vouched for every silent server.
     pub order: Option<Order>,
+    /// Whether the caller has read a managed fleet's record, and not only a file.
+    #[serde(default)]
+    pub is_by_record: bool,
     /// The application's own part of the record, if a managed fleet's controller is asking.
     #[serde(skip)]
     pub custody: Option<BTreeMap<Name, Custody>>,

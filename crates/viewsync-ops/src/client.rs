@@ -76,6 +76,8 @@ pub struct Client {
     timeout: Duration,
     dialler: Arc<Dialler>,
     record: Option<Arc<Record>>,
+    /// Whether its fleet is a record's, and not a file's.
+    pub(crate) is_by_record: bool,
 }
 
 impl Client {
@@ -100,13 +102,11 @@ impl Client {
     /// For a server that calls the others, with the secrets that it has in force.
     pub(crate) fn of_server(server: &Server, reloader: &Reloader, timeout: Duration) -> Client {
         let revocations = server.credentials().map(|it| it.revocations().clone());
-        Client::with_secrets(
-            server.fleet(),
-            reloader.token(),
-            reloader.authority(),
-            revocations,
-            timeout,
-        )
+        let (token, authority) = (reloader.token(), reloader.authority());
+        let mut client =
+            Client::with_secrets(server.fleet(), token, authority, revocations, timeout);
+        client.is_by_record = reloader.follows_a_record();
+        client
     }
 
     fn with_secrets(
@@ -117,7 +117,16 @@ impl Client {
         timeout: Duration,
     ) -> Client {
         let (tls, dialler) = (authority.map(Into::into), Arc::default());
-        Client { fleet, tls, token, revocations, timeout, dialler, record: None }
+        Client {
+            fleet,
+            tls,
+            token,
+            revocations,
+            timeout,
+            dialler,
+            record: None,
+            is_by_record: false,
+        }
     }
 
     /// The fleet whose servers it talks to.

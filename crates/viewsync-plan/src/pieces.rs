@@ -1,6 +1,6 @@
 //! Which group holds which keys, by a managed fleet's record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -9,7 +9,7 @@ use viewsync::directory::{Edit, GroupEntry, Record, Stage, decode, is_directory_
 use viewsync::{Name, app_table, toml};
 use viewsync_moves::{Facts, Ledger};
 use viewsync_ops::Client;
-use viewsync_replica::{Piece, Report, Share};
+use viewsync_replica::{OnLoss, Piece, Report, Share};
 
 use crate::settings;
 
@@ -45,11 +45,17 @@ pub fn facts(record: &Record, strays: &BTreeMap<Name, Vec<u8>>) -> anyhow::Resul
         .iter()
         .filter(|(it, life)| !is_directory_group(it) && life.stage == Stage::Started);
     let apps = lives.filter_map(|(group, life)| Some((group, &life.app.as_ref()?[..])));
-    let mut groups = BTreeMap::new();
+    let (mut groups, mut halting) = (BTreeMap::new(), BTreeSet::new());
     for (group, app) in apps.chain(strays.iter().map(|(group, app)| (group, &app[..]))) {
         // One whose table cannot be read is halted, or is no cache's.
         if let (Ok(settings), false) = (settings::from_agreed(app), is_directory_group(group)) {
             groups.insert(group.clone(), Vec::from_iter(settings.share.first_piece(group)));
+            let now =
+                record.description().groups.get(group).and_then(|it| app_setting(it, "on_loss"));
+            if settings.on_loss == OnLoss::Halt || now.is_some_and(|it| it.as_str() == Some("halt"))
+            {
+                halting.insert(group.clone());
+            }
         }
     }
     let movable =
@@ -60,6 +66,7 @@ pub fn facts(record: &Record, strays: &BTreeMap<Name, Vec<u8>>) -> anyhow::Resul
         needs_audit: record.custody_needs_audit(),
         movable: movable.cloned().collect(),
         groups,
+        halting,
     })
 }
 
@@ -72,9 +79,12 @@ pub fn of_record(record: &Record) -> anyhow::Result<BTreeMap<Name, Vec<Piece>>> 
     Ok(groups)
 }
 
+fn app_setting(group: &GroupEntry, key: &str) -> Option<toml::Value> {
+    app_table(group.settings.as_bytes()).ok()?.get("app")?.get(key).cloned()
+}
+
 fn is_movable(group: &GroupEntry) -> bool {
-    let flag = |it: toml::Table| it.get("app")?.get("movable")?.as_bool();
-    app_table(group.settings.as_bytes()).ok().and_then(flag) == Some(true)
+    app_setting(group, "movable") == Some(true.into())
 }
 
 /// A group's table, with `movable` set.

@@ -26,7 +26,8 @@ impl Client {
         servers: impl IntoIterator<Item = &Name>,
         census: &Census,
     ) -> BTreeMap<Name, Result<Preview, RequestError>> {
-        let whole = to_body(&DryRun { fleet: self.fleet.to_toml(), census: Some(census.clone()) });
+        let sent = Some(Census { is_by_record: self.is_by_record, ..census.clone() });
+        let whole = to_body(&DryRun { fleet: self.fleet.to_toml(), census: sent });
         let mut judges = Vec::from_iter(servers.into_iter().cloned());
         let rest = judges.split_off(JUDGES.min(judges.len()));
         let (mut previews, mut unjudged) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());

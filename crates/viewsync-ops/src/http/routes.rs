@@ -358,9 +358,7 @@ impl Port {
     }
 
     fn check(&self, DryRun { fleet, census }: DryRun) -> Response {
-        let is_force = census.as_ref().is_some_and(|it| it.is_for_force());
-        let veto = |it: &Name| Some((it.clone(), self.keeper.check_order(it, is_force).err()?));
-        let vetoes = Vec::from_iter(census.iter().flat_map(|it| &it.starting).filter_map(veto));
+        let vetoes = census.as_ref().map(|it| self.keeper.vetoes(it)).unwrap_or_default();
         match self.reloader.preview(&fleet, census) {
             Ok(mut verdict) => {
                 verdict.preview.start_vetoes.extend(vetoes);

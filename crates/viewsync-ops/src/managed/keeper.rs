@@ -13,6 +13,7 @@ use viewsync::directory::{
 use viewsync::{Format, Name, Order, Plan, Server};
 
 use super::member::{self, Member};
+use crate::census::Census;
 use crate::client::Client;
 use crate::client::directory::{Envelope, Request};
 use crate::record_files::describe;
@@ -127,8 +128,7 @@ impl Keeper {
     }
 
     /// In a managed fleet only the record starts a group (D4), whatever file an operator's command has read.
-    /// Every server is asked, since an old disk or file can bring back a group whose keys another now holds.
-    pub fn check_order(&self, group: &Name, is_force: bool) -> Result<(), String> {
+    fn check_order(&self, group: &Name, is_force: bool) -> Result<(), String> {
         let Some(record) = self.record() else { return Ok(()) };
         if !is_force {
             Err("this fleet is managed, so new groups take `viewsync create`".into())
@@ -137,6 +137,18 @@ impl Keeper {
         } else {
             Ok(())
         }
+    }
+
+    /// Every server is asked, since a founder with an old disk or file can bring back keys that another group now holds.
+    pub fn vetoes(&self, census: &Census) -> BTreeMap<Name, String> {
+        let has_missed_it = !census.is_by_record && self.record().is_some();
+        let missed =
+            || "this fleet is managed, and the command has missed its record: run it again".into();
+        let veto = |group: &Name| {
+            let why = self.check_order(group, census.is_for_force()).err();
+            Some((group.clone(), why.or_else(|| has_missed_it.then(missed))?))
+        };
+        census.starting.iter().filter_map(veto).collect()
     }
 
     /// The founder's own check.

@@ -127,7 +127,8 @@ impl ManagedFleet {
     pub fn client(&self) -> Result<Client, Error> {
         let fleet = fleet_of(self.client.fleet(), &self.record.counted_fleet())
             .map_err(Error::Directory)?;
-        let client = self.client.with_fleet(fleet);
+        let mut client = self.client.with_fleet(fleet);
+        client.is_by_record = true;
         let is_sure = self.summary().is_some_and(|it| it.can_publish) && !self.record.is_in_doubt();
         Ok(if is_sure { client.with_record(self.record.clone()) } else { client })
     }

@@ -44,6 +44,10 @@ impl Reloader {
         self.following.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub(crate) fn follows_a_record(&self) -> bool {
+        self.following().description.is_some()
+    }
+
     /// The record knows better than a note, which may be of an earlier group of the name.
     pub(super) fn with_record(&self, mut census: Census) -> Census {
         let started = self.following().started.clone();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tokio::time::Instant;
-use viewsync::directory::{Adoption, Description, Edit, GroupEntry, is_directory_group};
+use viewsync::directory::{Adoption, Description, Edit, GroupEntry, Record, is_directory_group};
 use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
 use viewsync_ops::managed::{Command, ManagedFleet, Proposal};
 use viewsync_ops::{
@@ -135,6 +135,7 @@ impl Forcing {
             "a server has changed since the plan was made, so nothing was done: run this again"
         );
         args.check_fences(&plans, &survey)?;
+        managed.iter().try_for_each(|it| check_strays(it.record(), &survey))?;
         let plan_of = |group: &Name| plans.get(group).cloned();
         let vetoes =
             vetoes_of_plans(&client, &survey, &order, &args.silent(), &names, plan_of).await;
@@ -173,6 +174,24 @@ impl Forcing {
         }
         Ok(plans)
     }
+}
+
+/// A record that may have gone back learns only from running groups where keys have moved. So a forced group could be
+/// given those of a stopped one that the record lacks, which may yet restart.
+fn check_strays(record: &Record, survey: &Survey) -> anyhow::Result<()> {
+    let is_stopped_stray = |it: &&Name| {
+        record.mark_of(it).is_none()
+            && !is_directory_group(it)
+            && survey.primaries(it).is_empty()
+            && !survey.remembering(it).is_empty()
+    };
+    let strays = few(survey.groups().into_iter().filter(is_stopped_stray), 8);
+    ensure!(
+        !record.is_in_doubt() || strays.is_empty(),
+        "no group was forced, since the record may have lost edits, and lacks {strays}, which may hold their data. \
+         Bring that back or `viewsync remove` it, and run this again"
+    );
+    Ok(())
 }
 
 async fn take_off_rosters(
