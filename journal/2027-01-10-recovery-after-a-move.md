@@ -22,7 +22,9 @@ A tester of those cures sold seats twice in three more ways, within a quarter of
 | --- | --- | --- |
 | `recover-misses-that-the-fleet-is-managed` | Empty servers answered 250 ms before the rest, so `recover` took the fleet for a fixed one. It forced a source from its first file, with its whole share. The record had that group, so nobody objected. | **A server with a record objects to an order that was planned without one.** To wait longer for the other servers would only move the race. |
 | `an-audit-overlooks-a-stopped-group` | The record went back to before a split, whose target was stopped. The audit gave its slots to the forced source, and the target then restarted. | **While the record is in doubt, nothing is forced beside a stopped group that the record lacks.** The command checks that, from the same answers as the operator's word. The audit could have waited instead, but it may end before that server has reported, and reports do not tell a group's members from servers that have left it. |
-| `an-audit-gives-seats-to-a-group-that-carries-on` | The target of such a split had lost its disk. The only group that might have lost data held sessions, and served the seats empty. A first mend had only preferred a halted heir. With no heir, `backup` replaced the only file that had those seats. | **The piece of a group that halts goes to a halted group, or to none**, and `backup` compares a copy from before a group's first move with the record's pieces too. To give the piece back and halt the source is better, but a sure group takes no assignment, and that is a new rule for the model. So those keys are served nowhere, which is a known issue. |
+| `an-audit-gives-seats-to-a-group-that-carries-on` | The target of such a split had lost its disk. The only group that might have lost data held sessions, and served the seats empty. A first mend had only preferred a halted heir. With no heir, `backup` replaced the only file that had those seats. | **The piece of a group that halts goes to a halted group, or to none**, and `backup` compares a copy from before a group's first move with the record's pieces too. To give the piece back and halt the source is better, but a sure group takes no assignment, and that is a new rule for the model. So those keys are served nowhere, which is a known issue. The ledger notes them, so `status` fails and a backup of every group is refused. |
+
+Reading found one more gap, which has no script. An owner with an empty disk gets the record only after some seconds, and until then would take `RESUME`. So `force` lends the record to every participant before it reports.
 
 ## What it costs
 
@@ -34,4 +36,9 @@ A tester of those cures sold seats twice in three more ways, within a quarter of
 
 - A group with `carry_on` never halts. If it is forced from before its first move while the record has also gone back, it serves its old share and takes no assignment. This was only reasoned.
 - If both groups of an open move lose data, the piece returns to the source, even one that carries on.
+- An empty server that starts after the `force`, and becomes the owner before it has the record, could take `RESUME` for a group that was forced from before its first move.
+- If every server with a record is silent and named in the order, nothing can tell that the fleet is managed.
+- An audit sees no stopped group that the record lacks. Only `force` does, so a group that was already halted before the adoption is not protected.
+- A piece that left a group which carries on, for one that the record has lost with all its disks, may go to another that carries on.
+- A second audit, or a merge of their source, forgets the keys that have no group.
 - No model or seed has any of these rules. Each rests on its script.

@@ -78,6 +78,12 @@ impl Backup {
     ) -> anyhow::Result<()> {
         let (shown, mut survey) = (self.file.display(), client.survey().await);
         let (groups, lacks) = self.choose(client, &mut survey).await?;
+        if let Some(why) = record.map(pieces::orphans).transpose()?.flatten() {
+            ensure!(
+                !self.groups.is_empty(),
+                "nothing was written, since {why}: name the groups to copy"
+            );
+        }
         let mut recorded = record.map(pieces::of_record).transpose()?.unwrap_or_default();
         recorded.retain(|name, _| !lacks.contains(name));
         let recorded = Vec::from_iter(recorded.into_values().flatten());

@@ -121,6 +121,10 @@ fn settle(facts: &Facts, round: &Round, serial: Serial) -> Ledger {
             // Whoever got it from a sure group would remember that, but for a loss.
             let report = round.get(group).filter(|it| is_sure(it));
             let passed_on = report.map_or(Vec::new(), |it| won.without(it.served()));
+            if heir.is_none() && !passed_on.is_empty() {
+                let orphans = &mut ledger.groups.entry(group.clone()).or_default().orphans;
+                orphans.get_or_insert_default().extend(passed_on.clone());
+            }
             let kept = won.without(&passed_on).into_iter().map(|it| (Some(group), it));
             for (group, piece) in kept.chain(passed_on.into_iter().map(|it| (heir, it))) {
                 group.inspect(|it| {

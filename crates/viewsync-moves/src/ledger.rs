@@ -33,6 +33,9 @@ pub struct Holding {
     /// Why its last plan ended early.
     #[n(4)]
     pub failure: Option<String>,
+    /// What it has passed on, and an audit has found no group for.
+    #[n(5)]
+    pub(crate) orphans: Option<Vec<Piece>>,
 }
 
 /// Pieces that are to move to one group, one after another.
@@ -105,6 +108,13 @@ impl Ledger {
     /// Every piece, with its group.
     pub fn pieces(&self) -> impl Iterator<Item = (&Name, &Piece)> + Clone {
         self.groups.iter().flat_map(|(group, it)| it.pieces().map(move |piece| (group, piece)))
+    }
+
+    /// The pieces that an audit has left with no group, each with the last that is known to have had it.
+    pub fn orphans(&self) -> impl Iterator<Item = (&Name, &Piece)> {
+        self.groups
+            .iter()
+            .flat_map(|(group, it)| it.orphans.iter().flatten().map(move |it| (group, it)))
     }
 
     /// Every plan, with its source.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use viewsync::directory::{Edit, GroupEntry, Record, Stage, decode, is_directory_group};
 use viewsync::{Name, app_table, toml};
 use viewsync_moves::{Facts, Ledger};
-use viewsync_ops::Client;
+use viewsync_ops::{Client, few};
 use viewsync_replica::{OnLoss, Piece, Report, Share};
 
 use crate::settings;
@@ -36,6 +36,13 @@ pub async fn report(client: &Client, group: &Name) -> Option<Report> {
 /// The record's ledger.
 pub fn ledger(record: &Record) -> anyhow::Result<Ledger> {
     Ledger::read(record.custody()).context("cannot read the record's pieces")
+}
+
+/// Which keys have been left with no group, if any have.
+pub fn orphans(record: &Record) -> anyhow::Result<Option<String>> {
+    let ledger = ledger(record)?;
+    let lost = few(ledger.orphans().map(|(from, piece)| format!("{piece}, which left {from}")), 8);
+    Ok((!lost.is_empty()).then(|| format!("no group holds {lost}")))
 }
 
 /// What the mover goes by. `strays` are the running groups that the record lacks, with their `app` tables.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
-use viewsync::directory::{Answer, Key, Record, Stage, Summary, Version};
+use viewsync::directory::{Answer, Key, Offer, Record, Stage, Summary, Version};
 use viewsync::{Fleet, Name, toml};
 
 use crate::client::Client;
@@ -131,6 +131,13 @@ impl ManagedFleet {
         client.is_by_record = true;
         let is_sure = self.summary().is_some_and(|it| it.can_publish) && !self.record.is_in_doubt();
         Ok(if is_sure { client.with_record(self.record.clone()) } else { client })
+    }
+
+    /// Gives these servers the record, unless they have it. One that fails to take it is offered it again by the controller.
+    pub async fn lend_record(&self, servers: impl IntoIterator<Item = &Name>) {
+        let ports = servers.into_iter().filter_map(|it| Port::of(&self.record, it));
+        let offers = ports.map(|it| (it, Request::Take(Offer::lending(self.record.clone()))));
+        self.client.ask_ports::<()>(offers).join_all().await;
     }
 
     /// Looks once.

@@ -144,7 +144,16 @@ impl Forcing {
         }
 
         let mut failures = Vec::new();
-        for (name, reply) in client.order(&survey, plans.clone()).await {
+        let replies = client.order(&survey, plans.clone()).await;
+        // An owner with an empty disk would not know that its group must wait to be told its keys.
+        if let Some(fleet) = &managed {
+            fleet
+                .lend_record(BTreeSet::from_iter(
+                    plans.values().flat_map(|it| it.participants.keys()),
+                ))
+                .await;
+        }
+        for (name, reply) in replies {
             match (reply, plans[&name].origin) {
                 (Ok(()), Origin::NothingLost) => {
                     say(format!("{name} has a primary; nothing was lost."))

@@ -75,8 +75,10 @@ pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Re
     stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
     let halted = Vec::from_iter(groups.iter().filter(|it| it.health == Health::Halted));
     let managed = orders.target.reach().await?.1;
+    let orphans = managed.as_ref().map(|it| viewsync_plan::pieces::orphans(it.record()));
+    let has_orphans = orphans.transpose()?.flatten().is_some();
     caches::say_refills(&halted, client.fleet(), managed, stopped.is_empty()).await?;
-    if !halted.is_empty() || !stopped.is_empty() {
+    if has_orphans || !halted.is_empty() || !stopped.is_empty() {
         say("\nNot every group is serving: see `viewsync status`.");
         return Ok(TROUBLE.into());
     }
