@@ -4,7 +4,7 @@ All runs used release builds with [those cures](2027-01-10-recovery-after-a-move
 
 ## Found
 
-Each script is in tests/bugs/managed, and each case passes with `CONTROL=1`. None is cured yet.
+Each script is in tests/bugs/managed, and each case passes with `CONTROL=1`. [All three are cured](2027-01-10-recovery-after-a-move.md#a-second-testers-finds).
 
 | Script | What happens | Cause |
 | --- | --- | --- |

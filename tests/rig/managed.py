@@ -42,7 +42,8 @@ class Managed(Cache):
         return self.tool("create", group, "--roster", ",".join(map(label, each(roster))), "--set", f'app.prefix = "{prefix}"', *words)
 
     def directory(self) -> str:
-        return str(next(it for it in self.shown()["groups"] if it.startswith("directory.")))
+        """Any copy has its name, so this works while it changes views."""
+        return str(next(it for it in tomllib.loads(self._run("viewsync", "show").words)["groups"] if it.startswith("directory.")))
 
     def move_directory(self, roster: Names) -> None:
         self.edit(f'groups."{self.directory()}".roster = {json.dumps(list(map(label, each(roster))))}')
