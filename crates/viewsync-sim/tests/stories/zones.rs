@@ -101,6 +101,27 @@ fn no_wave_waits_to_be_synced_while_a_member_rejoins() {
     assert!(slowest <= usual + 40 * MS, "{slowest} µs, and usually {usual}");
 }
 
+/// Some leave a send behind that was waiting to share the sync of the next wave.
+#[test]
+fn a_busy_durable_group_returns_after_every_application_has_dropped_out() {
+    let (mut stage, all) = busy_and_durable::<14>();
+    let sale = stage.send_until_stable(all[0]);
+    load_in_turn(&mut stage, &all, 16_000, 100 * MS);
+    for server in all {
+        stage.send(server);
+    }
+    stage.wait(1);
+    all.into_iter().for_each(|server| stage.abandon(server, 0));
+    // Apart, so that none can learn from the others instead of loading its own log.
+    all.into_iter().for_each(|server| stage.isolate(server));
+    all.into_iter().for_each(|server| stage.join(server, 0));
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.count("loaded its saved state") as usize, all.len());
+    stage.heal();
+    stage.until_view_of(&all);
+    assert!(all.iter().all(|it| stage.has(*it, sale)));
+}
+
 #[test]
 fn a_send_does_not_wait_for_the_round_of_the_one_before() {
     let (mut stage, [sender, ..]) = in_zones::<3>(Layout::plain(3, Delivery::OnReceipt));
