@@ -275,6 +275,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 - [A review of changed tests](2027-01-10-a-review-of-changed-tests.md)
 - [Testing a majority of disks, and batches that follow others](2027-01-10-testing-disks-and-batches.md)
 - [The tests that changed since 0.3.0](2027-01-09-the-changed-tests.md)
+- [The last check of 0.4.0](2027-01-10-the-last-check.md), and [everything that it promises](2027-01-10-every-promise.md)
 - [Verdicts at 5b6c13e9](2027-01-09-every-promise-3.md)
 - [Every promise, at 0dbc9934](2027-01-09-every-promise-2.md)
 - [Every promise, at 228678b9](2027-01-09-every-promise.md)

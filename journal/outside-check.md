@@ -3,7 +3,7 @@
 The simulator and the lab were written by people who knew the code. [`check/`](../check/README.md) was written, and later
 reviewed, from the documents alone. This file lists its long runs, the failed ones included.
 
-To add one, run the seven parts on eight cores each, and then `check/run full --merge DIR... --publish`. Then add a row here.
+To add one, run the ten parts on eight cores each, and then `check/run full --merge DIR... --publish`. Then add a row here. The short runs of 0.4.0 are in [its last check](2027-01-10-the-last-check.md#the-outside-check).
 
 | commit | seed | what | faults | verdict |
 | --- | --- | --- | --- | --- |
