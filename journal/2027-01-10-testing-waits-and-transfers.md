@@ -28,3 +28,7 @@ Seen once, with no script: `export URL seats-2027-01-10T10:05` is refused, since
 - With the owner paused, 2 to 5 of 50 workers took a job behind a write of 100 kB, and 4 of 400 behind one of 60 kB. Their tries may have been on the way, which the manual allows.
 - Hanging up over TLS or a Unix socket, and during a split or a merge.
 - A Redis Cluster that is moving slots, and a full disk during an export.
+
+## What became of the finds
+
+The three about waits have [one cure](2027-01-10-waits-behind-other-commands.md). `import` now refuses every replica, since none can know that it is current. An export copies a key again if its deadline is later in the cache. The file name that looks like a host is still refused; write `./` before it.

@@ -100,12 +100,12 @@ impl Store {
         self.dialect == Dialect::Cache
     }
 
-    /// Fails for a replica that may lack its primary's writes.
+    /// Fails for a replica, which can lack writes for a minute before it knows.
     pub fn check_current(&mut self) -> anyhow::Result<()> {
         let info: String = self.connection.call(&["INFO", "replication"])?;
         ensure!(
-            field(&info, "master_link_status").is_none_or(|it| it == "up"),
-            "Redis is a replica that has no link to its primary, and may lack writes: use the primary"
+            field(&info, "role") != Some("slave"),
+            "Redis is a replica, and may lack writes: use the primary"
         );
         Ok(())
     }

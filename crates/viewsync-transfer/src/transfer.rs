@@ -50,8 +50,10 @@ enum IfDifferent {
 enum Standing {
     Missing,
     Same,
-    /// The same value expires later there, or in the cache. The cache postpones every deadline when its time steps forward.
+    /// The same value expires later there. The cache postpones every deadline when its time steps forward.
     Later,
+    /// The same value expires later in the cache, which is the source. It is copied again, since a hold must not end early.
+    Outlived,
     Different,
     Unsupported,
 }
@@ -66,7 +68,8 @@ impl Standing {
         match (source.deadline_ms, own.deadline_ms) {
             (None, None) => Standing::Same,
             (Some(wanted), Some(own)) if wanted.abs_diff(own) <= CLOCKS_DIFFER_MS => Standing::Same,
-            (Some(wanted), Some(own)) if own > wanted || is_from_cache => Standing::Later,
+            (Some(wanted), Some(own)) if own > wanted => Standing::Later,
+            (Some(_), Some(_)) if is_from_cache => Standing::Outlived,
             _ => Standing::Different,
         }
     }
@@ -126,7 +129,7 @@ fn has_passed(deadline_ms: Option<u64>) -> bool {
 impl Choices {
     fn writes(&self, standing: Standing) -> bool {
         match standing {
-            Standing::Missing => true,
+            Standing::Missing | Standing::Outlived => true,
             Standing::Later | Standing::Different => self.if_different == IfDifferent::Replace,
             Standing::Same | Standing::Unsupported => false,
         }
@@ -357,7 +360,7 @@ impl Transfer {
                         wrong.add(&key, "missing")
                     }
                     Standing::Different => wrong.add(&key, "different"),
-                    Standing::Later => *later += 1,
+                    Standing::Later | Standing::Outlived => *later += 1,
                     _ => {}
                 }
                 notes.get_mut(&key).into_iter().for_each(|it| it.unverified = None);

@@ -315,9 +315,7 @@ impl Connection {
                 return None;
             }
         }
-        if let Some(since) = self.held_since.take() {
-            self.note_stall(since, cx.net.clock.running);
-        }
+        self.held_since = None;
         (self.commands, self.active_at) = (self.commands + 1, cx.net.clock.running);
         cx.stats.all_commands += 1;
         self.end_command(words[0]);

@@ -157,6 +157,7 @@ fn nor_does_one_that_hangs_up_while_its_group_has_no_owner() {
     let mut it = Outsider::new();
     it.is_loading = true;
     it.say("BLPOP jobs 0\n");
+    it.measure_sockets(false);
     it.router.handle_end_of_input(1);
     it.wait(500);
     it.is_loading = false;
@@ -169,6 +170,7 @@ fn what_waits_at_a_server_has_a_limit() {
     let mut it = Outsider::new();
     let keys = String::from_iter((0..1500).map(|it| format!("$8000\r\n{it:08000}\r\n")));
     it.say(&format!("*1502\r\n$5\r\nBLPOP\r\n{keys}$1\r\n0\r\n"));
+    it.measure_sockets(false);
     let replies = minicbor::decode(b"\xa3\x00\x81\x01\x01\x81\x07\x02\x47+WAIT\r\n");
     it.end(Reply::Answer(Answer::Replies(replies.unwrap(), EraAge::default())));
     assert!(it.heard().starts_with("-ERR the commands that wait at this server"));

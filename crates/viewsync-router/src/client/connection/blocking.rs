@@ -19,15 +19,11 @@ use crate::Stats;
 use crate::feed::Cue;
 use crate::net::{GroupId, Net};
 
-/// A client that closes its side just after its command may still want the reply. If the command cannot even be sent
-/// for this long, the client is taken to have given up.
-const PATIENCE: Duration = Duration::from_millis(100);
 const NO_ROOM: &str = "ERR the commands that wait at this server would come to more than 16 MiB";
 
 pub struct Waiting {
     command: &'static Command,
     wait: Wait,
-    began_at: Time,
     ends_at: Time,
     state: State,
 }
@@ -51,34 +47,23 @@ enum State {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Presence {
     #[default]
-    Assumed,
-    /// Its commands have stalled, so the next may be old.
-    Doubted,
+    Unknown,
     Unseen,
     BeingSeen,
     Seen,
 }
 
 impl Connection {
-    /// An earlier command has ended a stall that began then.
-    pub(super) fn note_stall(&mut self, since: Time, now: Time) {
-        if now - since >= PATIENCE {
-            self.presence = Presence::Doubted;
-        }
-    }
-
-    /// After a stall, a first try waits for a look at the socket, as every later one does.
+    /// A first try waits for a look at the socket, as every later one does. Nobody knows how old the command is.
     pub(super) fn await_presence(&mut self, cx: &mut Context) -> Outcome {
-        let is_late = self.held_since.is_some_and(|it| cx.net.clock.running - it >= PATIENCE);
         match self.presence {
-            Presence::Assumed if !is_late => return Ok(()),
             _ if self.stage > Stage::Open => self.give_up(),
             Presence::Seen => {
-                self.presence = Presence::Assumed;
+                self.presence = Presence::Unknown;
                 return Ok(());
             }
             Presence::Unseen | Presence::BeingSeen => {}
-            Presence::Assumed | Presence::Doubted => {
+            Presence::Unknown => {
                 self.presence = Presence::Unseen;
                 crate::client::wake(cx.net, self);
             }
@@ -89,10 +74,9 @@ impl Connection {
     /// The command's first try has just been sent.
     pub(super) fn block(&mut self, cx: &Context, command: &'static Command, wait: Wait) {
         let longest = Duration::from_secs(u32::MAX.into());
-        let began_at = cx.net.clock.running;
-        let ends_at = began_at + wait.timeout.unwrap_or(longest).min(longest);
+        let ends_at = cx.net.clock.running + wait.timeout.unwrap_or(longest).min(longest);
         let state = State::Trying(self.last_slot);
-        self.waiting = Some(Box::new(Waiting { command, wait, began_at, ends_at, state }));
+        self.waiting = Some(Box::new(Waiting { command, wait, ends_at, state }));
     }
 
     /// Gives what the client is to get of the reply for this slot.
@@ -121,7 +105,6 @@ impl Connection {
             return outcome.ok();
         }
         cx.feeds.waiters.remove(self.id());
-        self.note_stall(waiting.began_at, cx.net.clock.running);
         self.forget_lateness(cx.net.clock.running);
         Some(())
     }
@@ -228,7 +211,6 @@ impl Connection {
         if self.has_left_a_try()
             && let Some(last) = self.backlogs.get(&id).and_then(|it| it.requests.back())
             && self.waiting.as_ref().is_some_and(|it| it.state == State::Trying(last.slot))
-            && net.clock.running - last.arrived >= PATIENCE
             && let Some(request) = self.backlogs.get_mut(&id).and_then(Backlog::withdraw_last)
         {
             self.finish(net, stats, id, request, b"");
