@@ -104,7 +104,7 @@ impl Store {
     pub fn check_current(&mut self) -> anyhow::Result<()> {
         let info: String = self.connection.call(&["INFO", "replication"])?;
         ensure!(
-            self.is_cache() || field(&info, "role") != Some("slave"),
+            field(&info, "role") != Some("slave"),
             "Redis is a replica, and may lack writes: use the primary"
         );
         Ok(())
