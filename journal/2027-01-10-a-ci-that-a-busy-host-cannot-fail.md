@@ -20,6 +20,8 @@ Three more had failed in CI itself.
 - **`news_that_is_too_large…`** made a write of 9 MB, which a slow machine may refuse for its time. It now repeats that, as its neighbours already did.
 - **`the_copies_of_a_command…`** got `CLUSTERDOWN` after 10 s, in a lane that ran twelve tests on six cores. Only the cores have changed. It passed under `busy-host`.
 
+The next whole run found one more, on a calm host. `a_group_that_crashes_whole…` demanded under 30 MiB of files for a state of 5, and got 31.4. Twelve more samples had 23.7 to 30.2, so it failed about one run in ten. The checkpoint that it waits for can be an earlier one, and the manual allows 75. Its bound is now the 45 that the whole log and its reserve can take, and it also demands that `status` agree with the files. One pass under `busy-host` cannot find a fault that rare.
+
 ## Three rules
 
 - **Soaks leave CI.** Eight of the ten scripts that had lately failed on a busy machine guard a wait, an eviction or a size. The 48 such scripts that take over 15 s, with the long ones that are expected to fail, now need `./test --all`. They include `buyers-who-retry…`, which failed the last CI, and which was mended too. The cost is that CI no longer sees those regressions.

@@ -91,7 +91,14 @@ fn a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs
             sale.restart_with_every_sale();
         }
         let disk = sale.row(0).disk.unwrap();
-        assert!(disk.syncs > 0 && (5 << 20..30 << 20).contains(&disk.used_bytes), "{disk:?}");
+        // If the crash came before a second checkpoint, that is 5 MiB of state, 20 of log, and room for 20 more.
+        assert!(disk.syncs > 0 && (5 << 20..45 << 20).contains(&disk.used_bytes), "{disk:?}");
+        eventually("status to give the size of the group's files", || {
+            let files = sale.fleet.dir.path().join("data/s0").read_dir().unwrap().flatten();
+            let own = files.filter(|it| it.file_name().to_string_lossy().starts_with("g."));
+            let bytes: u64 = own.flat_map(|it| it.metadata()).map(|it| it.len()).sum();
+            sale.row(0).disk.unwrap().used_bytes.abs_diff(bytes) < 1 << 20
+        });
         assert!(sale.fleet.get(0, "/metrics").contains("viewsync_disk_sync_seconds_total{group"));
     });
 }
