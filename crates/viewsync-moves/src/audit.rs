@@ -112,11 +112,13 @@ fn settle(facts: &Facts, round: &Round, serial: Serial) -> Ledger {
 
     let (mut ledger, mut taken) = (Ledger::default(), Vec::<Piece>::new());
     let losers = round.iter().filter(|(_, it)| it.may_have_lost);
-    let heir = losers.min_by_key(|(_, it)| !it.is_halted);
+    // One that carries on may be halted this once, and later evict the piece or lose it in silence.
+    let halts =
+        |(name, report): &(&Name, &Report)| report.is_halted && facts.halting.contains(*name);
+    let heir = losers.min_by_key(|it| !halts(it));
     for (_, group, piece) in words {
         // One that carries on would serve the piece, empty, with no refill. It is better served by none.
-        let heir =
-            heir.filter(|it| it.1.is_halted || !facts.halting.contains(group)).map(|it| it.0);
+        let heir = heir.filter(|it| halts(it) || !facts.halting.contains(group)).map(|it| it.0);
         for won in piece.without(&taken) {
             // Whoever got it from a sure group would remember that, but for a loss.
             let report = round.get(group).filter(|it| is_sure(it));

@@ -135,7 +135,7 @@ impl Forcing {
             "a server has changed since the plan was made, so nothing was done: run this again"
         );
         args.check_fences(&plans, &survey)?;
-        managed.iter().try_for_each(|it| check_strays(it.record(), &survey))?;
+        managed.iter().try_for_each(|it| check_strays(it.record(), &survey, &names))?;
         let plan_of = |group: &Name| plans.get(group).cloned();
         let vetoes =
             vetoes_of_plans(&client, &survey, &order, &args.silent(), &names, plan_of).await;
@@ -186,8 +186,24 @@ impl Forcing {
 }
 
 /// A record that may have gone back learns only from running groups where keys have moved. So a forced group could be
-/// given those of a stopped one that the record lacks, which may yet restart.
-fn check_strays(record: &Record, survey: &Survey) -> anyhow::Result<()> {
+/// given those of a stopped one that the record lacks, which may yet restart. And one that carries on waits for no word
+/// on its keys, so it could serve even those of a running one.
+fn check_strays(record: &Record, survey: &Survey, forced: &[Name]) -> anyhow::Result<()> {
+    if !record.is_in_doubt() {
+        return Ok(());
+    }
+    let facts = viewsync_plan::pieces::facts(record, &BTreeMap::new())?;
+    let carries_on = |it: &&Name| facts.groups.contains_key(*it) && !facts.halting.contains(*it);
+    let is_running_stray = |it: &&Name| {
+        record.mark_of(it).is_none() && !is_directory_group(it) && !survey.primaries(it).is_empty()
+    };
+    let running = few(survey.groups().into_iter().filter(is_running_stray), 8);
+    let careless = few(forced.iter().filter(carries_on), 8);
+    ensure!(
+        running.is_empty() || careless.is_empty(),
+        "no group was forced, since the record may have lost edits, and lacks {running}. {careless} would not halt, and \
+         could serve the same keys. `viewsync remove` {careless}, or force only the others"
+    );
     let is_stopped_stray = |it: &&Name| {
         record.mark_of(it).is_none()
             && !is_directory_group(it)
@@ -196,7 +212,7 @@ fn check_strays(record: &Record, survey: &Survey) -> anyhow::Result<()> {
     };
     let strays = few(survey.groups().into_iter().filter(is_stopped_stray), 8);
     ensure!(
-        !record.is_in_doubt() || strays.is_empty(),
+        strays.is_empty(),
         "no group was forced, since the record may have lost edits, and lacks {strays}, which may hold their data. \
          Bring that back or `viewsync remove` it, and run this again"
     );

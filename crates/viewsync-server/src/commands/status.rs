@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         if let Some(why) = &orphans {
             say(format_args!(
-                "\nKEYS ARE LOST: {why}. Back that group up by name, remove it, create it again, restore and refill."
+                "\nKEYS ARE LOST: {why}. Stop the buyers, and see `An adoption can leave keys with no group` in the known issues."
             ));
         }
         say_summary(&overview, directory.as_ref());
