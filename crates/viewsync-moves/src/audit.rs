@@ -112,13 +112,17 @@ fn settle(facts: &Facts, round: &Round, serial: Serial) -> Ledger {
 
     let (mut ledger, mut taken) = (Ledger::default(), Vec::<Piece>::new());
     let losers = round.iter().filter(|(_, it)| it.may_have_lost);
-    // One that carries on may be halted this once, and later evict the piece or lose it in silence.
-    let halts =
-        |(name, report): &(&Name, &Report)| report.is_halted && facts.halting.contains(*name);
-    let heir = losers.min_by_key(|it| !halts(it));
+    let heir = losers.min_by_key(|(_, it)| !it.is_halted).map(|it| it.0);
+    let served = round.values().filter(|it| is_sure(it) && !it.is_halted).flat_map(Report::served);
     for (_, group, piece) in words {
-        // One that carries on would serve the piece, empty, with no refill. It is better served by none.
-        let heir = heir.filter(|it| halts(it) || !facts.halting.contains(group)).map(|it| it.0);
+        // An heir may carry on, or evict, or the true holder may only be cut off. Seats are better served by none.
+        let heir = heir.filter(|_| !facts.halting.contains(group));
+        // An old state can name keys that were dropped, and whose prefix a new group now serves.
+        let reused =
+            served.clone().filter(|it| it.prefix == piece.prefix && it.origin != piece.origin);
+        if !round.get(group).is_some_and(is_sure) {
+            taken.extend(reused.map(|it| piece.in_slots(it.slots.clone())));
+        }
         for won in piece.without(&taken) {
             // Whoever got it from a sure group would remember that, but for a loss.
             let report = round.get(group).filter(|it| is_sure(it));
@@ -149,7 +153,7 @@ fn settle(facts: &Facts, round: &Round, serial: Serial) -> Ledger {
     ledger.groups.retain(|group, holding: &mut Holding| {
         facts.movable.contains(group)
             || facts.ledger.groups.contains_key(group)
-            || round.get(group).is_some_and(|it| it.is_movable)
+            || round.get(group).is_some_and(|it| it.is_movable || !is_sure(it))
             || facts.groups.get(group).is_none_or(|first| !holding.pieces().eq(first))
     });
     tracing::info!("the directory has checked the pieces of every group");
