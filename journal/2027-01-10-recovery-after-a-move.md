@@ -26,6 +26,19 @@ A tester of those cures sold seats twice in three more ways, within a quarter of
 
 Reading found one more gap, which has no script. An owner with an empty disk gets the record only after some seconds, and until then would take `RESUME`. So `force` lends the record to every participant before it reports.
 
+## A third tester's finds
+
+[It](2027-01-10-testing-the-audit.md) sold seats twice in five more ways, each after an adoption by a bare majority.
+
+| Script | Rule, and why |
+| --- | --- |
+| `an-audit-gives-seats-to-a-group-that-evicts`, `an-audit-gives-away-the-keys-of-a-cut-off-group` | **The piece of a group that halts has no heir at all.** Asking more of the heir cured only the first. It also showed that a group which awaits its pieces could be left out of the ledger, and so wait for ever. |
+| `an-audit-takes-a-reused-prefix-from-its-new-group` | **An unsure group wins no slots of a prefix that a sure one serves.** Ranking sure words first did nothing, since pieces of two origins never compete. |
+| `a-forced-source-carries-on-with-its-old-share` | **While the record is in doubt, no group that carries on is forced beside a running one that the record lacks.** To halt it would be better, but needs a new order. |
+| `the-remedy-for-lost-keys-frees-sold-seats` | `status` prints no steps. The known issue has ones that this script now follows. |
+
+That is fifteen ways from four testers, and the rate has not fallen. So the audit should not be trusted, and the README says so. It was not taken out, because a fleet whose directory is gone would then have no way to be changed again. The next step is a model of the audit, or an adoption that halts every cache group and asks for a refill of all.
+
 ## What it costs
 
 - After an adoption short of its quorum, a halted cache waits for every other cache group to run or be removed, even if no key has ever moved. Nothing can show that none has. An adoption with a quorum costs nothing.
@@ -34,7 +47,9 @@ Reading found one more gap, which has no script. An owner with an empty disk get
 
 ## What is left
 
-- A group with `carry_on` never halts. If it is forced from before its first move while the record has also gone back, it serves its old share and takes no assignment. This was only reasoned.
+- A group with `carry_on` never halts. If it is forced from before its first move while the record has also gone back, and the target is silent, it serves its old share and takes no assignment.
+- A reused prefix is noticed only if it is the same, and not if it is longer or shorter.
+- The third tester's four leads, and its five cures, which nobody has tested.
 - If both groups of an open move lose data, the piece returns to the source, even one that carries on.
 - An empty server that starts after the `force`, and becomes the owner before it has the record, could take `RESUME` for a group that was forced from before its first move.
 - If every server with a record is silent and named in the order, nothing can tell that the fleet is managed.
