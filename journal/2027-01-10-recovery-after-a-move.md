@@ -37,7 +37,7 @@ Reading found one more gap, which has no script. An owner with an empty disk get
 | `a-forced-source-carries-on-with-its-old-share` | **While the record is in doubt, no group that carries on is forced beside a running one that the record lacks.** To halt it would be better, but needs a new order. |
 | `the-remedy-for-lost-keys-frees-sold-seats` | `status` prints no steps. The known issue has ones that this script now follows. |
 
-That is fifteen ways from four testers, and the rate has not fallen. So the audit should not be trusted, and the README says so. It was not taken out, because a fleet whose directory is gone would then have no way to be changed again. The next step is a model of the audit, or an adoption that halts every cache group and asks for a refill of all.
+That is fifteen ways in all, with four before this entry, and the rate has not fallen. So the audit should not be trusted, and the README says so. It was not taken out, because a fleet whose directory is gone would then have no way to be changed again. The next step is a model of the audit, or an adoption that halts every cache group and asks for a refill of all.
 
 ## What it costs
 

@@ -270,6 +270,10 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Independent checks and reviews
 
+- [Testing the audit](2027-01-10-testing-the-audit.md)
+- [Testing the cures for recovery after a move](2027-01-10-testing-recovery-after-a-move.md)
+- [Testing the cures for waits, import and export](2027-01-10-testing-waits-and-transfers.md)
+- [Testing large durable groups, fronts and the rule for dead machines](2027-01-10-testing-waves.md)
 - [A stranger follows the manual](2027-01-10-a-stranger-follows-the-manual.md)
 - [A last review of changed tests](2027-01-10-a-last-review-of-changed-tests.md)
 - [A review of changed tests](2027-01-10-a-review-of-changed-tests.md)
@@ -316,6 +320,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## The repository
 
+- [What was next after fronts](2027-01-10-what-was-next-after-fronts.md)
 - [Making CI depend less on its host](2027-01-10-a-ci-that-a-busy-host-cannot-fail.md)
 - [A shorter manual](2027-01-10-a-shorter-manual.md)
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
