@@ -4,7 +4,7 @@ The build was 0422190a, with link-time optimisation, on 32 virtual cores. Times 
 
 ## In turn with the release
 
-[The manual](../docs/performance.md#as-deployed) has the three full runs of `deployed-churn`. **p99.9 meets its target of 25 in each**, at 20.5, 22.8 and 18.2, where [it was 39](2027-01-10-the-slowest-sends-as-deployed.md). It misses the goal of 15, and the limits on the median and on CPU.
+Three full runs of `deployed-churn` had medians of 11.0, 10.6 and 10.4, on 15.0, 15.0 and 14.8 cores. [The manual](../docs/performance.md#as-deployed) has later ones. **p99.9 meets its target of 25 in each**, at 20.5, 22.8 and 18.2, where [it was 39](2027-01-10-the-slowest-sends-as-deployed.md). It misses the goal of 15, and the limits on the median and on CPU.
 The cores waited 31, 3 and 1 s for their host in those, and 66, 10 and 2 in the runs of 0.3.0.
 
 The others were judged once each, and waited a second at most. Limits are in brackets.
