@@ -171,6 +171,6 @@ These runs are short, so the long tails may include the start's first checkpoint
 
 ## What stands in the way
 
-- **The median** is 2.7 times the limit. Three waits for a wave and two fan-outs are over half of it. Each millisecond off the beat buys 1.4 ms, and costs 1.5 cores.
-- **The cores.** A leaf wakes 1,900 times a second, about half of them for the lab's own sends, and no function has 1%. The 0.7 that is missing can be had from longer logs or a slower beat, and each costs users more than it saves.
+- **The median** is 2.7 times the limit. Three waits for a wave and two fan-outs are over half of it. Each millisecond off the beat buys 1.5 ms, and costs 1.7 cores.
+- **The cores.** A leaf wakes 1,900 times a second, about half of them for the lab's own sends, and no function of ours has 1%. The 0.7 that is missing can be had from longer logs or a slower beat, and each costs users more than it saves.
 - **The goal of 15.** In the judged runs a second with no fault has a p99.9 of 15 to 16 already, so even free changes of view would miss it. The slowest sends wait for a core, since 40 servers wake together on 24. The four views add the rest.
