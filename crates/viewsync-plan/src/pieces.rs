@@ -90,6 +90,12 @@ fn app_setting(group: &GroupEntry, key: &str) -> Option<toml::Value> {
     app_table(group.settings.as_bytes()).ok()?.get("app")?.get(key).cloned()
 }
 
+/// By its present settings, whatever it began with.
+pub fn carries_on(record: &Record, group: &Name) -> bool {
+    let setting = record.description().groups.get(group).and_then(|it| app_setting(it, "on_loss"));
+    setting.is_some_and(|it| it.as_str() == Some("carry_on"))
+}
+
 fn is_movable(group: &GroupEntry) -> bool {
     app_setting(group, "movable") == Some(true.into())
 }

@@ -76,6 +76,8 @@ impl Sale {
 fn a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs() {
     at_each_stage(|stage| {
         let mut sale = Sale::open(stage);
+        let first_segment = sale.fleet.dir.path().join("data/s0/g.log-0");
+        eventually("a log", || first_segment.exists());
         for seats in [0, 600, 30] {
             sale.sell(1, seats);
             if seats > 500 {
@@ -86,6 +88,7 @@ fn a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs
                     eventually("a write", || client.say(&again) == "OK");
                 }
                 eventually("a checkpoint", || sale.row(0).disk.unwrap().checkpoints > 0);
+                eventually("the log to be freed", || !first_segment.exists());
             }
             sale.crash();
             sale.restart_with_every_sale();

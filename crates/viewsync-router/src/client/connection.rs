@@ -315,7 +315,7 @@ impl Connection {
                 return None;
             }
         }
-        self.held_since = None;
+        (self.held_since, self.presence) = Default::default();
         (self.commands, self.active_at) = (self.commands + 1, cx.net.clock.running);
         cx.stats.all_commands += 1;
         self.end_command(words[0]);

@@ -192,8 +192,7 @@ fn check_strays(record: &Record, survey: &Survey, forced: &[Name]) -> anyhow::Re
     if !record.is_in_doubt() {
         return Ok(());
     }
-    let facts = viewsync_plan::pieces::facts(record, &BTreeMap::new())?;
-    let carries_on = |it: &&Name| facts.groups.contains_key(*it) && !facts.halting.contains(*it);
+    let carries_on = |it: &&Name| viewsync_plan::pieces::carries_on(record, it);
     let is_running_stray = |it: &&Name| {
         record.mark_of(it).is_none() && !is_directory_group(it) && !survey.primaries(it).is_empty()
     };

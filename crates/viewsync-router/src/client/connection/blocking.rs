@@ -58,10 +58,7 @@ impl Connection {
     pub(super) fn await_presence(&mut self, cx: &mut Context) -> Outcome {
         match self.presence {
             _ if self.stage > Stage::Open => self.give_up(),
-            Presence::Seen => {
-                self.presence = Presence::Unknown;
-                return Ok(());
-            }
+            Presence::Seen => return Ok(()),
             Presence::Unseen | Presence::BeingSeen => {}
             Presence::Unknown => {
                 self.presence = Presence::Unseen;
