@@ -58,3 +58,29 @@ None asserts nothing. Three asserted too little, and are mended. Each still fail
 | `news_that_is_too_large…` | yes | Its write of 10 MB must fit in 80 ms at least once, and `INDOUBT` is not repeated |
 | `import-is-shed-under-a-deadline` | yes | One of three imports must get through a deadline of 200 ms. Not seen to fail with its cure |
 | `a-move-that-keeps-dead-servers…`, `routine-changes-leave-no-trap` | yes | Several view changes must fit in fixed waits of 30 or 40 s. Not seen to fail |
+
+## Later changes
+
+These are the changes to tests from 64d90d75 to 18cfee8f, without those of the review above. The verdicts are model-labelled, by a model that wrote none of the changes. Everything was read, and nothing was run.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `a_group_that_crashes_whole…` | **Weaker without reason** | 30 MiB was wrong, since one run took 31.4 and the manual allows 75. But 45 is room for the whole log, so it passes a log that is never freed. The new comparison with the files tests only the report. To wait for a checkpoint after the overwrites, and keep 30, would be as strict |
+| `large-forwarded-writes…` | **Weaker without reason** | As an expected failure it fails no run, even on a quiet machine, so only a unit test guards P30's cure. Starvation is not shown to be the whole cause: on the same cores 30 of 40 writes failed, and with 0.3.0 only 5 of 160. It should be an ordinary soak again |
+| `a-half-closed-worker…` | Weaker by a decision | It demanded both replies. The manual now says that such a client may get none, so it demands that no job is taken in silence. The `SET` behind the pop is no longer judged |
+| `the-remedy-for-lost-keys…` | Weaker by a decision | `status` prints no steps, so it follows the known issue's, and each must succeed. It would miss unsafe steps that were printed again |
+| `import-trusts-a-replica-that-is-cut-off` | Weaker by a decision | Every replica is refused, so its control no longer demands an import |
+| `an-audit-overlooks-a-stopped-group` | As strict | It accepts one named refusal, and then demands a recovery. Without that refusal it plays as before |
+| `an-audit-gives-seats-to-a-group-that-carries-on` | Stricter | It also fails if seats are served nowhere while `status` succeeds |
+| `a-second-audit…`, the rig's `directory()`, two tests of blocking, `build-next` | As strict | Only their staging changed |
+| The testers' other nine scripts, a story of zones, two soaks | As strict | They are unchanged, or new. The soaks look for lost data, and CI does not play them |
+
+Reading the product gave these leads. None has been shown on running servers.
+
+- **`force` can take a group that carries on for one that halts.** A group counts as halting if its first settings or its present ones say so. That is the safe side for the audit, but not for `check_strays`. A group that was changed to `carry_on` is forced beside a running one that the record lacks, and both may serve the same keys.
+- **The audit can still give away a reused prefix.** It looks for reuse only if the old holder is unsure. If that is sure, carries on and has dropped the keys, an heir gets them beside their new group. If it is a group that halts, they are wrongly reported lost. Nor is a new group protected while it is halted.
+- **`force` lends the record only after its order**, and ignores a failure to lend it. So an empty owner could still take `RESUME` in between.
+- **A look at a socket can go stale.** `Presence::Seen` is cleared only when a pop gets as far as being sent. If its key is then refused or must be looked up, that pop or the next goes out with no new look.
+- **The steps for lost keys can delete a healthy group.** They say to `remove` any group that the record lacks, with no copy first. In the script's `silent` case, that group has the only live copy of its seats.
+
+Afterwards, the test of a group that crashes whole was made to demand that its first segment is freed. Its bound stays at 45 MiB, since no further checkpoint is due after the overwrites. A forced group is now judged by its present settings, and a look at a socket lasts for one command. The soak of large forwarded writes stays an expected failure, since it does fail.

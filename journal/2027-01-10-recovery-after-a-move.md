@@ -57,3 +57,4 @@ That is fifteen ways in all, with four before this entry, and the rate has not f
 - A piece that left a group which carries on, for one that the record has lost with all its disks, may go to another that carries on.
 - A second audit, or a merge of their source, forgets the keys that have no group.
 - No model or seed has any of these rules. Each rests on its script.
+- A reader found two more, which were not staged. A reused prefix is looked for only against an unsure holder, and only if the new group is not halted. And `force` lends the record after its order and ignores a failure to, so a `RESUME` could come between.
