@@ -119,7 +119,8 @@ That is one run of four views each, and 3,000 messages for a view, so it is only
 [The manual](../docs/performance.md#as-deployed) has the judged runs, of b28f52f9 with link-time optimisation, in which the host withheld 1 to 8 s. The median meets its limit by 0.02 to 0.14 ms, which another host may not. The README's plot is the second run of each release.
 
 **The table's repeat at full size was lost to a starved host**, which withheld 1,697 CPU-seconds. The median was 5 s, the group fell a minute behind, and the lab exited with 1. I did not keep its report, so I do not know which check failed. Nobody was evicted.
-This is from the run of 9 s in the row that tells the busiest senders, beside the first row's.
+A second try, with 626 s withheld, passed every check with a median of 24 and a p99.9 of 1,245. Its typical send had its wave begin at 6.8, was received at 10, 12 and 14, synced at 13, 15 and 18, and heard of at 14, 17 and 20.
+So the only calm figures after the changes are these, from the run of 9 s in the row that tells the busiest senders, beside the first row's.
 
 | typical send | before | after |
 | --- | --- | --- |
