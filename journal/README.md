@@ -94,6 +94,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 - [Recovery after a move](2027-01-10-recovery-after-a-move.md)
 - [What managed fleets and moves have shown](2027-01-10-what-managed-fleets-and-moves-show.md)
 - [Testing `recover`, `force` and `RESUME` beside moves](2027-01-10-testing-recover.md)
+- [Testing the last cures](2027-01-10-testing-the-last-cures.md)
 - [Placement, replacement and recovery](2027-01-10-placement.md)
 - [`recover` resumes nothing](2027-01-10-recover-resumes-nothing.md)
 - [Testing placement and `recover`](2027-01-10-testing-placement.md)
