@@ -37,7 +37,9 @@ Reading found one more gap, which has no script. An owner with an empty disk get
 | `a-forced-source-carries-on-with-its-old-share` | **While the record is in doubt, no group that carries on is forced beside a running one that the record lacks.** To halt it would be better, but needs a new order. |
 | `the-remedy-for-lost-keys-frees-sold-seats` | `status` prints no steps. The known issue has ones that this script now follows. |
 
-That is fifteen ways in all, with four before this entry, and the rate has not fallen. So the audit should not be trusted, and the README says so. It was not taken out, because a fleet whose directory is gone would then have no way to be changed again. The next step is a model of the audit, or an adoption that halts every cache group and asks for a refill of all.
+[A fourth tester](2027-01-10-testing-the-last-cures.md) got past the narrower rule for groups that carry on in three ways, within ten minutes. So **none is forced while the record is in doubt or unaudited**. The operator removes it and creates it again, which loses what a `force` would have kept of it. Scripts that had forced one now remove it, and the one about a reused prefix uses a group that halts.
+
+That is eighteen ways in all, with four before this entry, and the rate has not fallen. So the audit should not be trusted, and the README says so. It was not taken out, because a fleet whose directory is gone would then have no way to be changed again. The next step is a model of the audit, or an adoption that halts every cache group and asks for a refill of all.
 
 ## What it costs
 
@@ -47,9 +49,8 @@ That is fifteen ways in all, with four before this entry, and the rate has not f
 
 ## What is left
 
-- A group with `carry_on` never halts. If it is forced from before its first move while the record has also gone back, and the target is silent, it serves its old share and takes no assignment.
 - A reused prefix is noticed only if it is the same, and not if it is longer or shorter.
-- The third tester's four leads, and its five cures, which nobody has tested.
+- The third tester's four leads, and the last rule, which nobody new has tested. The fourth's two finds about prefixes may have forms with a group that halts.
 - If both groups of an open move lose data, the piece returns to the source, even one that carries on.
 - An empty server that starts after the `force`, and becomes the owner before it has the record, could take `RESUME` for a group that was forced from before its first move.
 - If every server with a record is silent and named in the order, nothing can tell that the fleet is managed.

@@ -187,21 +187,14 @@ impl Forcing {
 
 /// A record that may have gone back learns only from running groups where keys have moved. So a forced group could be
 /// given those of a stopped one that the record lacks, which may yet restart. And one that carries on waits for no word
-/// on its keys, so it could serve even those of a running one.
+/// on its keys, so it could serve those of any other.
 fn check_strays(record: &Record, survey: &Survey, forced: &[Name]) -> anyhow::Result<()> {
-    if !record.is_in_doubt() {
-        return Ok(());
-    }
     let carries_on = |it: &&Name| viewsync_plan::pieces::carries_on(record, it);
-    let is_running_stray = |it: &&Name| {
-        record.mark_of(it).is_none() && !is_directory_group(it) && !survey.primaries(it).is_empty()
-    };
-    let running = few(survey.groups().into_iter().filter(is_running_stray), 8);
     let careless = few(forced.iter().filter(carries_on), 8);
     ensure!(
-        running.is_empty() || careless.is_empty(),
-        "no group was forced, since the record may have lost edits, and lacks {running}. {careless} would not halt, and \
-         could serve the same keys. `viewsync remove` {careless}, or force only the others"
+        careless.is_empty() || !(record.is_in_doubt() || record.custody_needs_audit()),
+        "no group was forced, since the record may have lost edits, and {careless} would not halt, but serve keys that \
+         may have moved. `viewsync remove` {careless} and create it again later, or force only the others"
     );
     let is_stopped_stray = |it: &&Name| {
         record.mark_of(it).is_none()
@@ -211,7 +204,7 @@ fn check_strays(record: &Record, survey: &Survey, forced: &[Name]) -> anyhow::Re
     };
     let strays = few(survey.groups().into_iter().filter(is_stopped_stray), 8);
     ensure!(
-        strays.is_empty(),
+        !record.is_in_doubt() || strays.is_empty(),
         "no group was forced, since the record may have lost edits, and lacks {strays}, which may hold their data. \
          Bring that back or `viewsync remove` it, and run this again"
     );
