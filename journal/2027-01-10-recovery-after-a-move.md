@@ -37,7 +37,7 @@ Reading found one more gap, which has no script. An owner with an empty disk get
 | `a-forced-source-carries-on-with-its-old-share` | **While the record is in doubt, no group that carries on is forced beside a running one that the record lacks.** To halt it would be better, but needs a new order. |
 | `the-remedy-for-lost-keys-frees-sold-seats` | `status` prints no steps. The known issue has ones that this script now follows. |
 
-[A fourth tester](2027-01-10-testing-the-last-cures.md) got past the narrower rule for groups that carry on in three ways, within ten minutes. So **none is forced while the record is in doubt or unaudited**. The operator removes it and creates it again, which loses what a `force` would have kept of it. Scripts that had forced one now remove it, and the one about a reused prefix uses a group that halts.
+[A fourth tester](2027-01-10-testing-the-last-cures.md) got past the narrower rule for groups that carry on in three ways, within ten minutes. So **none is forced while the record is in doubt or unaudited**. The operator sets it to halt, or removes it. At first I offered only removal, which a group that shares its slots refuses. Scripts that had forced one now do either, and the one about a reused prefix uses a group that halts.
 
 That is eighteen ways in all, with four before this entry, and the rate has not fallen. So the audit should not be trusted, and the README says so. It was not taken out, because a fleet whose directory is gone would then have no way to be changed again. The next step is a model of the audit, or an adoption that halts every cache group and asks for a refill of all.
 

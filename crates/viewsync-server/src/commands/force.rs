@@ -194,7 +194,7 @@ fn check_strays(record: &Record, survey: &Survey, forced: &[Name]) -> anyhow::Re
     ensure!(
         careless.is_empty() || !(record.is_in_doubt() || record.custody_needs_audit()),
         "no group was forced, since the record may have lost edits, and {careless} would not halt, but serve keys that \
-         may have moved. `viewsync remove` {careless} and create it again later, or force only the others"
+         may have moved. Apply app.on_loss = \"halt\" to it first, or remove it, or force only the others"
     );
     let is_stopped_stray = |it: &&Name| {
         record.mark_of(it).is_none()
