@@ -6,7 +6,9 @@ This replaces [the earlier list](2027-01-10-what-was-next-after-fronts.md). It n
 
 1. **Recovery after keys have moved has not settled.** Testers have sold a seat twice there in eighteen ways, most after the directory was replaced without a quorum. Those are cured, each by a refusal with a script, but each new tester found more. [The entry](2027-01-10-recovery-after-a-move.md#what-is-left) lists what is still suspected. Model the audit, or replace it with a halt and a refill of every cache group.
 2. **Large forwarded writes may have regressed.** Their soak now fails on a busy host, where 0.3.0 failed less often. An owner should decline a request before it is sent.
-3. **Healthy members are evicted on small machines**, which keeps 1,000 from being tried.
+3. **Two runs of `deployed-churn` failed on a host that withheld half its CPU**, and their reports were not kept, so nobody knows which check failed. Repeat that under `tests/lib/busy-host`.
+4. **Perfect links are slower than in 0.3.0**, by [these figures](../docs/performance.md#in-memory-over-loopback).
+5. **Healthy members are evicted on small machines**, which keeps 1,000 from being tried.
 
 ## Each part
 
