@@ -19,7 +19,7 @@ DEPS = ROOT / "target/rig"
 _PYTHON = DEPS / "venv/bin/python"
 
 
-def main_with_apps(test: Test, seconds: int = 240, *, go: Mapping[str, str] | None = None, extra: Step | None = None) -> NoReturn:
+def main_with_apps(test: Test, seconds: int = 115, *, go: Mapping[str, str] | None = None, extra: Step | None = None) -> NoReturn:
     """Like `main`, on a Python that has redis-py and the client. `go` has the sources of programs to build, by their names."""
 
     def prepare(work: Path) -> None:

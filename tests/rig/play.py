@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
-from .waits import CannotRun, Unequipped, need, until
+from .waits import CannotRun, Missed, Unequipped, need, until
 
 # Whether the bug showed, and a line that says what was seen.
 Test = Callable[[], tuple[object, str]]
@@ -23,7 +23,7 @@ ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(sys.argv[1] if sys.argv[1:] else ROOT / "target/release").resolve()
 _FOLDER = os.environ.get("RIG_FOLDER")  # set only inside the namespaces
 WORK = Path(_FOLDER or "", "work")
-_STATUSES = _HOLDS, _SHOWS, _NOT_PLAYED, _UNEQUIPPED = range(4)
+_STATUSES = _HOLDS, _SHOWS, _NOT_PLAYED, _UNEQUIPPED, _MISSED = range(5)
 _FROM_INSIDE = 10  # added to those, so that a failure of `unshare` or Python cannot pass for a verdict
 _GRACE_SECONDS = 60
 
@@ -61,7 +61,7 @@ def clean_up() -> None:
 
 def main(
     test: Test,
-    seconds: int = 240,
+    seconds: int = 115,
     *,
     on_disk: bool = False,
     prepare: Callable[[Path], object] | None = None,
@@ -89,7 +89,8 @@ def main(
 
 
 def _give_up(error: Exception) -> tuple[int, str]:
-    return _UNEQUIPPED if isinstance(error, Unequipped) else _NOT_PLAYED, f"COULD NOT RUN: {error!r}"
+    statuses: dict[type, int] = {Unequipped: _UNEQUIPPED, Missed: _MISSED}
+    return statuses.get(type(error), _NOT_PLAYED), f"COULD NOT RUN: {error!r}"
 
 
 def _enter_namespaces(folder: str, seconds: int, python: Path | None) -> int:

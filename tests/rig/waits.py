@@ -17,6 +17,16 @@ class Unequipped(CannotRun):
     """This machine lacks something that the script needs, so it is skipped."""
 
 
+class Missed(CannotRun):
+    """The fault fell outside the short window that it was aimed at. It says nothing of the product, so the scene is set again."""
+
+
+def hit(found: T, why: str) -> T:
+    if not found:
+        raise Missed(why)
+    return found
+
+
 def need(found: T, why: str) -> T:
     if not found:
         raise CannotRun(why)

@@ -97,6 +97,9 @@ def main() -> int:
     print()
     for name, lacking in skipped.items():
         print(f"SKIPPED {name} for lack of {' '.join(lacking)}, which ./test --install installs")
+    for run in runs:
+        for line in re.findall(r"^NOTICE  .*", run.log.read_text(errors="replace"), re.MULTILINE):
+            print(line[:300])
     failed = list_failures(runs)
     took = time.monotonic() - began
     print(f"lanes: {len(runs) - failed} passed, {failed} failed, {len(skipped)} skipped, in {took:.0f} s")

@@ -1,0 +1,75 @@
+"""What the scripts about recovery share: buyers, an old disk, and an operator who does just what the commands print."""
+
+import re
+import shutil
+from collections.abc import Iterable
+from typing import Any
+
+from .machines import Name
+from .managed import Managed
+from .resp import Err
+from .waits import need, until
+
+CARRIES_ON = 'app.on_loss = "carry_on"'
+
+
+class Operated(Managed):
+    """`sales` is the system of record: the first confirmed buyer of each seat."""
+
+    def __init__(self, *words: Any, **more: Any):
+        super().__init__(*words, **more)
+        self.sales: dict[str, str] = {}
+        self.twice: set[str] = set()
+
+    def do(self, *words: str) -> None:
+        need(self.tool(*words).code == 0, f"{words[0]} fails")
+
+    def buy(self, name: Name, buyer: str, seats: Iterable[str]) -> int:
+        """Returns how many were confirmed, and notes those that had been sold before."""
+        seats = list(seats)
+        replies = self.many(name, [("SET", it, buyer, "NX") for it in seats], 3)
+        sold = [it for it, reply in zip(seats, replies, strict=True) if reply == "OK"]
+        self.twice |= {it for it in sold if self.sales.setdefault(it, buyer) != buyer}
+        return len(sold)
+
+    def keep_image(self, name: Name) -> None:
+        """A copy of this server's disk, from while it was stopped."""
+        self.kill(name)
+        shutil.copytree(self.dirs[name], "image")
+        self.start(name)
+        self.whole(self.directory())
+        self.well()
+
+    def restore_image(self, name: Name) -> None:
+        self.erase(name)
+        shutil.copytree("image", self.dirs[name])
+
+    def refill_as_printed(self, words: str) -> list[str]:
+        """Sends every sale to each group that `recover` has printed steps for, and resumes it. Returns those that were resumed."""
+        resumed: list[str] = []
+        for group, epoch, port in re.findall(r"REFILL (\S+) (\S+).*? -p (\d+)", words, re.DOTALL):
+            name = next(it for it in self.names if self.port(it) == int(port))
+            replies = self.client(name, operator=True).pipe([("REFILL", group, epoch), *(("SET", *it) for it in self.sales.items())])
+            errors = {it for it in replies if isinstance(it, Err) and not it.startswith("NOTHALTED") and (group in it.split() or " " not in it)}
+            reply = errors or self.client(name, operator=True)("RESUME", group, "EPOCH", epoch)
+            print(f"refilled {group} with {replies.count('OK') - 1} keys: {reply}")
+            resumed += [group] * (reply == "OK")
+        return resumed
+
+    def recover(self, *words: str, seconds: float = 40) -> bool:
+        """Repeats `recover` and its steps until it says that every group is serving."""
+
+        def is_done() -> bool:
+            said = self.tool("recover", "--yes", *words)
+            self.refill_as_printed(said.words)
+            return said.code == 0
+
+        return bool(until(is_done, seconds, 1))
+
+    def verdicts(self) -> str:
+        self.tool("moves")
+        return f"`status` exits with {self.tool('status').code}, and `backup` with {self.backup('last-copy').code}"
+
+
+def seats(prefix: str, first: int = 0) -> list[str]:
+    return [f"{prefix}{it}" for it in range(first, first + 100)]
