@@ -12,7 +12,7 @@ use crate::error::{Error, Result};
 use crate::format::{self, FormatError, edit::Edit, effects::Cause};
 use crate::limits::{
     BYTES_PER_STEP, Budget, MAX_WRITE_BYTES, OUT_OF_MEMORY, REPLY_TOO_LARGE, STEPS_PER_EDIT,
-    WRITE_TOO_LARGE,
+    WRITE_TOO_LARGE, memory_ceiling,
 };
 use crate::reply::Reply;
 use crate::script::Scripting;
@@ -27,8 +27,6 @@ const NEEDS_OWNER: Error = Error::new("ERR only the owner can run this request")
 const NO_STREAMS: Error = Error::new(
     "ERR this group is in format 7, which has no streams: once every server runs 0.4.0, set format = 8 in the fleet file",
 );
-/// Pending entries may pass the limit on memory by one part in so many. A full group could not otherwise be drained.
-const DELIVERY_RESERVE: usize = 16;
 
 pub struct Call {
     /// With every edit applied, whether or not it is settled.
@@ -131,8 +129,7 @@ impl Call {
     /// How large this request may leave the data, which was so large before.
     fn allowed_bytes(&self, before: usize) -> usize {
         let limit = self.context.max_memory_bytes;
-        let reserve_end = limit.saturating_add(limit / DELIVERY_RESERVE);
-        before.max(before.max(limit).saturating_add(self.delivery_bytes).min(reserve_end))
+        before.max(limit).saturating_add(self.delivery_bytes).min(memory_ceiling(limit, before))
     }
 
     /// Runs a command and writes its reply, which may be an error. It fails only if the request is refused.

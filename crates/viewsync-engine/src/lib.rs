@@ -27,7 +27,9 @@ pub use format::edit::{Edit, PieceChange};
 pub use format::effects::{Effect, NO_EVENT, effects, event_class, evictions};
 pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
 pub use host::{Context, Eviction, Host};
-pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};
+pub use limits::{
+    MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES, memory_ceiling,
+};
 pub use piece::{Piece, SlottedKey};
 pub use rdb::dumped::{DumpPages, Dumped};
 pub use reply::Protocol;

@@ -20,6 +20,15 @@ pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// The most that a running script may add to Lua's heap, garbage included.
 pub const MAX_SCRIPT_MEMORY_BYTES: usize = 32 << 20;
 
+/// Pending entries may pass the limit on memory by one part in so many. A full group could not otherwise be drained.
+const DELIVERY_RESERVE: usize = 16;
+
+/// The most that data of this size may take after any number of requests. An owner keeps within it, and other
+/// members hold the owner to it.
+pub fn memory_ceiling(max_memory_bytes: usize, bytes_before: usize) -> usize {
+    bytes_before.max(max_memory_bytes.saturating_add(max_memory_bytes / DELIVERY_RESERVE))
+}
+
 /// A request of fewer steps and fewer items never reads the stopwatch.
 const STEPS_PER_CHECK: usize = 20_000;
 const ITEMS_PER_CHECK: usize = 64;

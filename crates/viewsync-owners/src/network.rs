@@ -49,6 +49,10 @@ pub trait Network {
     /// Gives up this server's place, or the snapshot that it is being given.
     fn resign(&mut self);
 
+    /// Until the next [`Input::Reset`](crate::Input::Reset), no event counts as delivered here, not even the present
+    /// one, and no snapshot is given. So nothing becomes stable while this server is a member.
+    fn stop_acknowledging(&mut self);
+
     /// Has the driver poll again. One that polls whenever anything happens needs none.
     fn waker(&self) -> &Waker {
         Waker::noop()

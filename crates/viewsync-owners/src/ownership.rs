@@ -80,6 +80,7 @@ pub struct Ownership {
     is_restoring: bool,
     /// It has had a whole snapshot, and no view since.
     is_learning: bool,
+    has_stopped: bool,
 }
 
 impl Ownership {
@@ -102,6 +103,7 @@ impl Ownership {
             arriving,
             is_restoring,
             is_learning,
+            has_stopped: false,
         }
     }
 
@@ -224,9 +226,33 @@ impl Ownership {
         }
     }
 
+    /// The application could not apply a decision. Until it is given another state it confirms nothing, owns nothing,
+    /// and [acknowledges nothing](Network::stop_acknowledging). Its last update before that is [`Update::Excluded`].
+    ///
+    /// It keeps its place until it is evicted. If a majority gave theirs up, one of them might found the next epoch.
+    pub fn stop(&mut self, network: &mut dyn Network) {
+        if std::mem::replace(&mut self.has_stopped, true) {
+            return;
+        }
+        network.stop_acknowledging();
+        if self.stay.take().is_none() {
+            network.resign();
+        }
+        (self.logs, self.ready) = (Logs::default(), [Update::Excluded].into());
+    }
+
+    /// Whether it has [stopped](Ownership::stop), and has had no [`Input::Reset`] since.
+    pub fn has_stopped(&self) -> bool {
+        self.has_stopped
+    }
+
     /// Takes the group's next event.
     pub fn handle(&mut self, network: &mut dyn Network, now: Time, input: Input<'_>) {
+        self.has_stopped &= !matches!(input, Input::Reset);
         let update = match input {
+            // It would otherwise be let back in with the state that it has.
+            Input::Excluded if self.has_stopped => return network.resign(),
+            _ if self.has_stopped => return,
             Input::Message { from, payload } => {
                 // What a founder is replayed is bounded, and the view that follows empties the logs.
                 if self.stay.is_some() || self.is_learning {

@@ -126,6 +126,8 @@ pub struct Summary {
 pub enum Trouble {
     /// It gave up on its latest snapshot, for this reason.
     UnreadableSnapshot(String),
+    /// It could not apply a decision, and takes no part until it is given another member's state.
+    Stopped,
     /// It is in no view yet, and its state is halted.
     JoiningHalted,
     /// It is halted for something that it could not read, and that another member may have.

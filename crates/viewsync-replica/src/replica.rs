@@ -49,6 +49,8 @@ pub struct Replica {
     is_in_minority: bool,
     has_caught_up: bool,
     is_loaded: bool,
+    /// Its state is from this server's disk, and has been in no view since.
+    is_from_disk: bool,
     evicted_keys: u64,
     polled_at: Time,
     suspected: Option<Term>,
@@ -86,6 +88,7 @@ impl Replica {
             is_in_minority: false,
             has_caught_up: false,
             is_loaded: false,
+            is_from_disk: false,
             evicted_keys: 0,
             polled_at: now.steady(),
             suspected: None,
@@ -132,8 +135,16 @@ impl Replica {
             let restored = self.state.finish_restoring();
             self.judge_snapshot(network, restored);
         }
+        let skipped_before = self.state.skipped.digest();
         self.ownership.handle(network, now.steady(), event);
         self.take_updates(network, now.steady());
+        if let Input::Message { from, .. } = event
+            && self.state.skipped.digest() != skipped_before
+            && self.route.depends_on(&from.server)
+        {
+            self.ownership.stop(network);
+            self.take_updates(network, now.steady());
+        }
     }
 
     /// Takes a notice from another server's replica. `is_behind` is whether events have long been waiting here.
@@ -303,6 +314,7 @@ impl Replica {
         let can_evict = self.settings.evicts() && state.engine.next_deadline_ms().is_some();
         Some(match (self.ownership.assignment(), &self.unreadable_snapshot) {
             (None, Some(why)) => Trouble::UnreadableSnapshot(why.clone()),
+            (None, None) if self.ownership.has_stopped() => Trouble::Stopped,
             (None, None) if state.is_halted => Trouble::JoiningHalted,
             (None, None) => return None,
             _ if state.is_halted && state.skipped.may_differ_from_others() => Trouble::Skipped,
@@ -370,7 +382,7 @@ impl Replica {
 
     fn handle_update(&mut self, network: &mut dyn Network, now: Time, update: Update) {
         match update {
-            Update::Apply(view, decision) => return self.apply(view, &decision, now),
+            Update::Apply(view, decision) => return self.apply(network, view, &decision, now),
             Update::Announcement(message) => {
                 return match format::decode(&message) {
                     Ok(Announcement { rank, digest }) => self.state.skipped.hear(rank, digest),
@@ -381,7 +393,11 @@ impl Replica {
                 return self.skip(&message, "its message has no known header");
             }
             Update::SnapshotPart(part) => {
-                let restored = self.state.restore(&part, now);
+                let mut restored = self.state.restore(&part, now);
+                if self.state.skipped.may_differ_from_others() && !self.is_from_disk {
+                    restored =
+                        restored.and(Err("its donor has skipped what another may have".into()));
+                }
                 return self.judge_snapshot(network, restored);
             }
             Update::View(view) => self.enter(&view, now),
@@ -402,13 +418,14 @@ impl Replica {
                 let empty = State::new(self.config.group.clone(), self.config.surroundings.clone());
                 self.old_states.push(std::mem::replace(&mut self.state, empty));
                 (self.unreadable_snapshot, self.is_loaded) = (None, false);
+                self.is_from_disk = network.is_loading();
                 self.outputs.push_back(Output::Gap);
             }
         }
         self.follow_assignment(now);
     }
 
-    fn apply(&mut self, view: ViewId, decision: &Bytes, now: Time) {
+    fn apply(&mut self, network: &mut dyn Network, view: ViewId, decision: &Bytes, now: Time) {
         let own = self.owner.as_mut().and_then(|owner| owner.recognise(decision));
         // Only a faulty member decides beside an owner.
         if own.is_none() && self.state.engine.version().0 != self.state.position().edits {
@@ -421,7 +438,13 @@ impl Replica {
                 }
                 self.outputs.extend(changes.map(Output::Changed));
             }
-            Err(why) => self.skip(decision, why),
+            Err(why) => {
+                self.skip(decision, why);
+                // Every server's log may have it, and then there is no better state to wait for.
+                if !self.is_from_disk {
+                    self.ownership.stop(network);
+                }
+            }
         }
         if let Some(stamp) = self.state.stamp {
             self.clocks.time.note_stamp(stamp.at_ms);
@@ -430,6 +453,7 @@ impl Replica {
 
     fn enter(&mut self, view: &View, now: Time) {
         (self.is_in_minority, self.has_caught_up, self.is_loaded) = (false, true, true);
+        self.is_from_disk = false;
         self.clocks.enter_view(view, &self.config.server);
         if self.state.epoch.is_some_and(|epoch| epoch != view.id.epoch) {
             self.outputs.push_back(Output::Gap);

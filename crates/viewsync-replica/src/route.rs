@@ -21,6 +21,13 @@ pub enum Route {
     Primary(#[n(0)] Placement),
 }
 
+impl Route {
+    /// Whether this server's messages may be decisions, or say whose are.
+    pub(crate) fn depends_on(&self, server: &Name) -> bool {
+        matches!(self, Route::Primary(it) if it.owner() == server || it.successor() == Some(server))
+    }
+}
+
 /// A view, and its owner. It can be sent to a server outside the group. One that is out of date is harmless.
 #[derive(Debug, Clone, PartialEq, Encode, Decode)]
 #[cbor(transparent)]

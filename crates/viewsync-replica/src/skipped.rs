@@ -1,7 +1,8 @@
 //! What a replica has skipped because it could not read it.
 //!
 //! If another member could, this replica may lack a sale that a refill would not bring back, since an owner
-//! broadcasts only what changes. So it may be resumed only once every member has said that it skipped the same.
+//! broadcasts only what changes. So it may be resumed, or be a joiner's donor, only once every member has said that
+//! it skipped the same.
 
 use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +35,10 @@ impl Skipped {
 
     pub fn enter_view(&mut self, members: usize) {
         self.heard = vec![0; members];
+        // A lone founder may be unable to say anything until another server has joined it.
+        if members == 1 {
+            self.agreed = self.digest;
+        }
     }
 
     pub fn hear(&mut self, rank: usize, digest: u64) {

@@ -5,7 +5,7 @@ use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use viewsync_engine::{Engine, Eviction, HeldPiece, Loader, Piece, Version};
+use viewsync_engine::{Engine, Eviction, HeldPiece, Loader, Piece, Version, memory_ceiling};
 use viewsync_proto::{Epoch, Format, Name, Origin, Time, View, ViewId};
 
 use crate::era::Era;
@@ -56,8 +56,6 @@ pub struct State {
     pub max_memory_bytes: Option<usize>,
     /// Whether the settings of the latest view say so.
     evicts: bool,
-    /// A decision has outgrown that limit, so its owner is faulty.
-    is_overrun: bool,
     /// Of a snapshot that is arriving: the start of its next part, and the engine's data.
     arriving: Vec<u8>,
     loader: Loader,
@@ -88,7 +86,6 @@ impl State {
             applied: Version(0),
             max_memory_bytes: None,
             evicts: false,
-            is_overrun: false,
             arriving: Vec::new(),
             loader: Loader::default(),
         }
@@ -220,7 +217,7 @@ impl State {
         if order == Some(Order::Resume) {
             self.is_halted &= self.skipped.may_differ_from_others();
             let era = self.uncounted_era.take().unwrap_or(self.era);
-            (self.era, self.is_overrun) = (era.next(now), false);
+            self.era = era.next(now);
         }
         let to = Position { edits: self.applied.0, ..from };
         Ok(edits.map(|edits| Changes { from, to, edits: encoded.slice_ref(edits) }))
@@ -239,14 +236,11 @@ impl State {
     }
 
     fn apply_edits(&mut self, edits: &[u8]) -> Result<(), Unreadable> {
-        if !self.is_overrun {
-            let allowed =
-                self.max_memory_bytes.unwrap_or(usize::MAX).max(self.engine.memory_bytes());
-            self.engine.apply(edits)?;
-            self.applied = self.engine.version();
-            self.is_overrun = self.engine.memory_bytes() > allowed;
-        }
-        if self.is_overrun {
+        let limit = self.max_memory_bytes.unwrap_or(usize::MAX);
+        let ceiling = memory_ceiling(limit, self.engine.memory_bytes());
+        self.engine.apply(edits)?;
+        self.applied = self.engine.version();
+        if self.engine.memory_bytes() > ceiling {
             return Err("it has sent a write that max_memory_mib cannot have allowed".into());
         }
         Ok(())

@@ -8,6 +8,11 @@ pub fn of(group: &Name, replica: &Replica, now: Moment) -> AppState {
         Some(Trouble::UnreadableSnapshot(why)) => AppState::Halted(format!(
             "it cannot read a snapshot, which is damaged or is another build's: {why}"
         )),
+        Some(Trouble::Stopped) => AppState::Halted(
+            "it could not apply a write, so it takes no part until it has another member's data. \
+             If that lasts, restart the members that report this, one at a time, and no other"
+                .into(),
+        ),
         Some(Trouble::JoiningHalted) => AppState::Halted("it is joining a halted group".into()),
         Some(Trouble::Skipped) => AppState::Halted(
             "it has skipped data that it could not read, and not every member says the same, so \

@@ -77,6 +77,10 @@ impl crate::Network for Void {
     fn resign(&mut self) {
         self.has_resigned = true;
     }
+
+    fn stop_acknowledging(&mut self) {
+        unreachable!("these applications apply everything");
+    }
 }
 
 /// Each view, and each of its members' streams up to the cut.

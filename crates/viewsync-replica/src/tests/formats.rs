@@ -72,6 +72,7 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
     assert_eq!(format::encode(&header, 0), HEADER);
 
     let parts = [HEADER, SNAPSHOT[1], SNAPSHOT[2]].map(Bytes::from_static);
+    group.wire.is_loading = true;
     group.load(0, &[&group.snapshot(0)[..2], &parts].concat());
     assert_eq!(group.snapshot(0)[2..], parts);
 }

@@ -48,6 +48,9 @@ struct Wire {
     notices: Vec<(usize, usize, Bytes)>,
     refusal: Option<Refusal>,
     has_resigned: bool,
+    is_loading: bool,
+    /// Which servers acknowledge nothing.
+    has_stopped: [bool; 3],
 }
 
 impl Network for Wire {
@@ -73,6 +76,14 @@ impl Network for Wire {
 
     fn resign(&mut self) {
         self.has_resigned = true;
+    }
+
+    fn is_loading(&self) -> bool {
+        self.is_loading
+    }
+
+    fn stop_acknowledging(&mut self) {
+        self.has_stopped[self.user] = true;
     }
 }
 
@@ -228,6 +239,8 @@ impl Group {
 
     fn handle(&mut self, at: usize, event: Input) {
         let now = self.now_at(at);
+        self.wire.user = at;
+        self.wire.has_stopped[at] &= !matches!(event, Input::Reset);
         self.replicas[at].handle_event(&mut self.wire, now, event);
     }
 
@@ -242,7 +255,9 @@ impl Group {
     }
 
     fn restart_from(&mut self, parts: &[Bytes]) {
+        self.wire.is_loading = true;
         ALL.iter().for_each(|&at| self.load(at, parts));
+        self.wire.is_loading = false;
         self.change_view();
     }
 
@@ -286,7 +301,8 @@ impl Group {
                 self.handle(at, Input::Message { from, payload: &payload });
                 self.delivered[at] += 1;
             }
-            let stable = self.members().iter().map(|&it| self.delivered[it]).min().unwrap();
+            let acknowledged = |it| if self.wire.has_stopped[it] { 0 } else { self.delivered[it] };
+            let stable = self.members().into_iter().map(acknowledged).min().unwrap();
             self.wire.broadcasts[..stable].iter().for_each(|it| it.2.0.store(true, Relaxed));
             self.poll(at);
             while let Some((from, to, notice)) = self.wire.notices.pop() {

@@ -3,8 +3,14 @@
 use super::*;
 
 impl Group {
+    /// It is from a member that decides nothing.
     fn hand_nonsense_to(&mut self, at: usize) {
-        self.handle(at, Input::Message { from: &self.view.members[0].clone(), payload: b"\x7f" });
+        self.hand_nonsense((self.owner() + 1) % 3, at);
+    }
+
+    fn hand_nonsense(&mut self, from: usize, to: usize) {
+        let from = &self.view.members[from].clone();
+        self.handle(to, Input::Message { from, payload: b"\x7f" });
     }
 
     /// The owner goes by a limit of its own. Returns another member.
@@ -32,13 +38,76 @@ fn resume_opens_no_replica_that_has_skipped_what_another_has_applied() {
 }
 
 #[test]
-fn a_joiner_cannot_be_resumed_without_what_its_donor_had_skipped() {
+fn a_joiner_takes_no_state_that_lacks_what_another_member_may_have() {
     let mut group = Group::new();
     group.hand_nonsense_to(0);
     group.load(1, &group.snapshot(0));
+    assert!(group.wire.has_resigned);
+    assert!(matches!(group.replicas[1].trouble(), Some(Trouble::UnreadableSnapshot(_))));
+
+    // Once every member lacks the same, there is no better donor.
+    let mut group = Group::new();
+    (0..3).for_each(|at| group.hand_nonsense_to(at));
+    group.run(ALL);
+    group.load(1, &group.snapshot(0));
+    assert!(!group.wire.has_resigned);
+}
+
+#[test]
+fn a_server_loads_its_own_state_whatever_that_lacks_and_cannot_be_resumed_with_it() {
+    let mut group = Group::new();
+    group.hand_nonsense_to(0);
+    group.wire.is_loading = true;
+    group.load(0, &group.snapshot(0));
     group.change_view();
     group.resume();
-    assert_eq!(group.halts(), [true, true, false]);
+    assert!(!group.wire.has_resigned);
+    assert_eq!(group.halts(), [true, false, false]);
+}
+
+#[test]
+fn a_member_that_cannot_apply_a_decision_lets_nothing_be_confirmed_until_it_has_another_state() {
+    let reasons: [fn(&mut Group, usize); 3] = [
+        |group, at| group.replicas[at].state.max_memory_bytes = Some(0),
+        |group, at| {
+            let engine = &mut group.replicas[at].state.engine;
+            engine.make_edits(usize::MAX, [viewsync_engine::Edit::Flush]).unwrap();
+            engine.seal().inspect(|_| engine.settle());
+        },
+        |group, at| group.hand_nonsense(group.owner(), at),
+    ];
+    for plant in reasons {
+        let mut group = Group::new();
+        let (owner, other) = (group.owner(), (group.owner() + 1) % 3);
+        plant(&mut group, other);
+        assert_eq!(group.ask(run("SET seat:1 ann")), "nothing");
+        assert_eq!(group.ask(run("SET seat:2 ann")), "nothing");
+        assert_eq!(group.replicas[other].trouble(), Some(Trouble::Stopped));
+        assert_eq!(*group.replicas[other].route(), Route::Loading);
+
+        assert!(!group.wire.has_resigned, "a majority that did would found an epoch");
+        group.handle(other, Input::Excluded);
+        assert!(group.wire.has_resigned, "it would return with the state that it has");
+        group.load(other, &group.snapshot(owner));
+        group.change_view();
+        assert_eq!(group.ask(run("SET seat:3 ann")), "+OK");
+        assert!(group.replicas.iter().all(|it| it.summary().keys == 3 && it.trouble().is_none()));
+    }
+}
+
+#[test]
+fn every_member_takes_the_deliveries_that_drain_a_full_group() {
+    let mut group = Group::with("1");
+    let at = group.owner();
+    Arc::make_mut(&mut group.view.configuration).format = viewsync_proto::Format::V8;
+    group.change_view();
+    assert_eq!(group.ask(run("XGROUP CREATE sales ledger 0 MKSTREAM")), "+OK");
+    let sales = ["XADD sales * seat 1"; 100].join(";");
+    while !group.ask(run(&sales)).contains("OOM") {}
+    let delivery = "XREADGROUP GROUP ledger one COUNT 20 STREAMS sales >";
+    while group.ask(run(delivery)).starts_with('*') {}
+    assert!(group.replicas[at].summary().memory_bytes > (1 << 20) + (1 << 15));
+    assert_eq!((group.halts(), group.wire.has_stopped), (vec![false; 3], [false; 3]));
 }
 
 /// The message may have given the key a longer life, at the members that could read it.

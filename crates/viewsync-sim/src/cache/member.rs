@@ -157,6 +157,11 @@ impl Outlet<'_, '_> {
     }
 }
 
+fn has_applied(holds: bool) -> Checked {
+    require!(holds, "cache-halts", "a replica cannot apply a decision, though nobody here lies");
+    Ok(())
+}
+
 impl Network for Outlet<'_, '_> {
     fn broadcast(&mut self, view: ViewId, message: &[u8]) -> Result<Box<dyn Receipt>, SendError> {
         match self.app.send_cargo(self.at, view, message) {
@@ -190,5 +195,9 @@ impl Network for Outlet<'_, '_> {
 
     fn resign(&mut self) {
         panic!("a replica gives up its place, though nobody here lies");
+    }
+
+    fn stop_acknowledging(&mut self) {
+        self.checked = has_applied(false);
     }
 }

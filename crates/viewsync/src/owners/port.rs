@@ -42,7 +42,8 @@ impl Port {
     pub fn join(server: &Server, group: &str) -> Result<Port, Error> {
         let (group, events) = server.join(group)?;
         let (channel, notices) = server.channel(&format!("viewsync/owners/{}", group.name()));
-        let outlet = Outlet { group, channel, reader: Waker::noop().clone(), room: None };
+        let reader = Waker::noop().clone();
+        let outlet = Outlet { group, channel, reader, room: None, acknowledges: true };
         Ok(Port { events, notices, timer: None, backlog_since: None, outlet })
     }
 
@@ -59,8 +60,18 @@ impl Port {
     /// As [`Events::next`].
     pub fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Option<Heard<'_>>> {
         self.outlet.reader.clone_from(cx.waker());
-        let input = match ready!(self.events.poll_next(cx)) {
+        let event = ready!(match self.outlet.acknowledges {
+            true => self.events.poll_next(cx),
+            false => self.events.poll_ahead(cx),
+        });
+        self.outlet.acknowledges |= matches!(event, Some(Event::Reset));
+        let input = match event {
             None => return Poll::Ready(None),
+            // To drop the writer sends a joiner to another donor.
+            Some(Event::SnapshotWanted(_)) if !self.outlet.acknowledges => {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             Some(Event::SnapshotWanted(it)) => return Poll::Ready(Some(Heard::SnapshotWanted(it))),
             Some(Event::View { view, me }) => Input::View { view, me },
             Some(Event::Message { from, payload } | Event::Replay { from, payload }) => {
@@ -116,6 +127,7 @@ struct Outlet {
     reader: Waker,
     /// Wakes the reader, for as long as it is kept.
     room: Option<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
+    acknowledges: bool,
 }
 
 type AnyReceipt = Box<dyn viewsync_owners::Receipt>;
@@ -172,6 +184,10 @@ impl Network for Outlet {
 
     fn resign(&mut self) {
         self.group.resign();
+    }
+
+    fn stop_acknowledging(&mut self) {
+        self.acknowledges = false;
     }
 
     fn waker(&self) -> &Waker {

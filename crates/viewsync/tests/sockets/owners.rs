@@ -7,11 +7,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use viewsync::owners::{Decision, MAX_DECISION_BYTES, Owners, Policy, Stage, Term, Update};
+use viewsync::owners::{
+    Decision, Heard, MAX_DECISION_BYTES, Owners, Policy, Port, Stage, Term, Update,
+};
 use viewsync::{
     Bytes, Event, Origin, Outcome, Phase, Refusal, SendError, SnapshotWriter, Uncommitted, View,
     ViewId,
 };
+use viewsync_owners::Input;
 
 use crate::harness::*;
 
@@ -596,4 +599,39 @@ async fn an_owner_whose_application_is_far_behind_loses_its_keys() {
         }
     }
     assert!(apps[1].term() != Some(term), "a slow owner keeps its keys");
+}
+
+/// It stops at its first message, and says how many views it has had since its last reset.
+async fn stop_once(mut port: Port, views: tokio::sync::watch::Sender<usize>) {
+    let mut has_stopped = false;
+    let mut take = |heard: Heard| match heard {
+        Heard::SnapshotWanted(writer) => writer.finish(),
+        Heard::Input(Input::Message { .. }, network) if !has_stopped => {
+            has_stopped = true;
+            network.stop_acknowledging();
+        }
+        Heard::Input(Input::Reset, _) => _ = views.send_replace(0),
+        Heard::Input(Input::View { .. }, _) => views.send_modify(|it| *it += 1),
+        Heard::Input(..) => {}
+    };
+    while poll_fn(|cx| port.poll_event(cx).map(|it| it.map(&mut take))).await.is_some() {}
+}
+
+#[tokio::test]
+async fn nothing_is_stable_in_a_view_with_a_member_that_has_stopped_acknowledging() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
+    let c = cluster.boot("c", cluster.fleet_of("c")).await.unwrap();
+    let (views, seen) = tokio::sync::watch::channel(0);
+    tokio::spawn(stop_once(Port::join(&c, GROUP).unwrap(), views));
+    let first = a.view_of(&["a", "b", "c"]).await;
+    eventually(|| *seen.borrow() > 0).await;
+    let stopped = first.members.iter().find(|it| &*it.server == "c").unwrap();
+
+    a.send_stable(0..1, 10).await;
+    assert!(cluster.status("a").view.is_none_or(|it| !it.members.contains(stopped)));
+    // With another state, it counts again.
+    let is_back = |view: &View| view.members.len() == 3 && !view.members.contains(stopped);
+    eventually(|| cluster.status("c").view.is_some_and(|it| is_back(&it))).await;
+    a.send_stable(1..2, 10).await;
 }
