@@ -254,16 +254,19 @@ impl Call {
                         STEPS_PER_EDIT + (key.len() + member.name().len()) / BYTES_PER_STEP,
                     )?;
                 }
-                // Replicas get one edit. Here it is applied in slices, and only the last is counted.
+                // Replicas get one edit. Here its first slice is counted, and the rest have the same version.
                 let removal = |count| Edit::RemoveRange { key, rank: ranks.start, count };
                 self.record(removal(count))?;
-                for _ in 0..count / MEMBERS_PER_SLICE {
+                let first = count.min(MEMBERS_PER_SLICE);
+                let applied = self.keys.apply(removal(first), &mut self.undo);
+                self.check_fit(applied)?;
+                for done in (first..count).step_by(MEMBERS_PER_SLICE) {
                     self.budget.check_now()?;
-                    let applied = self.keys.restore(removal(MEMBERS_PER_SLICE), &mut self.undo);
+                    let slice = removal((count - done).min(MEMBERS_PER_SLICE));
+                    let applied = self.keys.restore(slice, &mut self.undo);
                     self.check_fit(applied)?;
                 }
-                let applied = self.keys.apply(removal(count % MEMBERS_PER_SLICE), &mut self.undo);
-                self.check_fit(applied)
+                Ok(())
             }
         }
     }
