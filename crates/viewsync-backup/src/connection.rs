@@ -48,13 +48,15 @@ impl Connection {
     pub async fn open(client: &Client, server: &Name) -> anyhow::Result<Connection> {
         let address = client.fleet().server(server).and_then(|it| it.client.as_deref());
         let address = address.with_context(|| format!("[servers.{server}] has no `client`"))?;
-        let stream = tokio::time::timeout(ANSWER_WITHIN, client.connect(address)).await?;
+        let connecting = client.connect_as_operator(server, address);
+        let stream = tokio::time::timeout(ANSWER_WITHIN, connecting).await?;
         let stream = stream.with_context(|| format!("cannot reach {server} at {address}"))?;
         let mut connection = Connection(BufReader::new(stream));
         // A fleet with no token for operators takes any client for one.
-        let auth = client.fleet().auth();
-        let token =
-            auth.operator_token()?.map_or_else(|| auth.client_token(), |it| Ok(Some(it)))?;
+        let token = match client.token() {
+            Some(token) => Some(token.clone()),
+            None => client.fleet().auth().client_token()?,
+        };
         let token = token.as_ref().map_or("none", |it| it.reveal());
         connection.call(&["AUTH", "operator", token]).await.map(|()| connection)
     }

@@ -4,7 +4,9 @@ mod dial;
 pub(crate) mod directory;
 mod dry_run;
 mod fences;
+pub(crate) mod greeting;
 pub(crate) mod start_vetoes;
+pub(crate) mod trust;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,16 +23,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::directory::Record;
-use viewsync::tls::rustls::pki_types::{CertificateDer, ServerName};
-use viewsync::tls::tokio_rustls::TlsConnector;
-use viewsync::tls::tokio_rustls::rustls::ClientConfig;
-use viewsync::tls::{
-    HOW_TO_TURN_ON, Revocations, answered_in_plaintext, explain_handshake, met_plaintext,
-};
-use viewsync::{Fleet, Format, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
+use viewsync::tls::Revocations;
+use viewsync::{Fleet, Format, Name, Plan, Server, ServerStatus, Standing, Token};
 
 use self::dial::Dialler;
 use self::start_vetoes::foreseen_vetoes;
+use self::trust::Keys;
 use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Reloaded, Reloader};
@@ -70,9 +68,8 @@ fn unreachable(problem: impl ToString) -> RequestError {
 #[derive(Clone)]
 pub struct Client {
     fleet: Arc<Fleet>,
-    tls: Option<TlsConnector>,
+    keys: Option<Keys>,
     token: Option<Token>,
-    revocations: Option<Revocations>,
     timeout: Duration,
     dialler: Arc<Dialler>,
     record: Option<Arc<Record>>,
@@ -86,11 +83,26 @@ impl Client {
     pub fn new(fleet: impl Into<Arc<Fleet>>, timeout: Duration) -> Result<Client, Error> {
         let fleet = fleet.into();
         let token = fleet.auth().operator_token()?;
+        let known = viewsync::read_revocations(&fleet, None)?;
+        Client::knowing(fleet, token, known, timeout)
+    }
+
+    /// For a caller that has read its token and its revocations.
+    pub(crate) fn knowing(
+        fleet: Arc<Fleet>,
+        token: Option<Token>,
+        known: Option<Revocations>,
+        timeout: Duration,
+    ) -> Result<Client, Error> {
         token.iter().try_for_each(Client::check_token)?;
         let authority = fleet.tls_dir().map(viewsync::tls::client_config).transpose()?;
-        let revocations =
-            fleet.tls_dir().map(|it| Revocations::load(it, fleet.cluster())).transpose()?;
-        Ok(Client::with_secrets(fleet, token, authority, revocations, timeout))
+        let keys = authority.zip(known).map(|(authority, known)| Keys::new(authority, known, None));
+        Ok(Client::with_secrets(fleet, token, keys, timeout))
+    }
+
+    /// The operator token that it presents, if the fleet has one.
+    pub fn token(&self) -> Option<&Token> {
+        self.token.as_ref()
     }
 
     /// Fails if this operator token cannot go in an HTTP header.
@@ -101,10 +113,10 @@ impl Client {
 
     /// For a server that calls the others, with the secrets that it has in force.
     pub(crate) fn of_server(server: &Server, reloader: &Reloader, timeout: Duration) -> Client {
-        let revocations = server.credentials().map(|it| it.revocations().clone());
-        let (token, authority) = (reloader.token(), reloader.authority());
-        let mut client =
-            Client::with_secrets(server.fleet(), token, authority, revocations, timeout);
+        let keys = reloader.authority().zip(server.credentials()).map(|(authority, ours)| {
+            Keys::new(authority, ours.revocations().clone(), Some(server.name().clone()))
+        });
+        let mut client = Client::with_secrets(server.fleet(), reloader.token(), keys, timeout);
         client.is_by_record = reloader.follows_a_record();
         client
     }
@@ -112,18 +124,15 @@ impl Client {
     fn with_secrets(
         fleet: Arc<Fleet>,
         token: Option<Token>,
-        authority: Option<Arc<ClientConfig>>,
-        revocations: Option<Revocations>,
+        keys: Option<Keys>,
         timeout: Duration,
     ) -> Client {
-        let (tls, dialler) = (authority.map(Into::into), Arc::default());
         Client {
             fleet,
-            tls,
+            keys,
             token,
-            revocations,
             timeout,
-            dialler,
+            dialler: Arc::default(),
             record: None,
             is_by_record: false,
         }
@@ -520,36 +529,6 @@ impl Client {
             request = request.header(AUTHORIZATION, format!("Bearer {}", token.reveal()));
         }
         request.body(Full::new(body)).map_err(unreachable)
-    }
-
-    /// Connects to a server's operator port or client port, with TLS if the fleet has it.
-    pub async fn connect(&self, address: &str) -> Result<Box<dyn Stream>, RequestError> {
-        let stream = self.dialler.connect(address).await.map_err(unreachable)?;
-        let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
-        let host = ServerName::try_from(viewsync::host_of(address).unwrap_or(address).to_owned());
-        match tls.connect(host.map_err(unreachable)?, stream).await {
-            Ok(stream) if self.is_revoked(stream.get_ref().1.peer_certificates()) => {
-                Err(unreachable("its certificate has been revoked"))
-            }
-            Ok(stream) => Ok(Box::new(stream)),
-            Err(error) if !met_plaintext(&error) => {
-                Err(unreachable(explain_handshake(&error, &error)))
-            }
-            Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
-                Ok(Box::new(self.dialler.connect(address).await.map_err(unreachable)?))
-            }
-            Err(error) if answered_in_plaintext(&error) => {
-                Err(unreachable(format!("it does not answer in TLS: {HOW_TO_TURN_ON}")))
-            }
-            Err(_) => Err(unreachable("it hung up during the TLS handshake")),
-        }
-    }
-
-    fn is_revoked(&self, chain: Option<&[CertificateDer<'_>]>) -> bool {
-        self.revocations
-            .as_ref()
-            .zip(chain.and_then(|it| it.first()))
-            .is_some_and(|(all, it)| all.covers(it))
     }
 
     /// Gives these servers the lists of revoked certificates.

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use viewsync::directory::{LocalCopy, Offer, Unsynced};
+use viewsync::tls::Revocations;
 use viewsync::{Fleet, Name, Server};
 
 use crate::application::Application;
@@ -57,6 +58,7 @@ struct Start {
     copy: Option<LocalCopy>,
     /// A copy from a seed or a peer, which it has yet to sync.
     next: Option<Unsynced>,
+    revocations: Option<Revocations>,
 }
 
 impl ServeArgs {
@@ -81,7 +83,7 @@ impl ServeArgs {
         let hangups = catch_hangups()?;
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
-        let Start { file, copy, next } = self.read().await?;
+        let Start { file, copy, next, revocations } = self.read().await?;
         let beside = Arc::new(BesideDirectory(application.clone()));
         let fleet = beside.prepare(&file, &Census::default()).map_err(Error::Vetoed)?;
         drop(file);
@@ -90,6 +92,9 @@ impl ServeArgs {
         server = Rivalries::new(beside).teach(server);
         if let Some(dir) = &self.data_dir {
             server = server.data_dir(dir);
+        }
+        if let Some(known) = &revocations {
+            server = server.revocations(known);
         }
         let server = server.start().await?;
         let copy = match next {
@@ -127,15 +132,17 @@ impl ServeArgs {
         let file = files::read_fleet(self.fleet.clone(), is_managed).await?;
         let copy =
             self.data_dir.as_ref().map(|_| files::own_copy(found, file.cluster())).transpose()?;
+        let revocations =
+            self.joining.revocations(&file, own.as_ref(), self.data_dir.clone()).await?;
         if !is_managed && (copy.is_some() || !file.is_managed()) {
-            return Ok(Start { file, copy, next: None });
+            return Ok(Start { file, copy, next: None, revocations });
         }
         let wrong = |why: &dyn std::fmt::Display| Error::Directory(why.to_string());
         let held = copy
             .as_ref()
             .ok_or_else(|| wrong(&"a server of a managed fleet needs a --data-dir"))?;
         let me: Name = self.name.parse().map_err(|it| wrong(&it))?;
-        let lent = self.joining.record(&file, &me, own.as_ref()).await?;
+        let lent = self.joining.record(&file, &me, own.as_ref(), revocations.clone()).await?;
         let (next, record) = match lent.map(|it| (held.take(&Offer::lending(it.clone()), 0), it)) {
             Some((Ok(next), lent)) => (next, lent),
             Some((Err(why), _)) if own.is_none() => {
@@ -150,6 +157,7 @@ impl ServeArgs {
             file: fleet_of(&file, &record.fleet_for(&me)).map_err(Error::Directory)?,
             copy,
             next,
+            revocations,
         })
     }
 }

@@ -8,6 +8,8 @@ use hyper::http::uri::Authority;
 use hyper::{Method, StatusCode};
 use viewsync::{Fleet, Plaintext, ServerSpec, Token};
 
+use crate::client::trust::WRONG_TOKEN;
+
 /// Decides on a request for anything but the probes and the page's own files.
 pub(super) fn check(
     request: &Parts,
@@ -24,7 +26,7 @@ pub(super) fn check(
         let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
         return match offered {
             Some((_, offered)) if token.matches(offered.as_bytes()) => Ok(()),
-            _ => Err((StatusCode::UNAUTHORIZED, "the operator token is missing or wrong")),
+            _ => Err((StatusCode::UNAUTHORIZED, WRONG_TOKEN)),
         };
     }
 

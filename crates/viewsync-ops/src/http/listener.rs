@@ -1,6 +1,7 @@
 //! Connections to the operator port, each with a bounded share of memory and time.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,14 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout};
+use viewsync::Token;
+use viewsync::tls::Revocations;
 use viewsync::tls::tokio_rustls::TlsAcceptor;
+use viewsync::tls::tokio_rustls::server::TlsStream;
 
 use super::callers::{Caller, Callers, Rationed};
 use super::routes::Port;
+use crate::client::greeting;
 
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// For the handshake and the head of the request together.
@@ -23,8 +28,35 @@ const LIFETIME: Duration = Duration::from_secs(30);
 /// The first byte of every TLS handshake, and of no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
 
+#[derive(Clone)]
+struct Tls {
+    plain: TlsAcceptor,
+    greeting: TlsAcceptor,
+    revocations: Revocations,
+}
+
+impl Tls {
+    async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+        token: Option<Token>,
+        caller: &Caller,
+    ) -> io::Result<TlsStream<S>> {
+        let Some(token) = token else { return self.plain.accept(stream).await };
+        let mut stream = self.greeting.accept(stream).await?;
+        if greeting::answer(&mut stream, &token, &self.revocations).await? {
+            caller.trust();
+        }
+        Ok(stream)
+    }
+}
+
 pub(crate) async fn serve(listener: TcpListener, port: Arc<Port>) {
-    let tls = port.server().credentials().map(|ours| TlsAcceptor::from(ours.server_config()));
+    let tls = port.server().credentials().map(|ours| Tls {
+        plain: ours.server_config().into(),
+        greeting: greeting::acceptor(&ours.server_config()),
+        revocations: ours.revocations().clone(),
+    });
     let mut callers = Callers::default();
     loop {
         let Ok((stream, from)) = listener.accept().await else {
@@ -35,17 +67,17 @@ pub(crate) async fn serve(listener: TcpListener, port: Arc<Port>) {
         let local = from.ip().to_canonical().is_loopback();
         let (tls, port) = (tls.clone(), port.clone());
         callers
-            .admit(from.ip(), |caller| timeout(LIFETIME, greet(stream, local, tls, port, caller)));
+            .admit(from.ip(), |caller| timeout(LIFETIME, meet(stream, local, tls, port, caller)));
         // Lets it be answered, and a displaced one be closed, before a flood brings the next.
         tokio::task::yield_now().await;
     }
 }
 
 /// One port takes both TLS and plain HTTP, so that probes and tunnels need no certificate.
-async fn greet(
+async fn meet(
     stream: TcpStream,
     local: bool,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Tls>,
     port: Arc<Port>,
     caller: Arc<Caller>,
 ) {
@@ -62,7 +94,8 @@ async fn greet(
             if let Some(renewal) = &port.renewal {
                 renewal.before_handshake().await;
             }
-            if let Ok(Ok(stream)) = tokio::time::timeout_at(deadline, tls.accept(stream)).await {
+            let accepting = tls.accept(stream, port.reloader().token(), &caller);
+            if let Ok(Ok(stream)) = tokio::time::timeout_at(deadline, accepting).await {
                 answer(stream, true, deadline, port, caller).await;
             }
         }

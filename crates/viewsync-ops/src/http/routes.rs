@@ -226,7 +226,7 @@ impl Port {
             }
             (("POST", "/app"), _) => with_body(body, |it| self.ask_application(it)).await,
             (("POST", "/directory"), _) => self.directory(body, upgrade).await,
-            (("POST", "/revoked"), _) => with_body(body, async |it| self.revoke(it)).await,
+            (("POST", "/revoked"), _) => with_body(body, |it| self.revoke(it)).await,
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
             (("POST", "/fences"), _) => with_body(body, |it| self.record_orders(it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
@@ -382,13 +382,10 @@ impl Port {
         }
     }
 
-    fn revoke(&self, lists: Vec<Vec<u8>>) -> Response {
-        let Some(credentials) = self.server.credentials() else {
-            return say(StatusCode::CONFLICT, "this server has no TLS");
-        };
-        match lists.iter().try_for_each(|it| credentials.revocations().add(it).map(drop)) {
+    async fn revoke(&self, lists: Vec<Vec<u8>>) -> Response {
+        match self.server.revoke(&lists).await {
             Ok(()) => json(&()),
-            Err(error) => say(StatusCode::CONFLICT, error),
+            Err(why) => say(StatusCode::CONFLICT, why),
         }
     }
 

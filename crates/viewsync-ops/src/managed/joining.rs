@@ -1,11 +1,13 @@
 //! Joining a managed fleet by a seed address.
 
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use viewsync::directory::{Record, ServerEntry};
-use viewsync::tls::Credentials;
+use viewsync::tls::{Credentials, Revocations};
 use viewsync::{Fleet, Name};
 
 use super::remote::{ManagedFleet, PATIENCE};
@@ -53,6 +55,30 @@ impl JoinArgs {
         Some(ServerEntry { address: address?, http, client, cluster, rack })
     }
 
+    /// The revocations that a server starts with: those in its own files, and those of the others that answer at once.
+    pub(crate) async fn revocations(
+        &self,
+        local: &Fleet,
+        own: Option<&Arc<Record>>,
+        data_dir: Option<PathBuf>,
+    ) -> Result<Option<Revocations>, Error> {
+        let local = local.clone();
+        let asking = files::read(Secrets::FILES, move || {
+            let known = viewsync::read_revocations(&local, data_dir.as_deref())?;
+            Ok((Client::knowing(local.into(), None, known.clone(), GLANCE)?, known))
+        });
+        let (client, known) = asking.await?;
+        client.with_seeds(&self.ports(own)).learn_revocations().await;
+        Ok(known)
+    }
+
+    /// The operator ports that it knows of, but for those in its file.
+    fn ports(&self, own: Option<&Arc<Record>>) -> Vec<String> {
+        let listed = own.iter().flat_map(|it| it.description().servers.values());
+        let all = listed.filter_map(|it| it.http.as_ref()).chain(&self.seeds);
+        BTreeSet::from_iter(all).into_iter().cloned().collect()
+    }
+
     /// A record to start from in place of its own, if it needs one or a seed or a peer has a newer.
     ///
     /// A server that the record lists never needs the directory, and needs no seed if it has a copy.
@@ -61,6 +87,7 @@ impl JoinArgs {
         local: &Fleet,
         me: &Name,
         own: Option<&Arc<Record>>,
+        known: Option<Revocations>,
     ) -> Result<Option<Arc<Record>>, Error> {
         let entry = self.entry();
         // The rack is the operator's to change afterwards.
@@ -81,9 +108,12 @@ impl JoinArgs {
                 .tls_dir()
                 .map(|dir| Credentials::load(dir, local.cluster(), &name))
                 .transpose()?;
-            Client::new(local, if asks_peers { GLANCE } else { REQUEST_TIMEOUT })
+            let token = local.auth().operator_token()?;
+            let timeout = if asks_peers { GLANCE } else { REQUEST_TIMEOUT };
+            Client::knowing(local.into(), token, known, timeout)
         });
-        let (client, deadline) = (client.await?, Instant::now() + PATIENCE);
+        let (client, deadline) =
+            (client.await?.with_seeds(&self.ports(own)), Instant::now() + PATIENCE);
         if let Some(own) = own.filter(|_| asks_peers) {
             let newest = timeout(3 * GLANCE, ManagedFleet::newest_copy(client, own.clone())).await;
             return Ok(newest.ok().filter(|it| it.version() != own.version()));

@@ -44,7 +44,7 @@ impl ManagedFleet {
         timeout: Duration,
     ) -> Result<(Client, Option<ManagedFleet>), Error> {
         let fleet = if seeds.is_empty() { Fleet::load(file) } else { Fleet::load_local(file) };
-        let client = Client::new(fleet?, timeout)?;
+        let client = Client::new(fleet?, timeout)?.with_seeds(seeds);
         match ManagedFleet::find(&client, seeds).await {
             Some(fleet) => Ok((fleet.client()?, Some(fleet))),
             None if seeds.is_empty() => Ok((client, None)),

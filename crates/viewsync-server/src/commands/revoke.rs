@@ -47,8 +47,14 @@ pub async fn run(Args { servers, yes, target }: Args) -> anyhow::Result<ExitCode
         confirm_by("`revoke`", "revoke")?;
     }
     let revocations = authority.revoke(dir, fleet.cluster(), &servers)?;
-    let others =
-        fleet.servers().iter().map(|it| &it.name).filter(|it| !revocations.covers_name(it));
+    // The first look may have taken the fleet's record from the thief.
+    let client = target.client().await?;
+    let others = client
+        .fleet()
+        .servers()
+        .iter()
+        .map(|it| &it.name)
+        .filter(|it| !revocations.covers_name(it));
     let replies = client.revoke(others, &revocations).await;
     let told = replies.values().flatten().count();
     say(format_args!(
@@ -61,7 +67,7 @@ pub async fn run(Args { servers, yes, target }: Args) -> anyhow::Result<ExitCode
     let is_refusal = |it: &(&Name, &RequestError)| matches!(it.1, RequestError::Refused(_));
     say_problems("refused by", failures().filter(is_refusal));
     say_problems("no answer from", failures().filter(|it| !is_refusal(it)));
-    say("Now change both tokens, which every server holds.");
+    say("Now change all the tokens, which every server holds.");
     Ok(match failures().next() {
         _ if told == 0 || failures().any(|it| is_refusal(&it)) => ExitCode::FAILURE,
         Some(_) => {

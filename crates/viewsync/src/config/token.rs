@@ -71,6 +71,24 @@ impl Token {
         tag.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
+    /// The first secret alone, which is the one to present.
+    pub fn first(&self) -> Token {
+        Token(self.reveal().into())
+    }
+
+    /// Shows the first secret to somebody who has it too, and to nobody else. Use a challenge only once.
+    pub fn prove(&self, challenge: &[u8]) -> [u8; 32] {
+        let tag =
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, self.reveal().as_bytes()), challenge);
+        tag.as_ref().try_into().expect("SHA-256 has 32 bytes")
+    }
+
+    /// The secret that this [proof](Token::prove) was made with, if it is one of these.
+    pub fn proved_by(&self, challenge: &[u8], proof: &[u8]) -> Option<Token> {
+        let mut each = self.0.lines().map(|it| Token(it.into()));
+        each.find(|it| it.prove(challenge)[..].ct_eq(proof).into())
+    }
+
     /// The first secret, for presenting it.
     pub fn reveal(&self) -> &str {
         self.0.lines().next().expect("it is not empty")

@@ -44,6 +44,7 @@ pub use copy_file::read_copy;
 pub use init::SECOND_LOOK_AFTER;
 use past_files::{PastFiles, Summary};
 pub use past_rosters::PastRosters;
+pub use revocations::read_revocations;
 pub use start::ServerBuilder;
 
 /// A running server, which takes part in any number of groups over one connection to each peer.
@@ -65,6 +66,7 @@ struct Inner {
     moves: Arc<moves::Moves>,
     past_files: PastFiles,
     fences: fences::FenceFile,
+    revocations: Option<revocations::RevocationFile>,
     /// Tells the roll call that a group has been joined, or that the fleet has changed.
     news: Arc<Notify>,
     stopped: Answer<()>,

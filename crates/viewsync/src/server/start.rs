@@ -25,7 +25,7 @@ use crate::driver::Driver;
 use crate::error::Error;
 use crate::net::{self, Network};
 use crate::state::{Hold, Shared};
-use crate::tls::Credentials;
+use crate::tls::{Credentials, Revocations};
 
 /// Starts a [`Server`] with what is particular to its process, and so is not in the fleet.
 #[must_use]
@@ -34,6 +34,7 @@ pub struct ServerBuilder {
     name: String,
     pub(crate) data_dir: Option<DataDir>,
     listener: Option<TcpListener>,
+    revoked: Vec<Arc<[u8]>>,
     are_rivals: AreRivals,
     scope_of: ScopeOf,
 }
@@ -57,6 +58,7 @@ impl Server {
             name: name.to_owned(),
             data_dir: None,
             listener: None,
+            revoked: Vec::new(),
             are_rivals: Arc::new(|_, _| false),
             scope_of: Arc::new(|_| None),
         }
@@ -84,6 +86,11 @@ impl ServerBuilder {
         ServerBuilder { listener: Some(listener), ..self }
     }
 
+    /// Refuses these certificates from its first connection on, besides those that its own files revoke.
+    pub fn revocations(self, known: &Revocations) -> Self {
+        ServerBuilder { revoked: known.lists(), ..self }
+    }
+
     /// Keeps a group from starting [by itself](Fleet::auto_init), or from resuming after all its servers have
     /// stopped, while a server of the fleet has a part in a rival. The test is given that group's configuration,
     /// and then the other's. It must be quick, and must not call the server.
@@ -106,7 +113,7 @@ impl ServerBuilder {
 
     /// Starts the server on the current tokio runtime. It is in no group until it [joins](Server::join).
     pub async fn start(self) -> Result<Server, Error> {
-        let ServerBuilder { fleet, name, data_dir, listener, are_rivals, scope_of } = self;
+        let ServerBuilder { fleet, name, data_dir, listener, revoked, are_rivals, scope_of } = self;
         let spec = fleet.server(&name).ok_or(Error::UnknownServer(name))?;
         let (cluster, name) = (fleet.cluster().clone(), spec.name.clone());
         super::check_data_dir(&fleet, &name, data_dir.as_ref())?;
@@ -116,6 +123,7 @@ impl ServerBuilder {
             let (fleet, name, data_dir, are_rivals) = read;
             let own = fleet.tls_dir().map(|dir| Credentials::load(dir, fleet.cluster(), &name));
             let credentials = own.transpose()?;
+            credentials.iter().for_each(|it| it.revocations().learn(&revoked));
             let mut notes = data_dir
                 .as_ref()
                 .map(|dir| dir.open(&fleet, &name))
@@ -205,8 +213,8 @@ impl ServerBuilder {
             };
             tokio::spawn(writer.run());
         }
-        if let Some(file) = revoked {
-            tokio::spawn(file.tend(Hold::weak(shared.clone()), name.clone()));
+        if let Some(file) = revoked.clone() {
+            tokio::spawn(file.tend(Hold::weak(shared.clone()), name.clone(), fleet.subscribe()));
         }
         tokio::spawn(super::standings::answer(Hold::weak(shared.clone()), name.clone()));
         let weak = Hold::weak(shared.clone());
@@ -230,6 +238,7 @@ impl ServerBuilder {
             moves,
             past_files,
             fences,
+            revocations: revoked,
             news,
             stopped,
         }));

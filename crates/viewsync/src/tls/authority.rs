@@ -164,7 +164,7 @@ impl Authority {
         // A list that no server would take must not be written.
         let revocations = Revocations::load(dir, cluster)?;
         revocations.add(list.der())?;
-        files::write(&dir.join(REVOKED), &list.pem().map_err(TlsError::not_made)?, true)?;
+        files::write_synced(&dir.join(REVOKED), &list.pem().map_err(TlsError::not_made)?)?;
         Ok(revocations)
     }
 }

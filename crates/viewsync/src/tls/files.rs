@@ -1,6 +1,7 @@
 //! The layout of a TLS directory, and the name that a certificate carries.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -68,6 +69,15 @@ pub(super) fn write_pair(
 }
 
 pub(super) fn write(path: &Path, text: &str, public: bool) -> Result<(), TlsError> {
+    write_with(path, text, public, |_| Ok(()))
+}
+
+fn write_with(
+    path: &Path,
+    text: &str,
+    public: bool,
+    sync: fn(&File) -> std::io::Result<()>,
+) -> Result<(), TlsError> {
     let attempt = || -> std::io::Result<()> {
         let dir = path.parent().unwrap_or(path);
         std::fs::create_dir_all(dir)?;
@@ -77,10 +87,16 @@ pub(super) fn write(path: &Path, text: &str, public: bool) -> Result<(), TlsErro
         if public {
             file.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
         }
+        sync(file.as_file())?;
         file.persist(path)?;
-        Ok(())
+        sync(&File::open(dir.join("."))?)
     };
     attempt().map_err(|error| TlsError::about(path, format_args!("cannot be written: {error}")))
+}
+
+/// Like [`write`], for a public file that must outlast a power cut.
+pub(super) fn write_synced(path: &Path, text: &str) -> Result<(), TlsError> {
+    write_with(path, text, true, File::sync_all)
 }
 
 pub(super) fn identity_uri(cluster: &str, server: &str) -> String {

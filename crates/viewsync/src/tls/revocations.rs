@@ -113,6 +113,20 @@ impl Revocations {
         outcome.map_err(TlsError::new)
     }
 
+    /// Takes those of these lists that a trusted authority has signed. Another is from before a change of authority, or is forged.
+    pub fn learn(&self, lists: impl IntoIterator<Item: AsRef<[u8]>>) {
+        for list in lists {
+            if !self.known.borrow().lists.iter().any(|it| *it.der == *list.as_ref()) {
+                let _ = self.add(list.as_ref());
+            }
+        }
+    }
+
+    /// The server of the cluster that this certificate is for.
+    pub fn server_of(&self, certificate: &CertificateDer<'_>) -> Option<Name> {
+        files::identity_of(certificate, &self.cluster)
+    }
+
     /// The lists, in DER.
     pub fn lists(&self) -> Vec<Arc<[u8]>> {
         self.known.borrow().lists.iter().map(|it| it.der.clone()).collect()
@@ -126,8 +140,7 @@ impl Revocations {
         let Ok((_, parsed)) = x509_parser::parse_x509_certificate(certificate) else { return true };
         let own = (parsed.raw_serial().to_vec(), parsed.issuer().as_raw().to_vec());
         self.known.borrow().lists.iter().any(|it| it.serials.contains(&own))
-            || files::identity_of(certificate, &self.cluster)
-                .is_some_and(|it| self.covers_name(&it))
+            || self.server_of(certificate).is_some_and(|it| self.covers_name(&it))
     }
 
     /// Whether every certificate of this server has been revoked.

@@ -1,0 +1,203 @@
+//! Connecting, and deciding whether the key at the other end may be given the operator token, and be believed.
+//!
+//! It may if it is not revoked, and shows in its [greeting](super::greeting) that it has that token. A server of
+//! release 0.4.0 cannot, and a thief can pose as one. So such a key is trusted only once most servers have been
+//! asked for their revocations, and never on its own word.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+use viewsync::tls::rustls::ClientConfig;
+use viewsync::tls::rustls::pki_types::{CertificateDer, ServerName};
+use viewsync::tls::tokio_rustls::TlsConnector;
+use viewsync::tls::tokio_rustls::client::TlsStream;
+use viewsync::tls::{
+    HOW_TO_TURN_ON, Revocations, answered_in_plaintext, explain_handshake, met_plaintext,
+};
+use viewsync::{Name, Plaintext};
+
+use super::greeting::{self, Shown};
+use super::{Client, RequestError, Stream, unreachable};
+
+/// How many servers are asked for their revocations.
+const MOST_ASKED: usize = 15;
+/// A connection waits meanwhile, and its server gives it five seconds.
+const LONGEST_POLL: Duration = Duration::from_secs(3);
+const POLL_AGAIN_AFTER: Duration = Duration::from_millis(250);
+pub(crate) const WRONG_TOKEN: &str = "the operator token is missing or wrong";
+const UNVOUCHED: &str = "it cannot show that it has the operator token, and too few others answer to tell whether \
+     its key is revoked: if it runs 0.4.0, give several seeds, or use that release's own command";
+
+/// What a client knows of the fleet's keys.
+#[derive(Clone)]
+pub(super) struct Keys {
+    plain: TlsConnector,
+    greeting: TlsConnector,
+    revocations: Revocations,
+    /// The server that is calling, which is no witness.
+    me: Option<Name>,
+    /// Whom to ask for revocations, in place of the fleet's servers.
+    seeds: Arc<[String]>,
+    poll: Arc<Mutex<Option<Poll>>>,
+}
+
+/// The servers that have been asked for their revocations.
+struct Poll {
+    answered: BTreeSet<Name>,
+    needed: usize,
+    ended: Instant,
+}
+
+impl Keys {
+    pub fn new(authority: Arc<ClientConfig>, revocations: Revocations, me: Option<Name>) -> Keys {
+        let (greeting, seeds, poll) = (greeting::connector(&authority), [].into(), Arc::default());
+        Keys { plain: authority.into(), greeting, revocations, me, seeds, poll }
+    }
+
+    fn check(&self, leaf: &CertificateDer<'_>) -> Result<(), RequestError> {
+        match self.revocations.covers(leaf) {
+            true => Err(unreachable("its certificate has been revoked")),
+            false => Ok(()),
+        }
+    }
+}
+
+enum Dialled {
+    Tls(Box<TlsStream<TcpStream>>, CertificateDer<'static>),
+    Plain(TcpStream),
+}
+
+impl Client {
+    /// The same client, for a caller that knows the fleet only by these operator ports, if there are any.
+    pub fn with_seeds(mut self, seeds: &[String]) -> Client {
+        self.keys.iter_mut().for_each(|it| it.seeds = seeds.into());
+        self
+    }
+
+    /// Connects to a server's operator port, with TLS if the fleet has it. The token may be sent there.
+    pub async fn connect(&self, address: &str) -> Result<Box<dyn Stream>, RequestError> {
+        Ok(match self.connect_trusted(address).await? {
+            Dialled::Tls(stream, _) => stream,
+            Dialled::Plain(stream) => Box::new(stream),
+        })
+    }
+
+    /// Connects to a server's client port at `address`. The token may be sent there, since it has the
+    /// certificate that the server's operator port has.
+    pub async fn connect_as_operator(
+        &self,
+        server: &Name,
+        address: &str,
+    ) -> Result<Box<dyn Stream>, RequestError> {
+        let trusted = self.connect_trusted(self.address_of(server)?).await?;
+        match (self.dial(address, |it| &it.plain).await?, trusted) {
+            (Dialled::Tls(stream, leaf), Dialled::Tls(_, it)) if leaf == it => Ok(stream),
+            (Dialled::Plain(stream), Dialled::Plain(_)) => Ok(Box::new(stream)),
+            _ => Err(unreachable("its client port and its operator port have different keys")),
+        }
+    }
+
+    async fn connect_trusted(&self, address: &str) -> Result<Dialled, RequestError> {
+        let mut dialled = self.dial(address, |it| &it.greeting).await?;
+        if let (Dialled::Tls(stream, leaf), Some(keys)) = (&mut dialled, &self.keys) {
+            let shown = greeting::greet(stream, self.token.as_ref(), &keys.revocations).await;
+            let trust = match (shown.map_err(unreachable)?, &self.token) {
+                (Shown::SameToken, _) | (_, None) => Ok(()),
+                (Shown::OtherToken, _) => Err(RequestError::Refused(WRONG_TOKEN.into())),
+                (Shown::Nothing, _) => self.wait_for_witnesses(keys, leaf).await,
+            };
+            keys.check(leaf).and(trust)?;
+        }
+        Ok(dialled)
+    }
+
+    async fn dial(
+        &self,
+        address: &str,
+        connector: fn(&Keys) -> &TlsConnector,
+    ) -> Result<Dialled, RequestError> {
+        let stream = self.dialler.connect(address).await.map_err(unreachable)?;
+        let Some(keys) = &self.keys else { return Ok(Dialled::Plain(stream)) };
+        let host = ServerName::try_from(viewsync::host_of(address).unwrap_or(address).to_owned());
+        match connector(keys).connect(host.map_err(unreachable)?, stream).await {
+            Ok(stream) => {
+                let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+                let leaf = chain.first().expect("the handshake has verified one").clone();
+                keys.check(&leaf).map(|()| Dialled::Tls(stream.into(), leaf))
+            }
+            Err(error) if !met_plaintext(&error) => {
+                Err(unreachable(explain_handshake(&error, &error)))
+            }
+            Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
+                Ok(Dialled::Plain(self.dialler.connect(address).await.map_err(unreachable)?))
+            }
+            Err(error) if answered_in_plaintext(&error) => {
+                Err(unreachable(format!("it does not answer in TLS: {HOW_TO_TURN_ON}")))
+            }
+            Err(_) => Err(unreachable("it hung up during the TLS handshake")),
+        }
+    }
+
+    async fn wait_for_witnesses(
+        &self,
+        keys: &Keys,
+        leaf: &CertificateDer<'_>,
+    ) -> Result<(), RequestError> {
+        let server = keys.revocations.server_of(leaf);
+        let is_enough = |poll: &Poll| {
+            let all = BTreeSet::from_iter(poll.answered.iter().chain(&server));
+            all.iter().filter(|it| !keys.revocations.covers_name(it)).count() >= poll.needed
+        };
+        let mut poll = keys.poll.lock().await;
+        if poll.as_ref().is_none_or(|it| !is_enough(it) && it.ended.elapsed() > POLL_AGAIN_AFTER) {
+            *poll = Some(self.poll(keys, LONGEST_POLL.min(self.timeout / 2)).await);
+        }
+        poll.as_ref().filter(|it| is_enough(it)).map(drop).ok_or_else(|| unreachable(UNVOUCHED))
+    }
+
+    /// Asks some servers for their revocations, which needs no token, and gives them the client's timeout to answer.
+    pub(crate) async fn learn_revocations(&self) {
+        if let Some(keys) = &self.keys {
+            self.poll(keys, self.timeout).await;
+        }
+    }
+
+    async fn poll(&self, keys: &Keys, within: Duration) -> Poll {
+        let others = self.fleet.servers().iter().filter(|it| {
+            Some(&it.name) != keys.me.as_ref() && !keys.revocations.covers_name(&it.name)
+        });
+        // A seed can say that it is the whole fleet.
+        let (ports, least) = match &*keys.seeds {
+            [] if !self.fleet.servers().is_empty() => {
+                (Vec::from_iter(others.filter_map(|it| it.http.clone())), 1)
+            }
+            seeds => (seeds.to_vec(), 2),
+        };
+        let mut asking = JoinSet::new();
+        for address in fastrand::choose_multiple(ports, MOST_ASKED) {
+            let client = self.clone();
+            asking.spawn(timeout(within, async move { client.ask_for_lists(&address).await }));
+        }
+        let needed = least.max(asking.len() / 2 + 1);
+        let answered = asking.join_all().await.into_iter().flatten().flatten();
+        let answered = answered.filter(|it| Some(it) != keys.me.as_ref()).collect();
+        Poll { answered, needed, ended: Instant::now() }
+    }
+
+    /// Returns whose key has answered.
+    async fn ask_for_lists(&self, address: &str) -> Option<Name> {
+        let known = &self.keys.as_ref()?.revocations;
+        match self.dial(address, |it| &it.greeting).await.ok()? {
+            Dialled::Tls(mut stream, leaf) => {
+                greeting::greet(&mut stream, None, known).await.ok()?;
+                known.server_of(&leaf)
+            }
+            Dialled::Plain(_) => None,
+        }
+    }
+}
