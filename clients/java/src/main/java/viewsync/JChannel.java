@@ -268,9 +268,11 @@ public final class JChannel implements Closeable {
     pipelines = new Pipelines(sends, barriers);
     standing.lose("it is in no view yet: see `viewsync status`");
     try {
-      new Member(group, receiver, initialState, standing, session, joined)
-          .run(() -> isClosing() && sends.isIdle());
-      unsaved = null;
+      var member = new Member(group, receiver, initialState, standing, session, joined);
+      member.run(() -> isClosing() && sends.isIdle());
+      if (member.hasBeenInView()) {
+        unsaved = null;
+      }
     } catch (Throwable failure) {
       unsaved = failure;
       throw failure;

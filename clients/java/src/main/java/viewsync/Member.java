@@ -32,6 +32,7 @@ final class Member {
   // The snapshot that is the saved state, if this member is leaving.
   private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
   private boolean hasLeft;
+  private boolean hasBeenInView;
 
   Member(
       String group,
@@ -65,6 +66,11 @@ final class Member {
     } catch (CompletionException failure) {
       throw new IOException("its last snapshot failed", failure.getCause());
     }
+  }
+
+  /** If not, the sidecar knows nothing of any state that the receiver had before. */
+  boolean hasBeenInView() {
+    return hasBeenInView;
   }
 
   private void handle(List<?> event) throws IOException {
@@ -111,6 +117,7 @@ final class Member {
     boolean mayHaveLost = text(event.get(3)).equals("may-have-lost");
     boolean hasTotalOrder = text(event.get(5)).equals("total");
     var view = new View(text(event.get(1)), members, mayHaveLost, hasTotalOrder);
+    hasBeenInView = true;
     standing.enter(view, text(event.get(2)));
     receiver.viewAccepted(view);
     standing.serve();
@@ -119,7 +126,8 @@ final class Member {
   private void give(long id) {
     try {
       latest = session.give(id, receiver.captureState());
-    } catch (IOException | RuntimeException failure) {
+    } catch (Throwable failure) {
+      // Even an Error leaves the state itself as it was.
       latest = CompletableFuture.failedFuture(failure);
     }
     giving.put(id, latest);

@@ -2,10 +2,11 @@ package viewsync;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
+import java.lang.ref.SoftReference;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 
 /** Cuts a stream into parts that the sidecar accepts. Only {@link #finish} gives a short one. */
 final class Parts extends OutputStream {
@@ -30,15 +31,23 @@ final class Parts extends OutputStream {
     return parts.count;
   }
 
-  /** What the state writes now, in memory. */
+  /** What the state writes now, in memory. The JVM drops this copy before any thread runs out. */
   static Receiver.Snapshot record(Receiver.Snapshot state) throws IOException {
-    List<byte[]> parts = new ArrayList<>();
-    cut(state, parts::add);
+    var copy = new SoftReference<Queue<byte[]>>(new ArrayDeque<>());
+    cut(state, part -> held(copy).add(part));
     return output -> {
-      for (byte[] part : parts) {
+      for (byte[] part = held(copy).poll(); part != null; part = held(copy).poll()) {
         output.write(part);
       }
     };
+  }
+
+  private static Queue<byte[]> held(SoftReference<Queue<byte[]>> copy) throws IOException {
+    Queue<byte[]> parts = copy.get();
+    if (parts == null) {
+      throw new IOException("the heap has no room for a copy of the state: override captureState");
+    }
+    return parts;
   }
 
   @Override

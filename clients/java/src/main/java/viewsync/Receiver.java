@@ -10,8 +10,9 @@ import java.io.OutputStream;
  * <p>A message is delivered when {@link #receive} has returned. So no call may wait for a send, and
  * one that takes longer than {@code evict_after_ms} gets this member evicted.
  *
- * <p>If {@link #getState} throws, that snapshot is abandoned. If any other call does, the state may
- * be wrong, so the member leaves without saving it and joins again.
+ * <p>If {@link #getState} or {@link #captureState} throws anything, that snapshot is abandoned. If
+ * any other call does, the state may be wrong, so the member leaves without saving it and joins
+ * again.
  */
 public interface Receiver {
   /** Applies a message: this member's own too, and those that its state lacks when it joins. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -27,10 +28,15 @@ import viewsync.View;
  * every member apply them alike, so the first {@code putIfAbsent} of a key wins everywhere.
  */
 public final class ReplicatedMap implements Receiver {
+  // A call with four empty fields, which no caller sends.
+  private static final byte[] HALT = new byte[8];
+
   private final JChannel channel;
   private final Map<String, String> entries = new HashMap<>(); // Only the receiver's calls use it.
   private final Map<String, CompletableFuture<String>> results = new ConcurrentHashMap<>();
-  private volatile String halted;
+  // It is part of the state, since the views of a later epoch no longer tell of the loss.
+  private volatile boolean mayHaveLost;
+  private volatile boolean lacksOrder;
 
   /** Make it the channel's receiver, and then connect. */
   public ReplicatedMap(JChannel channel) {
@@ -65,36 +71,55 @@ public final class ReplicatedMap implements Receiver {
       throws IOException, ExecutionException, InterruptedException {
     if (!verb.matches("get|put|putIfAbsent|remove")) {
       throw new IllegalArgumentException("use get, put, putIfAbsent or remove");
-    } else if (halted != null) {
-      throw new IllegalStateException(halted);
     }
+    checkNotHalted();
     String id = UUID.randomUUID().toString();
-    var bytes = new ByteArrayOutputStream();
-    var output = new DataOutputStream(bytes);
-    for (String field : new String[] {id, verb, key, value}) {
-      output.writeUTF(field);
-    }
     var result = new CompletableFuture<String>();
     results.put(id, result);
     try {
       // Having applied it here is not enough: the result is safe to tell only once it is stable.
-      channel.send(bytes.toByteArray()).get();
-      if (halted != null) {
-        throw new IllegalStateException(halted);
-      }
+      channel.send(encode(id, verb, key, value)).get();
+      checkNotHalted();
       return result.get();
     } finally {
       results.remove(id);
     }
   }
 
+  private void checkNotHalted() {
+    if (lacksOrder) {
+      throw new IllegalStateException("the group needs order = \"total\"");
+    } else if (mayHaveLost) {
+      // A real service would put them back, and go on.
+      throw new IllegalStateException("the group may have lost entries");
+    }
+  }
+
+  private static byte[] encode(String... fields) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var output = new DataOutputStream(bytes);
+    for (String field : fields) {
+      output.writeUTF(field);
+    }
+    return bytes.toByteArray();
+  }
+
   @Override
-  public void receive(Message message) throws IOException {
+  public void receive(Message message) {
+    if (Arrays.equals(message.getArray(), HALT)) {
+      mayHaveLost = true;
+      return;
+    }
     var input = new DataInputStream(new ByteArrayInputStream(message.getArray()));
-    var result = results.get(input.readUTF());
-    String earlier = apply(input.readUTF(), input.readUTF(), input.readUTF());
-    if (result != null) {
-      result.complete(earlier);
+    try {
+      var result = results.get(input.readUTF());
+      String earlier = apply(input.readUTF(), input.readUTF(), input.readUTF());
+      if (result != null) {
+        result.complete(earlier);
+      }
+    } catch (IOException stray) {
+      // To throw would make every member leave.
+      System.err.println("ignored a message that is not a call");
     }
   }
 
@@ -110,31 +135,34 @@ public final class ReplicatedMap implements Receiver {
   @Override
   public void viewAccepted(View view) {
     System.err.println("members " + view.getMembers());
-    if (!view.hasTotalOrder()) {
-      halted = "the group needs order = \"total\"";
-    } else if (view.mayHaveLost()) {
-      halted = "the group may have lost entries"; // A real service would put them back, and go on.
+    lacksOrder |= !view.hasTotalOrder();
+    if (view.mayHaveLost()) {
+      mayHaveLost = true;
+      channel.send(HALT); // A durable group's log has the messages, but not the views.
     }
   }
 
   @Override
   public void getState(OutputStream output) throws IOException {
-    write(entries, output);
+    write(entries, mayHaveLost, output);
   }
 
   @Override
   public Snapshot captureState() {
     var copy = new HashMap<>(entries);
-    return output -> write(copy, output);
+    boolean isHalted = mayHaveLost;
+    return output -> write(copy, isHalted, output);
   }
 
-  private static void write(Map<String, String> entries, OutputStream stream) throws IOException {
+  private static void write(Map<String, String> entries, boolean isHalted, OutputStream stream)
+      throws IOException {
     var output = new DataOutputStream(stream);
     output.writeInt(entries.size());
     for (var entry : entries.entrySet()) {
       output.writeUTF(entry.getKey());
       output.writeUTF(entry.getValue());
     }
+    output.writeBoolean(isHalted);
   }
 
   @Override
@@ -144,5 +172,6 @@ public final class ReplicatedMap implements Receiver {
     for (int left = input.readInt(); left > 0; left--) {
       entries.put(input.readUTF(), input.readUTF());
     }
+    mayHaveLost = input.read() == 1;
   }
 }
