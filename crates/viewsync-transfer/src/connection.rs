@@ -42,6 +42,10 @@ impl Pipeline {
         self.commands += 1;
         self
     }
+
+    pub fn commands(&self) -> usize {
+        self.commands
+    }
 }
 
 pub struct Connection {

@@ -12,6 +12,8 @@ const REDIS_WORD_BYTES: usize = 512 << 20;
 /// So many parts of one collection are written at a time, and so many pages read.
 const PARTS_AT_ONCE: usize = 8;
 const PAGES_AT_ONCE: usize = 32;
+/// How often a write is sent whose watch fails.
+const MOST_TRIES: usize = 100;
 
 pub struct Held {
     pub value: Dumped,
@@ -54,6 +56,10 @@ pub fn quoted(key: &[u8]) -> String {
         key[..key.len().min(80)].escape_ascii(),
         if key.len() > 80 { "..." } else { "" }
     )
+}
+
+fn cannot_write(write: &Write) -> String {
+    format!("cannot write {}", quoted(&write.key))
 }
 
 fn forbids_a_key(error: &str) -> bool {
@@ -156,6 +162,20 @@ impl Store {
             self.connection.call(&words[..if pattern.is_some() { 6 } else { 4 }])?;
         keys.retain(|it| !scratch::is_scratch(it));
         Ok((next, keys))
+    }
+
+    /// Whether each key will still be there after this long, by the store's own clock.
+    pub fn outlast(&mut self, keys: &[Vec<u8>], span_ms: u64) -> anyhow::Result<Vec<bool>> {
+        let mut pipeline = Pipeline::default();
+        for key in keys {
+            pipeline.add(&[b"PTTL", &key[..]]);
+        }
+        let replies = self.succeed(&pipeline)?;
+        let outlasts = |reply| {
+            let left_ms: i64 = self.connection.parse(reply)?;
+            Ok(left_ms == -1 || left_ms > span_ms as i64)
+        };
+        replies.into_iter().map(outlasts).collect()
     }
 
     pub fn read(&mut self, keys: &[&[u8]]) -> anyhow::Result<Vec<Found>> {
@@ -278,11 +298,10 @@ impl Store {
     }
 
     pub fn write(&mut self, writes: &[Write]) -> anyhow::Result<()> {
-        let cannot_write = |it: &Write| format!("cannot write {}", quoted(&it.key));
         let (small, large) =
             writes.iter().partition::<Vec<_>, _>(|it| self.is_one_command(&it.held.value));
-        let mut pipeline = Pipeline::default();
-        for Write { key, held, replaces } in &small {
+        // What has taken a key meanwhile is found when it is verified.
+        self.commit(small, "BUSYKEY", |Write { key, held, replaces }, out| {
             let deadline = held.deadline_ms.unwrap_or(0).to_string();
             let words = [
                 b"RESTORE",
@@ -292,24 +311,75 @@ impl Store {
                 b"ABSTTL",
                 b"REPLACE",
             ];
-            pipeline.add(&words[..5 + usize::from(*replaces)]);
-        }
-        for (write, reply) in small.into_iter().zip(self.connection.exchange(&pipeline)?) {
-            // What has taken the key meanwhile is found when it is verified.
-            if let Some(error) = first_error(&reply).filter(|it| !it.starts_with("BUSYKEY")) {
-                bail!("{}: {} says: {error}", cannot_write(write), self.name());
-            }
-        }
+            out.add(&words[..5 + usize::from(*replaces)]);
+        })?;
         for write in large {
             let name = scratch::beside(&write.key);
-            let built = self.build(&name, write);
+            let built = self.build(&name, &write.held).with_context(|| cannot_write(write));
+            let placed = built.and_then(|()| self.rename(&name, write));
             let deleted = self.connection.call::<()>(&[b"DEL", &name[..]]);
-            built.and(deleted).with_context(|| cannot_write(write))?;
+            placed.and(deleted.with_context(|| cannot_write(write)))?;
         }
         Ok(())
     }
 
-    fn build(&mut self, name: &[u8], Write { key, held, replaces }: &Write) -> anyhow::Result<()> {
+    /// Sends each write's commands, and fails at any error that does not begin with `harmless`.
+    ///
+    /// In the cache, each is a transaction that watches its key from before it was sent. So however late it arrives,
+    /// it undoes nothing that was written after this program had gone.
+    fn commit(
+        &mut self,
+        mut writes: Vec<&Write>,
+        harmless: &str,
+        add: impl Fn(&Write, &mut Pipeline),
+    ) -> anyhow::Result<()> {
+        for _ in 0..MOST_TRIES {
+            let (mut pipeline, mut lengths) = (Pipeline::default(), Vec::new());
+            let mut stamps = self.stamps(&writes)?.into_iter();
+            for write in &writes {
+                let before = pipeline.commands();
+                match stamps.next() {
+                    Some(stamp) => {
+                        pipeline.add(&[b"WATCHFROM", &write.key[..], &stamp]).add(&["MULTI"]);
+                        add(write, &mut pipeline);
+                        pipeline.add(&["EXEC"]);
+                    }
+                    None => add(write, &mut pipeline),
+                }
+                lengths.push(pipeline.commands() - before);
+            }
+            let mut replies = self.connection.exchange(&pipeline)?.into_iter();
+            for (write, length) in std::mem::take(&mut writes).into_iter().zip(lengths) {
+                let replies = Vec::from_iter(replies.by_ref().take(length));
+                if let Some(error) =
+                    replies.iter().find_map(first_error).filter(|it| !it.starts_with(harmless))
+                {
+                    bail!("{}: {} says: {error}", cannot_write(write), self.name());
+                }
+                // A watch also fails when a key moves, or one that shares its version is removed.
+                writes.extend((replies.last() == Some(&Value::Nil)).then_some(write));
+            }
+            if writes.is_empty() {
+                return Ok(());
+            }
+        }
+        bail!("{}: it keeps changing", cannot_write(writes[0]))
+    }
+
+    /// One for each write to the cache, and none for Redis.
+    fn stamps(&mut self, writes: &[&Write]) -> anyhow::Result<Vec<Vec<u8>>> {
+        let mut pipeline = Pipeline::default();
+        for write in writes.iter().filter(|_| self.is_cache()) {
+            pipeline.add(&[b"KEYSTAMP", &write.key[..]]);
+        }
+        let replies = self.connection.exchange(&pipeline)?;
+        let stamp = |(write, reply): (&&Write, Value)| {
+            self.connection.parse(reply).with_context(|| cannot_write(write))
+        };
+        writes.iter().zip(replies).map(stamp).collect()
+    }
+
+    fn build(&mut self, name: &[u8], held: &Held) -> anyhow::Result<()> {
         let (mut parts, mut have_found_it) = (held.value.parts(name).peekable(), Vec::new());
         while parts.peek().is_some() {
             let mut pipeline = Pipeline::default();
@@ -325,18 +395,18 @@ impl Store {
             have_found_it[1..].iter().all(|it| *it),
             "its first parts have expired or been evicted"
         );
+        Ok(())
+    }
+
+    fn rename(&mut self, name: &[u8], write: &Write) -> anyhow::Result<()> {
         // A deadline that has passed deletes the key. To rename it is then an error, and the only one that is no fault.
-        let mut last = Pipeline::default();
-        last.add(&["MULTI"]);
-        match held.deadline_ms {
-            Some(at_ms) => last.add(&[b"PEXPIREAT", name, at_ms.to_string().as_bytes()]),
-            None => last.add(&[b"PERSIST", name]),
-        };
-        last.add(&[if *replaces { &b"RENAME"[..] } else { b"RENAMENX" }, name, key]);
-        last.add(&[b"DEL", name]).add(&["EXEC"]);
-        match first_error(&Value::Array(self.connection.exchange(&last)?)) {
-            Some(error) if error != "ERR no such key" => bail!("{} says: {error}", self.name()),
-            _ => Ok(()),
-        }
+        self.commit(vec![write], "ERR no such key", |Write { key, held, replaces }, out| {
+            match held.deadline_ms {
+                Some(at_ms) => out.add(&[b"PEXPIREAT", name, at_ms.to_string().as_bytes()]),
+                None => out.add(&[b"PERSIST", name]),
+            };
+            out.add(&[if *replaces { &b"RENAME"[..] } else { b"RENAMENX" }, name, key]);
+            out.add(&[b"DEL", name]);
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use hashbrown::HashMap;
@@ -79,8 +79,8 @@ impl Standing {
 struct Note {
     /// Before anything was written.
     standing: Standing,
-    /// From its being written until it is verified: its deadline, if any.
-    unverified: Option<Option<u64>>,
+    /// From its being written until it is verified.
+    is_unverified: bool,
 }
 
 /// A count of keys, with the first few.
@@ -121,9 +121,18 @@ pub struct Transfer {
 
 type Batch = Vec<(Vec<u8>, Found)>;
 
-fn has_passed(deadline_ms: Option<u64>) -> bool {
-    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    deadline_ms.is_some_and(|it| it <= now_ms + CLOCKS_DIFFER_MS)
+/// Keys that one store had and the other lacked. Each is wrong, unless it was about to expire by its holder's own clock.
+fn tally_lasting(
+    keys: &[Vec<u8>],
+    holder: &mut Store,
+    why: &str,
+    wrong: &mut Tally,
+) -> anyhow::Result<()> {
+    for keys in keys.chunks(BATCH_KEYS) {
+        let lasting = keys.iter().zip(holder.outlast(keys, CLOCKS_DIFFER_MS)?).filter(|it| it.1);
+        lasting.for_each(|(key, _)| wrong.add(key, why));
+    }
+    Ok(())
 }
 
 impl Choices {
@@ -272,7 +281,7 @@ impl Transfer {
             batch.retain(|it| !notes.contains_key(&it.0));
             let pairs = beside(batch, destination, |key, why| {
                 unsupported.add(&key, why);
-                notes.insert(key, Note { standing: Standing::Unsupported, unverified: None });
+                notes.insert(key, Note { standing: Standing::Unsupported, is_unverified: false });
             })?;
             for (key, held, found) in pairs {
                 let standing = Standing::of(&held, &found, is_from_cache);
@@ -292,7 +301,7 @@ impl Transfer {
                             .or_insert_with(|| (key.clone(), held));
                     }
                 }
-                notes.insert(key, Note { standing, unverified: None });
+                notes.insert(key, Note { standing, is_unverified: false });
             }
             Ok(())
         })?;
@@ -328,10 +337,10 @@ impl Transfer {
         let copied = choices.pass("copying", source, |batch| {
             let mut writes = Vec::new();
             for (key, held) in carried(batch, destination, |_, _| {}) {
-                let new = Note { standing: Standing::Missing, unverified: None };
+                let new = Note { standing: Standing::Missing, is_unverified: false };
                 let note = notes.entry_ref(&key[..]).or_insert(new);
-                if choices.writes(note.standing) && note.unverified.is_none() {
-                    note.unverified = Some(held.deadline_ms);
+                if choices.writes(note.standing) && !note.is_unverified {
+                    note.is_unverified = true;
                     writes.push(Write { key, held, replaces: note.standing != Standing::Missing });
                 }
             }
@@ -346,6 +355,7 @@ impl Transfer {
         let Transfer { choices, notes, later, .. } = self;
         let (mut wrong, from, to) = (Tally::default(), source.name(), destination.name());
         let is_from_cache = source.is_cache();
+        let mut missing = Vec::new();
         *later = 0;
         let verified = choices.pass("verifying", source, |mut batch| {
             let is_left_out = |it: &Note| {
@@ -356,23 +366,23 @@ impl Transfer {
             batch.retain(|it| !notes.get(&it.0).is_some_and(is_left_out));
             for (key, held, found) in beside(batch, destination, |key, why| wrong.add(&key, why))? {
                 match Standing::of(&held, &found, is_from_cache) {
-                    Standing::Missing if !has_passed(held.deadline_ms) => {
-                        wrong.add(&key, "missing")
-                    }
+                    Standing::Missing if held.deadline_ms.is_some() => missing.push(key.clone()),
+                    Standing::Missing => wrong.add(&key, "missing"),
                     Standing::Different => wrong.add(&key, "different"),
                     Standing::Later | Standing::Outlived => *later += 1,
                     _ => {}
                 }
-                notes.get_mut(&key).into_iter().for_each(|it| it.unverified = None);
+                notes.get_mut(&key).into_iter().for_each(|it| it.is_unverified = false);
             }
             Ok(())
         });
+        let verified = verified.and_then(|()| {
+            tally_lasting(&missing, source, "missing, or a clock is wrong", &mut wrong)?;
+            let unseen = notes.iter().filter(|it| it.1.is_unverified).map(|it| it.0.clone());
+            let why = format!("copied, and then deleted from {from}");
+            tally_lasting(&Vec::from_iter(unseen), destination, &why, &mut wrong)
+        });
         verified.context("the keys were copied, but not all were verified: run this again")?;
-        for (key, _) in
-            notes.iter().filter(|(_, it)| it.unverified.is_some_and(|it| !has_passed(it)))
-        {
-            wrong.add(key, &format!("copied, and then deleted from {from}"));
-        }
         let Tally { count, examples } = wrong;
         ensure!(
             count == 0,

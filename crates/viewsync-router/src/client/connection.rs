@@ -17,6 +17,7 @@ mod permissions;
 mod rehoming;
 mod scatter;
 pub mod sentinel;
+mod stamps;
 mod topology;
 mod transaction;
 pub mod turns;
@@ -377,7 +378,7 @@ impl Connection {
             writes,
             needs_owner: match kind {
                 Kind::Command(command) => command.always_needs_owner(words),
-                Kind::Watch => false,
+                Kind::Watch | Kind::Stamp => false,
                 Kind::Order => true,
             },
         }

@@ -9,6 +9,7 @@ use viewsync_replica::{Caller, Run, RunReplies};
 use viewsync_resp::Protocol;
 
 use super::Connection;
+use super::stamps::stamp_reply;
 use crate::Stats;
 use crate::net::{GroupId, Net};
 
@@ -56,6 +57,8 @@ pub struct Request {
 pub enum Kind {
     Command(&'static Command),
     Watch,
+    /// `KEYSTAMP`.
+    Stamp,
     /// `RESUME` or `HALT`.
     Order,
 }
@@ -231,22 +234,27 @@ impl Connection {
         stats: &mut Stats,
         id: GroupId,
         request: Request,
-        mut reply: &[u8],
+        reply: &[u8],
     ) {
         let seen = net.groups[id].answer_is_after.map(|it| (id, it));
-        reply = self.listening.end_reads(id, request.slot, seen, reply);
+        let mut reply = self.listening.end_reads(id, request.slot, seen, reply);
         self.queued_bytes -= request.memory_bytes();
         self.unanswered_bytes -= request.sent_bytes as usize;
         self.unanswered_writes -= usize::from(request.writes);
         if request.writes && matches!(request.kind, Kind::Command(_)) {
             self.orders.gaps.note_reply_to_write(&self.handshake, id, reply);
         }
+        let stamp;
         match request.kind {
             Kind::Command(command) if request.part == 0 => {
                 stats.of(command).observe(net.clock.now - request.started)
             }
             Kind::Command(_) => {}
             Kind::Watch => reply = self.transaction.handle_watch_reply(reply),
+            Kind::Stamp => {
+                stamp = stamp_reply(reply);
+                reply = stamp.as_deref().unwrap_or(reply);
+            }
             Kind::Order => reply = self.orders.handle_reply(net, id, reply),
         }
         reply = self.handle_blocked_reply(request.slot, reply);

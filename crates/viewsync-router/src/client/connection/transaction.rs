@@ -64,7 +64,10 @@ impl Transaction {
     pub fn doom(&mut self, name: &[u8]) {
         match &mut self.queued {
             Some(queued) => *queued = Queued { is_doomed: true, ..Queued::default() },
-            None => self.has_watch_failed |= name.eq_ignore_ascii_case(b"watch"),
+            None => {
+                self.has_watch_failed |=
+                    name.eq_ignore_ascii_case(b"watch") || name.eq_ignore_ascii_case(b"watchfrom")
+            }
         }
     }
 
@@ -129,22 +132,30 @@ impl Connection {
 
     fn watch(&mut self, cx: &mut Context, words: &Words) -> Outcome {
         let keys = &words[1..];
-        let bytes = keys.iter().map(|key| key.len() + WATCH_OVERHEAD_BYTES).sum();
-        let id = self.group_to_watch(cx, keys, bytes)?;
+        let id = self.add_to_watched(cx, keys)?;
         self.transaction
             .watching
             .push_back(keys.iter().map(|key| Bytes::copy_from_slice(key)).collect());
-        self.transaction.watched_span = Span::One(id);
-        self.transaction.watched_bytes += bytes;
         self.send(cx, id, Kind::Watch, false, words, |out| request::watch(out, keys));
         Ok(())
     }
 
-    fn group_to_watch(&mut self, cx: &mut Context, keys: &Words, bytes: usize) -> Outcome<GroupId> {
+    pub(super) fn watch_since(&mut self, cx: &mut Context, key: &[u8], since: Watch) -> Outcome {
+        self.add_to_watched(cx, &[key])?;
+        self.transaction.watched.push((Bytes::copy_from_slice(key), since));
+        Ok(())
+    }
+
+    fn add_to_watched(&mut self, cx: &mut Context, keys: &Words) -> Outcome<GroupId> {
+        let bytes: usize = keys.iter().map(|key| key.len() + WATCH_OVERHEAD_BYTES).sum();
         if self.transaction.bytes() + bytes > REQUEST_BYTES {
             return fail(TOO_LARGE);
         }
-        self.span_of(cx, keys.iter().copied())?.and(self.transaction.watched_span).group(cx)
+        let span = self.span_of(cx, keys.iter().copied())?.and(self.transaction.watched_span);
+        let id = span.group(cx)?;
+        self.transaction.watched_span = Span::One(id);
+        self.transaction.watched_bytes += bytes;
+        Ok(id)
     }
 
     pub(super) fn queue(&mut self, command: &Command, words: &Words, span: Span) -> Outcome {
