@@ -2,7 +2,8 @@
 //!
 //! `state` is what there is, `steps` is what can happen, and `safety` and `healing` judge each state.
 //! `records` is a second model, of the fleet's consent alone, `directory` a third, of the fleet directory, `moves`
-//! a fourth, of keys that move between cache groups, and `lives` a fifth, of a managed group's life and its servers'.
+//! a fourth, of keys that move between cache groups, `lives` a fifth, of a managed group's life and its servers',
+//! and `recoveries` a sixth, of a cache whose groups and record lose data.
 
 mod directory;
 mod healing;
@@ -11,6 +12,7 @@ mod mistake;
 mod moves;
 mod options;
 mod records;
+mod recoveries;
 mod safety;
 mod search;
 mod set;
@@ -33,6 +35,7 @@ const RECORD_CHECKS: &str = include_str!("../record-checks.txt");
 const DIRECTORY_CHECKS: &str = include_str!("../directory-checks.txt");
 const LIFE_CHECKS: &str = include_str!("../life-checks.txt");
 const MOVE_CHECKS: &str = include_str!("../move-checks.txt");
+const RECOVERY_CHECKS: &str = include_str!("../recovery-checks.txt");
 
 /// Searches every order of a few restarts, bad disks, view changes and recoveries.
 #[derive(Parser)]
@@ -51,6 +54,8 @@ enum Command {
     Moves(moves::Search),
     /// The same, for the model of a managed group's life.
     Lives(lives::Search),
+    /// The same, for the model of a cache's recovery.
+    Recoveries(recoveries::Search),
 }
 
 #[derive(Parser)]
@@ -149,6 +154,18 @@ impl Run for lives::Search {
     }
 }
 
+impl Run for recoveries::Search {
+    type Finding = recoveries::Flaw;
+
+    fn must_find(&self) -> Option<recoveries::Flaw> {
+        self.finds
+    }
+
+    fn search(&self) -> (Option<recoveries::Flaw>, usize, Vec<String>) {
+        self.find_flaw()
+    }
+}
+
 /// The lines that begin with one of these words.
 fn listed<T: Run>(
     list: &'static str,
@@ -166,6 +183,7 @@ fn run_listed(sets: &[&str]) -> bool {
     failures::<directory::Search>(DIRECTORY_CHECKS, sets)
         + failures::<lives::Search>(LIFE_CHECKS, sets)
         + failures::<moves::Search>(MOVE_CHECKS, sets)
+        + failures::<recoveries::Search>(RECOVERY_CHECKS, sets)
         + failures::<records::Search>(RECORD_CHECKS, sets)
         + failures::<Check>(CHECKS, sets)
         == 0
@@ -180,6 +198,7 @@ fn main() -> ExitCode {
         Command::Directory(search) => search.run("", true),
         Command::Lives(search) => search.run("", true),
         Command::Moves(search) => search.run("", true),
+        Command::Recoveries(search) => search.run("", true),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -209,6 +228,13 @@ mod tests {
         }
         for &mistake in moves::Mistake::value_variants() {
             let mut searches = listed::<moves::Search>(MOVE_CHECKS, &["quick", "full"]);
+            assert!(
+                searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
+                "{mistake:?}"
+            );
+        }
+        for &mistake in recoveries::Mistake::value_variants() {
+            let mut searches = listed::<recoveries::Search>(RECOVERY_CHECKS, &["quick", "full"]);
             assert!(
                 searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
                 "{mistake:?}"
