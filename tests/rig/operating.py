@@ -66,6 +66,16 @@ class Operated(Managed):
 
         return bool(until(is_done, seconds, 1))
 
+    def unserved(self, name: Name, keys: list[str], *words: str) -> int:
+        """Follows `recover` to its end. Returns how many of these keys then cannot be read, or lack their sale."""
+        is_recovered = self.recover(*words, seconds=60)
+
+        def count() -> int:
+            replies = self.many(name, [("GET", it) for it in keys], 15)
+            return sum(isinstance(reply, Err) or reply != self.sales.get(key, reply) for key, reply in zip(keys, replies, strict=True))
+
+        return len(keys) if not is_recovered else 0 if until(lambda: count() == 0, 20, 1) else count()
+
     def verdicts(self) -> str:
         self.tool("moves")
         return f"`status` exits with {self.tool('status').code}, and `backup` with {self.backup('last-copy').code}"

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 use viewsync_directory::{BadBytes, Custody, decode, encode};
 use viewsync_proto::{Epoch, Name};
-use viewsync_replica::{Claim, Piece, Serial};
+use viewsync_replica::{Claim, Piece, Report, Serial};
 
 /// The cache's part of the fleet's record.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -36,6 +36,9 @@ pub struct Holding {
     /// What it has passed on, and an audit has found no group for.
     #[n(5)]
     pub(crate) orphans: Option<Vec<Piece>>,
+    /// The version since which some of its pieces may lack sales. Every assignment halts it, until it is seen resumed.
+    #[n(6)]
+    pub needs_refill: Option<Serial>,
 }
 
 /// Pieces that are to move to one group, one after another.
@@ -60,6 +63,12 @@ impl Holding {
     /// The pieces that the group holds.
     pub fn pieces(&self) -> impl Iterator<Item = &Piece> + Clone {
         self.pieces.iter().map(|it| &it.0)
+    }
+
+    /// Whether it needs a refill, and the report shows that it has been halted for that. It may since have been resumed.
+    pub fn has_halted_for_refill(&self, report: &Report) -> bool {
+        report.awaits_pieces.is_none()
+            && self.needs_refill.is_some_and(|it| report.record.gained >= it)
     }
 
     pub(crate) fn lose(&mut self, lost: &Piece) {

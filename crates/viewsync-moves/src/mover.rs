@@ -114,11 +114,45 @@ impl Mover {
         self.report(group).filter(|it| it.awaits_pieces.is_none())
     }
 
-    /// Epochs have no order, so word of one counts only if it was asked for after the last answer.
+    /// Epochs have no order, so word of one counts only if it was asked for after the last answer. A group that has
+    /// been asked by this generation no longer takes an earlier one's answer.
     fn unanswered(&self, ledger: &Ledger, group: &Name) -> Option<Epoch> {
         let (epoch, at) = self.contacts.get(group)?.awaits?;
         let assigned = ledger.groups.get(group)?.assigned;
-        assigned.is_none_or(|(answered, serial)| at >= serial && epoch != answered).then_some(epoch)
+        let is_news = |(answered, serial): (Epoch, Serial)| {
+            at >= serial && (epoch != answered || at.generation > serial.generation)
+        };
+        assigned.is_none_or(is_news).then_some(epoch)
+    }
+
+    /// Records an assignment for a group that awaits one or has yet to be halted, and notes the end of a refill.
+    fn assign_if_due(&self, facts: &Facts, group: &Name, holding: &mut Holding, serial: Serial) {
+        let Some(report) = self.report(group) else { return };
+        if holding.has_halted_for_refill(report) && !report.is_halted {
+            holding.needs_refill = None;
+        }
+        let is_on_its_way = |since| {
+            holding
+                .assigned
+                .is_some_and(|(_, it)| it >= since && it.generation == serial.generation)
+        };
+        let must_halt = report.awaits_pieces.is_none()
+            && !holding.has_halted_for_refill(report)
+            && holding.needs_refill.is_some_and(|it| !is_on_its_way(it));
+        let due = self.unanswered(&facts.ledger, group).or(must_halt.then(Epoch::default));
+        // It may have been forced from a note with weaker settings, and must not sell under those.
+        let is_set_to_halt = facts.set_to_halt.contains(group);
+        let is_ready = match report.halts_on_loss {
+            Some(halts) => report.is_movable && (halts || !is_set_to_halt),
+            None => holding.needs_refill.is_none(),
+        };
+        if let Some(epoch) = due.filter(|_| is_ready) {
+            tracing::info!(%group, "the directory tells a group which pieces it holds");
+            holding.assigned = Some((epoch, serial));
+            if is_set_to_halt && report.may_have_lost && !report.is_halted {
+                holding.needs_refill.get_or_insert(serial);
+            }
+        }
     }
 
     /// One serial means one thing to a group, so each takes one step at most.
@@ -142,11 +176,8 @@ impl Mover {
             }
         }
         for (group, holding) in &mut next.groups {
-            if let Some(epoch) = self.unanswered(ledger, group)
-                && ledger.plan_of(group).is_none_or(|(_, plan)| plan.open.is_none())
-            {
-                tracing::info!(%group, "the directory tells a group which pieces it holds");
-                holding.assigned = Some((epoch, serial));
+            if ledger.plan_of(group).is_none_or(|(_, plan)| plan.open.is_none()) {
+                self.assign_if_due(facts, group, holding, serial);
             }
         }
     }
@@ -163,6 +194,7 @@ impl Mover {
             self.sure_report(group)
                 .filter(is_ready)
                 .filter(|_| self.unanswered(ledger, group).is_none())
+                .filter(|_| ledger.groups.get(group).is_some_and(|it| it.needs_refill.is_none()))
         };
         let Some(held) = ready(&plan.to).and(ready(from)) else { return };
         // A move that was cancelled may have left a cut, which the ledger lacks.
@@ -195,6 +227,9 @@ impl Mover {
         if !has_moved && !source.into_iter().chain(target).any(|it| it.record.closed >= open) {
             return;
         }
+        // The target may have opened the piece and sold from it, before both forgot.
+        let may_have_sold = target.is_some_and(|it| it.awaits_pieces.is_some())
+            && source.is_none_or(|it| it.record.closed < open);
         let (to, piece) = (plan.to.clone(), plan.pieces.remove(0));
         tracing::info!(%from, %to, has_moved, "the directory ends the move of {piece}");
         next.groups.entry(to).and_modify(|target| {
@@ -213,6 +248,9 @@ impl Mover {
                 source.pieces.iter_mut().for_each(|it| it.1 = serial);
                 source.failure = plan.cancelled.or(Some("a group has closed the move".into()));
                 source.plan = None;
+                if may_have_sold {
+                    source.needs_refill = Some(serial);
+                }
             }
         });
     }
@@ -288,13 +326,19 @@ impl Mover {
             return (question, BUSY_EVERY);
         };
         let has_lost = |it| self.unanswered(ledger, it).is_some();
-        let answer = holding.assigned.filter(|it| Some(it.0) == *awaits_pieces);
+        let is_due = |(epoch, serial): &(Epoch, Serial)| match awaits_pieces {
+            _ if serial.generation < facts.version.generation => false,
+            Some(awaited) => epoch == awaited,
+            None => holding.needs_refill.is_some_and(|it| it <= *serial && record.gained < it),
+        };
+        let answer = holding.assigned.filter(is_due);
         let open = ledger.plan_of(group).and_then(|(from, it)| Some((from, it, it.open?)));
         let instruction = match (open, answer, holding.last_move) {
             (_, Some((epoch, serial)), last_move) => {
                 let last_move = last_move.filter(|it| it.1).map(|it| it.0);
                 let pieces = holding.pieces().cloned().collect();
-                Instruction::Assign(Assignment { epoch, serial, pieces, last_move })
+                let halts = holding.needs_refill.map(|_| true);
+                Instruction::Assign(Assignment { epoch, serial, pieces, last_move, halts })
             }
             _ if awaits_pieces.is_some() && !has_lost(group) => question,
             (Some((from, plan, serial)), ..) if from == group => {

@@ -27,6 +27,8 @@ pub struct Facts {
     pub movable: BTreeSet<Name>,
     /// Those of them that halt after a loss, or did as they began.
     pub halting: BTreeSet<Name>,
+    /// Those of them whose settings say to halt after a loss.
+    pub set_to_halt: BTreeSet<Name>,
 }
 
 /// What the driver is to do.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use viewsync_directory::Generation;
 use viewsync_proto::{Epoch, Name, Time};
 use viewsync_replica::{
-    Instruction, Move, Piece, Progress, Report, ReportedPiece, Role, Serial, Share,
+    Assignment, Instruction, Move, Piece, Progress, Report, ReportedPiece, Role, Serial, Share,
 };
 
 use crate::{Facts, Mover, STALLED_AFTER, Step};
@@ -24,7 +24,7 @@ fn serial(count: u64) -> Serial {
 }
 
 fn idle() -> Report {
-    Report { is_movable: true, ..Report::default() }
+    Report { is_movable: true, halts_on_loss: Some(true), ..Report::default() }
 }
 
 /// It got the piece by this move.
@@ -136,6 +136,11 @@ impl Fleet {
         Some((it.pieces.len(), it.last_move.is_some()))
     }
 
+    fn assignment(&self, group: &str) -> &Assignment {
+        let Some(Instruction::Assign(it)) = self.told.get(group) else { panic!("no assignment") };
+        it
+    }
+
     fn objects_to_removing(&self, group: &str) -> bool {
         self.facts.ledger.changes(&BTreeMap::new())[group].objection.is_some()
     }
@@ -194,7 +199,46 @@ fn a_source_that_may_have_lost_data_gets_the_piece_only_once_the_target_can_neve
             target(if has_opened { serving(open.count) } else { closed(open, idle()) }),
         );
         assert_eq!(fleet.assigned("a"), Some(((!has_opened).into(), !has_opened)));
+        assert_eq!(fleet.assignment("a").halts.is_some(), has_target_lost);
     }
+}
+
+#[test]
+fn a_needed_refill_outlasts_another_loss_and_ends_once_the_group_is_seen_resumed() {
+    let mut fleet = Fleet::new();
+    fleet.facts.ledger.groups.get_mut("a").unwrap().needs_refill = Some(fleet.facts.version);
+    fleet.hear(serving(0), idle());
+    let first = fleet.assignment("a").clone();
+    for _ in 0..2 {
+        fleet.hear(Report { is_halted: true, ..serving(first.serial.count) }, idle());
+    }
+    assert!(first.halts.is_some() && fleet.told.is_empty());
+
+    fleet.hear(Report { is_halted: false, ..lost(serving(0)) }, idle());
+    let second = fleet.assignment("a").clone();
+    assert!(second.halts.is_some() && second.serial > first.serial);
+    fleet.hear(serving(second.serial.count), idle());
+    assert!(fleet.facts.ledger.groups["a"].needs_refill.is_none());
+}
+
+#[test]
+fn each_generation_makes_its_own_assignments() {
+    let mut fleet = Fleet::new();
+    fleet.hear(lost(serving(0)), idle());
+    fleet.facts.version.generation.number += 1;
+    fleet.hear(lost(serving(0)), idle());
+    assert_eq!(fleet.assignment("a").serial.generation, fleet.facts.version.generation);
+}
+
+#[test]
+fn a_group_that_is_forced_with_weaker_settings_is_told_only_once_it_has_the_records_and_halts() {
+    let mut fleet = Fleet::new();
+    fleet.facts.set_to_halt.insert(name("a"));
+    let carrying_on = Report { is_halted: false, ..lost(serving(0)) };
+    fleet.hear(Report { halts_on_loss: Some(false), ..carrying_on.clone() }, idle());
+    assert!(fleet.told.is_empty());
+    fleet.hear(carrying_on, idle());
+    assert!(fleet.assignment("a").halts.is_some());
 }
 
 #[test]

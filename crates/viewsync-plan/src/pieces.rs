@@ -72,6 +72,11 @@ pub fn facts(record: &Record, strays: &BTreeMap<Name, Vec<u8>>) -> anyhow::Resul
         ledger: ledger(record)?,
         needs_audit: record.custody_needs_audit(),
         movable: movable.cloned().collect(),
+        set_to_halt: groups
+            .keys()
+            .filter(|it| record.mark_of(it).is_some() && !carries_on(record, it))
+            .cloned()
+            .collect(),
         groups,
         halting,
     })

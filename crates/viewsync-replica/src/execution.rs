@@ -396,23 +396,28 @@ impl<'a> Execution<'a> {
                 engine.transact(context, &watched, commands)
             }
             Request::Instruction(instruction) => {
-                let report = obey(self.state, context, instruction);
+                let (report, halts) = obey(self.state, context, instruction);
+                if halts {
+                    self.order_halt();
+                }
                 &minicbor::to_vec(report).expect("writing to a Vec cannot fail")
             }
-            Request::Order(order, _) => {
-                self.order = Some(*order);
-                match order {
-                    Order::Halt => {
-                        let age_ms =
-                            context.now_ms.abs_diff(self.state.epoch.unwrap_or_default().round);
-                        self.state.ordered_halt = self.state.era.next_halt_number(age_ms);
-                        &halt_reply(self.state.ordered_halt)[..]
-                    }
-                    Order::Resume => b"+OK\r\n",
-                }
+            Request::Order(Order::Halt, _) => {
+                self.order_halt();
+                &halt_reply(self.state.ordered_halt)[..]
+            }
+            Request::Order(Order::Resume, _) => {
+                self.order = Some(Order::Resume);
+                b"+OK\r\n"
             }
         };
         self.bytes.extend_from_slice(reply);
+    }
+
+    fn order_halt(&mut self) {
+        let age_ms = self.context.now_ms.abs_diff(self.state.epoch.unwrap_or_default().round);
+        self.state.ordered_halt = self.state.era.next_halt_number(age_ms);
+        self.order = Some(Order::Halt);
     }
 
     fn write_error(&mut self, why: &str) {

@@ -45,11 +45,12 @@ pub enum Instruction {
     Open(#[n(0)] Progress, #[n(1)] bool),
 }
 
-/// The directory's answer to a group that [awaits one](Report::awaits_pieces). No move of that group may be open.
+/// The directory's answer to a group that [awaits one](Report::awaits_pieces), or its word to any other that must
+/// [halt](Assignment::halts). No move of that group may be open.
 #[derive(Debug, Clone, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub struct Assignment {
-    /// The epoch that it answers.
+    /// The epoch that it answers. A group that awaits nothing goes by the serial alone.
     #[n(0)]
     pub epoch: Epoch,
     /// It closes every earlier move.
@@ -61,6 +62,9 @@ pub struct Assignment {
     /// A move that has left its piece with this group. The hidden keys of any other are out of date.
     #[n(3)]
     pub last_move: Option<Serial>,
+    /// Some of the pieces may lack sales, so the group halts as it takes them, whatever its settings say.
+    #[n(4)]
+    pub halts: Option<bool>,
 }
 
 /// Word that a group has had these pieces since a move or an assignment. Of two that differ, the later serial counts.
@@ -110,7 +114,7 @@ pub struct MoveRecord {
     /// The latest directory that has asked it to report.
     #[n(4)]
     pub heeds: Generation,
-    /// The last move that gave it a piece which may have lost keys in another group. It is for backups.
+    /// The last move or assignment that gave it a piece which may have lost keys in another group. It is for backups.
     #[n(5)]
     pub inherited_loss: Option<Serial>,
 }
@@ -185,6 +189,9 @@ pub struct Report {
     /// The last command that this member has run with keys of several slots, and how many seconds ago. A cut could break it.
     #[n(11)]
     pub across_slots: Option<(String, u64)>,
+    /// Whether its agreed settings say so. An owner that does not tell would not heed [`Assignment::halts`].
+    #[n(12)]
+    pub halts_on_loss: Option<bool>,
 }
 
 /// One piece in a [`Report`].

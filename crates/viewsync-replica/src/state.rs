@@ -56,6 +56,8 @@ pub struct State {
     pub max_memory_bytes: Option<usize>,
     /// Whether the settings of the latest view say so.
     evicts: bool,
+    /// Likewise.
+    pub halts_on_loss: bool,
     /// Of a snapshot that is arriving: the start of its next part, and the engine's data.
     arriving: Vec<u8>,
     loader: Loader,
@@ -86,6 +88,7 @@ impl State {
             applied: Version(0),
             max_memory_bytes: None,
             evicts: false,
+            halts_on_loss: true,
             arriving: Vec::new(),
             loader: Loader::default(),
         }
@@ -122,7 +125,10 @@ impl State {
 
     /// It may have been forced from such a note. If so, it will await its pieces once a view has the record's settings.
     pub fn will_await_pieces(&self) -> bool {
-        self.is_halted && !self.is_movable && self.host.surroundings.may_have_moved_keys()
+        self.is_halted
+            && self.era.lost_in().is_some()
+            && !self.is_movable
+            && self.host.surroundings.may_have_moved_keys()
     }
 
     /// Its share, until the engine has pieces.
@@ -160,6 +166,7 @@ impl State {
         }
         self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
         self.evicts = settings.is_some_and(GroupSettings::evicts);
+        self.halts_on_loss = settings.is_none_or(|it| it.on_loss == OnLoss::Halt);
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);
         self.allows_streams = view.configuration.format >= Format::V8;

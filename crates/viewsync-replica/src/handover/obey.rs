@@ -16,14 +16,19 @@ pub(super) struct Step<'a> {
     hidden_edits: &'a [u8],
     /// A cut to begin.
     cut: Option<(Piece, u16)>,
+    halts: bool,
 }
 
-pub fn obey(state: &mut State, context: &Context, instruction: &Instruction) -> Report {
+/// Also returns whether the group must halt, by the decision that has these edits.
+pub fn obey(state: &mut State, context: &Context, instruction: &Instruction) -> (Report, bool) {
     let began = state.host.stopwatch();
     let mut step = Step::new(state);
     let outcome = match step.follow(state, instruction) {
-        Ok(true) => step.take(state, context.max_memory_bytes),
-        Ok(false) => Ok(()),
+        Ok(true) => {
+            let halts = step.halts;
+            step.take(state, context.max_memory_bytes).map(|()| halts)
+        }
+        Ok(false) => Ok(false),
         Err(why) => Err(why.into()),
     };
     let mut report = report(state, context.max_memory_bytes);
@@ -31,7 +36,9 @@ pub fn obey(state: &mut State, context: &Context, instruction: &Instruction) -> 
         report.pieces.clear();
     }
     let took = state.host.stopwatch().saturating_sub(began);
-    Report { failure: outcome.err(), now_ms: context.now_ms, took, ..report }
+    let halts = outcome == Ok(true);
+    report.is_halted |= halts;
+    (Report { failure: outcome.err(), now_ms: context.now_ms, took, ..report }, halts)
 }
 
 pub fn report(state: &mut State, max_memory_bytes: usize) -> Report {
@@ -53,6 +60,7 @@ pub fn report(state: &mut State, max_memory_bytes: usize) -> Report {
         obstacle: state.obstacle.clone(),
         across_slots: state.host.last_across_slots(),
         is_halted: state.is_halted,
+        halts_on_loss: Some(state.halts_on_loss),
         ..Report::default()
     }
 }
@@ -65,7 +73,8 @@ impl<'a> Step<'a> {
         if state.engine.note().is_none() && state.awaits_pieces().is_none() {
             record.assigned_in = state.era.lost_in();
         }
-        Step { record, held, changes: Vec::from_iter(first), hidden_edits: &[], cut: None }
+        let changes = Vec::from_iter(first);
+        Step { record, held, changes, hidden_edits: &[], cut: None, halts: false }
     }
 
     /// Returns whether there is anything to do.
@@ -91,6 +100,12 @@ impl<'a> Step<'a> {
             }
             Instruction::Assign(ref assignment) if awaited == Some(assignment.epoch) => {
                 return Ok(self.assign(assignment));
+            }
+            Instruction::Assign(ref assignment @ Assignment { halts: Some(true), serial, .. })
+                if awaited.is_none() && self.record.is_open_to(serial) =>
+            {
+                let epoch = self.record.assigned_in.unwrap_or_default();
+                return Ok(self.assign(&Assignment { epoch, ..assignment.clone() }));
             }
             // The hidden keys of an earlier move may yet be assigned to it.
             Instruction::Close(serial) if awaited.is_some() && !is_about(serial) => {
@@ -159,7 +174,7 @@ impl<'a> Step<'a> {
 
     /// Returns whether there is anything to do. It may first have to repeat cuts that the group has forgotten.
     fn assign(&mut self, assignment: &Assignment) -> bool {
-        let &Assignment { epoch, serial, ref pieces, last_move } = assignment;
+        let &Assignment { epoch, serial, ref pieces, last_move, halts } = assignment;
         if self.held.iter().any(|it| it.cut.is_some()) {
             return false;
         } else if pieces.iter().any(|it| self.cut_towards(it)) {
@@ -167,7 +182,11 @@ impl<'a> Step<'a> {
         }
         let present = self.record.under_way.as_ref().map(|it| it.progress.serial);
         self.erase(|it| it.is_hidden && present != last_move);
-        self.erase(|held| !pieces.iter().any(|it| it.includes(&held.piece)));
+        // An old state may have a piece of an earlier group of the origin's name, with other keys.
+        let has = |it: &Piece, held: &Piece| {
+            it.includes(held) && it.in_slots(held.slots.clone()) == *held
+        };
+        self.erase(|held| !pieces.iter().any(|it| has(it, &held.piece)));
         let kept = || self.held.iter().map(|it| &*it.piece);
         let new = Vec::from_iter(pieces.iter().flat_map(|it| it.without(kept())));
         self.changes.extend(new.iter().map(|it| (PieceChange::Add, it.clone())));
@@ -175,6 +194,10 @@ impl<'a> Step<'a> {
         let (assigned_in, closed) = (Some(epoch), serial.max(self.record.closed));
         self.record =
             MoveRecord { assigned_in, closed, gained: serial, under_way: None, ..self.record };
+        self.halts = halts == Some(true);
+        if self.halts {
+            self.record.inherited_loss = Some(serial);
+        }
         true
     }
 

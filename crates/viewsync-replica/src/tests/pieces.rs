@@ -32,6 +32,7 @@ impl Group {
             serial,
             pieces: pieces.into(),
             last_move,
+            halts: None,
         }))
     }
 
@@ -92,12 +93,43 @@ fn after_a_loss_it_takes_only_the_answer_to_that_loss_and_cannot_be_resumed_befo
     group.ask(run("SET b 1; SET c 1"));
     let (epoch, pieces) = (group.view.id.epoch, vec![piece(0..4096)]);
     group.lose_data();
-    let late = Assignment { epoch, serial: serial(1), pieces: pieces.clone(), last_move: None };
+    let late = Assignment {
+        epoch,
+        serial: serial(1),
+        pieces: pieces.clone(),
+        last_move: None,
+        halts: None,
+    };
     assert!(group.instruct(&Instruction::Assign(late)).awaits_pieces.is_some());
     assert!(group.resume().contains("has yet to be told"));
     group.assign(2, &pieces, None);
     assert_eq!(group.resume(), "+OK");
     assert_eq!(group.in_each_piece("KEYS *"), "*1 $1 b");
+}
+
+#[test]
+fn an_assignment_that_halts_is_taken_once_even_by_a_group_that_has_lost_nothing() {
+    let mut group = Group::holding(&[piece(0..4096)]);
+    group.ask(run("SET b 1"));
+    let (epoch, pieces) = (Epoch::default(), vec![piece(0..4096), piece(4096..12288)]);
+    let gift = Assignment { epoch, serial: serial(2), pieces, last_move: None, halts: Some(true) };
+    let report = group.instruct(&Instruction::Assign(gift.clone()));
+    assert!(report.is_halted && report.served().eq(&gift.pieces));
+    group.restart_from(&group.snapshot(1));
+    assert_eq!(group.ask(run("SET c 1; GET b")).matches("-HALTED").count(), 2);
+    let resume = encoded(|out| request::resume(out, group.view.id.epoch));
+    assert_ne!(group.ask(group.as_operator(resume)), "+OK", "it must name the new epoch");
+    assert_eq!(group.resume(), "+OK");
+    assert!(!group.instruct(&Instruction::Assign(gift)).is_halted);
+    assert_eq!(group.ask(run("SET c 1; GET b")), "+OK $1 1");
+}
+
+#[test]
+fn an_assignment_replaces_a_piece_of_an_earlier_group_of_the_same_name() {
+    let mut group = Group::holding(&[Piece { prefix: "old:".into(), ..piece(0..16384) }]);
+    group.lose_data();
+    let pieces = [Piece { prefix: "new:".into(), ..piece(0..16384) }];
+    assert!(group.assign(2, &pieces, None).served().eq(&pieces));
 }
 
 #[test]

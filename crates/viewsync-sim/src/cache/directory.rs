@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use viewsync_moves::{Facts, Ledger, Mover, Step};
-use viewsync_proto::{Epoch, Name, Time};
+use viewsync_proto::{Name, Time};
 use viewsync_replica::{Claim, Instruction, Piece, Report, SLOTS, Serial};
 
 use super::History;
@@ -19,8 +19,8 @@ pub struct Directory {
     mover: Mover,
     /// Each group's last, and whether there has been a version since.
     reports: [Option<(Report, bool)>; 2],
-    /// The epoch for which each was last given buyers' keys.
-    answered: [Option<Epoch>; 2],
+    /// The serial of each one's last assignment.
+    answered: [Option<Serial>; 2],
     /// How many moves have ended with a piece at their target.
     pub moves: usize,
 }
@@ -164,17 +164,18 @@ impl Directory {
         }
     }
 
-    /// Only an answer to a loss may cost buyers anything. So one at a group without their keys must not.
+    /// Only an assignment may cost buyers anything, and only in the pieces that its group was not sure of.
     fn note_answer(&mut self, group: usize, history: &mut History) {
         let holding = self.facts.ledger.groups.get(&self.names[group]);
-        let Some((epoch, _)) = holding.and_then(|it| it.assigned) else { return };
-        let is_first = self.answered[group].is_none();
-        if self.answered[group].replace(epoch) != Some(epoch)
-            && !is_first
-            && self.pieces_of(group).any(|it| is_the_buyers(&it))
-        {
-            history.era += 1;
-            history.resumed(history.era);
+        let Some((_, serial)) = holding.and_then(|it| it.assigned) else { return };
+        let last = self.answered[group];
+        self.answered[group] = last.max(Some(serial));
+        let sure = self.reports[group].iter().filter(|it| it.0.awaits_pieces.is_none());
+        let kept = sure.flat_map(|it| it.0.served());
+        let given = self.pieces_of(group).filter(is_the_buyers);
+        let given = Vec::from_iter(given.flat_map(|it| it.without(kept.clone())));
+        if last.is_some_and(|it| it < serial) && !given.is_empty() {
+            history.lose(|key| given.iter().any(|it| it.contains(key.as_bytes())));
         }
     }
 }

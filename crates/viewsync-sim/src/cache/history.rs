@@ -4,7 +4,7 @@
 //! one list and told its place. So the replies are linearizable if they all fit one list and one holder for each seat,
 //! and none is behind a reply that had been given before its request was made. That needs no search.
 //!
-//! A loss begins a new era, in which the replies need fit only each other.
+//! A loss begins a new era, in which the replies need fit only each other, and what is known of the keys that it spared.
 
 use std::collections::BTreeMap;
 
@@ -58,7 +58,7 @@ struct Made {
     has_been_seen: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Era {
     may_be_open: bool,
     /// Each seat's holder, with the number of the reply that first showed it.
@@ -76,6 +76,7 @@ struct Era {
 }
 
 /// One of those that have had a hold, with the numbers of the replies that first showed that, and that it was over.
+#[derive(Clone)]
 struct Holder {
     id: RequestId,
     seen: usize,
@@ -118,6 +119,16 @@ impl History {
 
     pub fn resumed(&mut self, era: usize) {
         self.eras.entry(era).or_default().may_be_open = true;
+    }
+
+    /// Begins an era in which only these keys may be other than they were. The holds are in one piece with the orders.
+    pub fn lose(&mut self, is_lost: impl Fn(&str) -> bool) {
+        let last = self.eras.get(&self.era).cloned().unwrap_or_default();
+        let mut holders = last.holders.clone();
+        holders.retain(|seat, _| !is_lost(&format!("seat:{seat}")));
+        let spared = if is_lost("orders") { Era::default() } else { last };
+        self.era += 1;
+        self.eras.insert(self.era, Era { may_be_open: true, holders, ..spared });
     }
 
     pub fn entered(&mut self, group: usize, view: ViewId, digest: u64) -> Checked {

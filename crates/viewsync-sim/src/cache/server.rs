@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use viewsync_owners::Stage;
 use viewsync_proto::{Configuration, Epoch, Name, Time};
-use viewsync_replica::{GroupSettings, Instruction, Moment, Report, Route, Share};
+use viewsync_replica::{GroupSettings, Instruction, Moment, Report, Route, Share, Trouble};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::{Action, FiledGroup, Router};
 
@@ -115,7 +115,12 @@ impl CacheServer {
         epoch: Epoch,
     ) {
         // A connection whose writes have been refused may not resume the group.
-        let group = self.members[group].group.clone();
+        let member = &mut self.members[group];
+        let epoch = match member.replica().and_then(|it| it.trouble()) {
+            Some(Trouble::Halted(of_the_halt)) => of_the_halt,
+            _ => epoch,
+        };
+        let group = member.group.clone();
         self.connect(at, history).resume(history, history.era, &group, epoch);
     }
 
