@@ -246,6 +246,7 @@ impl Connection {
         if is_done && self.stage == Stage::InputEnded {
             self.stage = Stage::Finishing;
             if self.parser.is_inside_a_command(&self.input) {
+                self.outbox.owe();
                 self.say(cx, Value::error(CUT_SHORT));
             }
         }
@@ -281,6 +282,7 @@ impl Connection {
                     self.start_or_hold(cx, &Vec::from_iter(words.iter().map(|it| &it[..])))?;
                 }
                 Ok(Some(Parsed::TooLarge)) => {
+                    self.outbox.owe();
                     self.orders.gaps.note(&self.handshake, None);
                     self.refuse(
                         cx,
@@ -293,6 +295,7 @@ impl Connection {
                     }
                 }
                 Err(error) => {
+                    self.outbox.owe();
                     self.say(cx, Value::error(format!("ERR {error}")));
                     self.stage = Stage::Finishing;
                 }
@@ -301,6 +304,8 @@ impl Connection {
     }
 
     fn start_or_hold(&mut self, cx: &mut Context, words: &Words) -> Option<()> {
+        self.outbox.owe();
+        (!self.outbox.is_misaligned()).then_some(())?;
         match self.start(cx, words) {
             Ok(()) => {}
             Err(Halt::Error(error)) => {
@@ -311,6 +316,7 @@ impl Connection {
                 self.refuse(cx, if words.len() > 1 { words[0] } else { b"" }, error);
             }
             Err(Halt::Later) => {
+                self.outbox.discharge();
                 self.held = Some(words.iter().map(|it| Bytes::copy_from_slice(it)).collect());
                 self.held_since.get_or_insert(cx.net.clock.running);
                 return None;
@@ -341,7 +347,7 @@ impl Connection {
         let mut encoded = BytesMut::new();
         reply.encode(self.handshake.protocol, &mut encoded);
         cx.stats.note_reply(&encoded);
-        self.outbox.push(cx.stats.keep_reason(&encoded));
+        self.outbox.answer(cx.stats.keep_reason(&encoded));
     }
 
     /// For a command that must follow all earlier ones.

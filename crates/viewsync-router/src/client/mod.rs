@@ -404,6 +404,10 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.judge_reads(feeds);
         connection.close_if_stranded(net);
+        if connection.outbox.is_misaligned() {
+            tracing::error!("closing a client whose command would get two replies, or none");
+            connection.stage = Stage::Aborted;
+        }
         if connection.stage == Stage::Aborted {
             return self.abort(net, id);
         }

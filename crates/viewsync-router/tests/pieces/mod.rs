@@ -137,3 +137,24 @@ fn a_connection_sends_nothing_to_a_pieces_new_group_until_the_old_one_has_answer
     assert_ne!(it.serve().session, it.serve().session);
     assert_eq!(it.heard(), "+OK\r\n+OK\r\n");
 }
+
+#[test]
+fn a_waiter_whose_keys_are_parted_while_it_probes_is_answered_once() {
+    let mut it = with_two_owners();
+    it.say("BRPOP b c 0\nSET b ann NX\n");
+    assert_eq!(it.router.flow(1), Flow::Measure);
+    it.router.handle_unread(1, 0, false);
+    it.poll();
+    it.end(Reply::Answer(replies(&["+WAIT\r\n"], false)));
+    while it.batches.is_empty() {
+        it.wait(100);
+    }
+    let moved = claims("h", 2, &[pieces()[1].in_slots(7000..8000)]);
+    let probe = it.end(Reply::TurnedBack(replies(&[], true), None, moved));
+    assert_eq!(probe.runs[0].requests, commands(&["EXISTS b c"]));
+    let claim = it.end(Reply::Answer(replies(&["$-1\r\n"], false)));
+    assert_eq!(claim.runs[0].requests, commands(&["SET b ann NX"]));
+    it.wait(2000);
+    let heard = it.heard();
+    assert!(heard.starts_with("-CROSSSLOT") && heard.lines().skip(1).eq(["$-1"]), "{heard}");
+}

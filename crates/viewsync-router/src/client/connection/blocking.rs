@@ -76,10 +76,14 @@ impl Connection {
         self.waiting = Some(Box::new(Waiting { command, wait, ends_at, state }));
     }
 
+    pub(super) fn is_probe(&self, slot: u64) -> bool {
+        self.waiting.as_ref().is_some_and(|it| it.state == State::Probing(slot))
+    }
+
     /// Gives what the client is to get of the reply for this slot.
     pub(super) fn handle_blocked_reply<'a>(&mut self, slot: u64, reply: &'a [u8]) -> &'a [u8] {
+        let is_probe = self.is_probe(slot);
         let Some(waiting) = &mut self.waiting else { return reply };
-        let is_probe = waiting.state == State::Probing(slot);
         if !is_probe && waiting.state != State::Trying(slot) {
             return reply;
         }
@@ -117,7 +121,7 @@ impl Connection {
             return Ok(());
         } else if now >= waiting.ends_at {
             let is_resp3 = self.handshake.protocol == Protocol::Resp3;
-            self.outbox.push(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
+            self.outbox.answer(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
             waiting.state = State::Answered;
             return Ok(());
         } else if !cx.feeds.waiters.has(client) && !cx.feeds.add_waiter(client, &waiting.wait) {

@@ -189,6 +189,7 @@ impl Connection {
         if !self.only_listens() || words.len() > 2 {
             return self.greet(cx, words);
         }
+        self.outbox.discharge();
         self.push_values([Value::bulk("pong"), bulk(&words[1..].concat())]);
         Ok(())
     }
@@ -208,6 +209,7 @@ impl Connection {
         if !cx.feeds.has_reached(self.listening.subscribed_at) {
             return Err(Halt::Later);
         }
+        self.outbox.discharge();
         for topic in topics {
             *self.listening.count(kind) +=
                 usize::from(cx.feeds.topics.confirm(client, kind, topic));
@@ -255,6 +257,7 @@ impl Connection {
         topics: &Words,
     ) -> Outcome {
         let all = if topics.is_empty() { cx.feeds.topics.of(self.id(), kind) } else { Vec::new() };
+        self.outbox.discharge();
         if topics.is_empty() && all.is_empty() {
             self.confirm(name, kind, Value::Null);
         }

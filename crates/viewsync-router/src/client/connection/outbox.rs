@@ -1,4 +1,7 @@
 //! One connection's replies: each has a numbered slot, and they leave in that order.
+//!
+//! A client matches replies to commands by counting, so one too many or too few would make every later answer wrong.
+//! Each command is therefore [owed](Outbox::owe) one here, and a connection is closed sooner than be paid any other number.
 
 use std::collections::VecDeque;
 
@@ -35,6 +38,9 @@ pub struct Outbox {
     slots: VecDeque<Slot>,
     /// The number of the first of those.
     first: u64,
+    /// The latest command has neither a reply nor a slot for one.
+    owes_reply: bool,
+    is_misaligned: bool,
     /// What may be written: these, each with whether it is shared, and then that.
     blocks: VecDeque<(Bytes, bool)>,
     tail: Vec<u8>,
@@ -60,6 +66,21 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// A command is starting, so the last must have been dealt with.
+    pub fn owe(&mut self) {
+        self.is_misaligned |= std::mem::replace(&mut self.owes_reply, true);
+    }
+
+    /// The latest command is owed nothing more: it has been put off, or is answered by pushes.
+    pub fn discharge(&mut self) {
+        self.is_misaligned |= !std::mem::take(&mut self.owes_reply);
+    }
+
+    /// If so, it gives no more output.
+    pub fn is_misaligned(&self) -> bool {
+        self.is_misaligned
+    }
+
     /// Whether every command so far has its reply.
     pub fn is_settled(&self) -> bool {
         self.slots.is_empty()
@@ -78,6 +99,9 @@ impl Outbox {
     }
 
     pub fn take(&mut self) -> Option<Bytes> {
+        if self.is_misaligned {
+            return None;
+        }
         // The tail does not go by way of the blocks, whose memory is seldom in the processor's cache.
         let Some((block, is_shared)) = self.blocks.pop_front() else {
             return (!self.tail.is_empty()).then(|| std::mem::take(&mut self.tail).into());
@@ -117,7 +141,9 @@ impl Outbox {
         self.writable_bytes + self.held_bytes + self.shared_bytes
     }
 
+    /// For the latest command's reply.
     pub fn reserve(&mut self, gather: Option<Gather>) -> u64 {
+        self.discharge();
         self.slots.push_back(gather.map_or(Slot::Waiting, |it| Slot::Gathering(Box::new(it))));
         self.first + self.slots.len() as u64 - 1
     }
@@ -132,7 +158,13 @@ impl Outbox {
         gather
     }
 
-    /// Adds a reply that is already known.
+    /// Adds the latest command's reply, which is already known.
+    pub fn answer(&mut self, reply: &[u8]) {
+        self.discharge();
+        self.push(reply);
+    }
+
+    /// Adds what is sent unasked, or a connection's last words.
     pub fn push(&mut self, reply: &[u8]) {
         match self.slots.back_mut() {
             None => return self.release(reply),
@@ -173,10 +205,15 @@ impl Outbox {
             && self.warned_at.replace(progress) != Some(progress)
     }
 
-    /// `part` says which group's reply it is, if the command went to several.
+    /// `part` says which group's reply it is, if the command went to several. After an empty one, the command is
+    /// still owed its reply, so no later one may have started.
     pub fn fill(&mut self, number: u64, part: u16, reply: &[u8]) {
+        if reply.is_empty() {
+            self.owe();
+        }
         let slot = &mut self.slots[(number - self.first) as usize];
         if let Slot::Gathering(gather) = slot {
+            self.is_misaligned |= reply.is_empty();
             self.held_bytes -= gather.bytes;
             let whole = gather.add(part, reply);
             self.held_bytes += whole.as_ref().map_or(gather.bytes, Vec::len);
@@ -230,6 +267,32 @@ impl Outbox {
     fn seal(&mut self) {
         if !self.tail.is_empty() {
             self.blocks.push_back((std::mem::take(&mut self.tail).into(), false));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `c` starts a command, `a` answers it, `r` reserves its slot, `f` fills that, and `w` withholds what came for it.
+    fn output(steps: &str) -> Option<String> {
+        let (mut outbox, mut slot) = (Outbox::default(), 0);
+        steps.chars().for_each(|step| match step {
+            'c' => outbox.owe(),
+            'a' => outbox.answer(b"a"),
+            'r' => slot = outbox.reserve(None),
+            'f' => outbox.fill(slot, 0, b"f"),
+            _ => outbox.fill(slot, 0, b""),
+        });
+        outbox.take().map(|it| String::from_utf8_lossy(&it).into())
+    }
+
+    #[test]
+    fn nothing_more_is_written_once_a_command_has_had_two_replies_or_none() {
+        assert_eq!(output("cacrcafcrwrwacrwrf").as_deref(), Some("afaaf"));
+        for wrong in ["a", "caa", "cca", "crfa", "crfrf", "crwca", "crcawca"] {
+            assert_eq!(output(wrong), None, "{wrong}");
         }
     }
 }

@@ -65,7 +65,7 @@ impl Connection {
             || is_overloaded && self.queued_bytes >= WINDOW_BYTES / 2;
         if is_refused {
             cx.stats.note_reply(BUSY);
-            self.outbox.push(BUSY);
+            self.outbox.answer(BUSY);
         }
         is_refused
     }

@@ -73,7 +73,11 @@ impl Connection {
         request: Request,
         encoded: BytesMut,
     ) -> Result<Parts, String> {
-        let route = if let Kind::Command(it) = request.kind { it.route } else { Route::OneGroup };
+        let route = match request.kind {
+            // A probe stands for its command, which cannot be divided.
+            Kind::Command(it) if !self.is_probe(request.slot) => it.route,
+            _ => Route::OneGroup,
+        };
         let to = match request::destination(&encoded) {
             Destination::Keys(keys) => {
                 let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));

@@ -172,7 +172,7 @@ impl Connection {
         if self.transaction.bytes() > REQUEST_BYTES {
             return fail(TOO_LARGE);
         }
-        self.outbox.push(b"+QUEUED\r\n");
+        self.outbox.answer(b"+QUEUED\r\n");
         Ok(())
     }
 
@@ -184,7 +184,7 @@ impl Connection {
         let id = queued.span.and(transaction.watched_span).group(cx)?;
         if transaction.has_watch_failed {
             let is_resp3 = self.handshake.protocol == Protocol::Resp3;
-            self.outbox.push(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
+            self.outbox.answer(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
             return Ok(());
         }
         let (mut rest, mut next) = (&queued.commands[..], Vec::new());
