@@ -132,11 +132,12 @@ impl<'a> Meter<'a> {
         Ok(())
     }
 
-    /// Counts a table's entries. If all their keys are positive integers, it also gives the highest.
+    /// Counts a table's entries. If all their keys are positive integers of 32 bits, it also gives the highest.
     pub fn measure(&mut self, table: &Table) -> mlua::Result<(usize, Option<usize>)> {
         let (mut count, mut highest) = (0, Some(0));
         table.for_each(|key: Value, _: Value| {
-            let index = number(&key).filter(|it| it.fract() == 0.0 && *it >= 1.0);
+            let index =
+                number(&key).filter(|it| it.fract() == 0.0 && (1.0..=i32::MAX.into()).contains(it));
             (count, highest) =
                 (count + 1, highest.zip(index).map(|(so_far, it)| (it as usize).max(so_far)));
             self.tick(STEPS_PER_VALUE)

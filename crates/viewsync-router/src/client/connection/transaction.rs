@@ -151,8 +151,11 @@ impl Connection {
         if self.transaction.bytes() + bytes > REQUEST_BYTES {
             return fail(TOO_LARGE);
         }
-        let span = self.span_of(cx, keys.iter().copied())?.and(self.transaction.watched_span);
-        let id = span.group(cx)?;
+        // One that has failed has left no keys by which to follow a move.
+        let earlier =
+            Some(self.transaction.watched_span).filter(|_| !self.transaction.has_watch_failed);
+        let id =
+            self.span_of(cx, keys.iter().copied())?.and(earlier.unwrap_or_default()).group(cx)?;
         self.transaction.watched_span = Span::One(id);
         self.transaction.watched_bytes += bytes;
         Ok(id)
@@ -181,12 +184,12 @@ impl Connection {
         let Some(queued) = transaction.queued.filter(|it| !it.is_doomed) else {
             return fail("EXECABORT Transaction discarded because of previous errors.");
         };
-        let id = queued.span.and(transaction.watched_span).group(cx)?;
         if transaction.has_watch_failed {
             let is_resp3 = self.handshake.protocol == Protocol::Resp3;
             self.outbox.answer(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
             return Ok(());
         }
+        let id = queued.span.and(transaction.watched_span).group(cx)?;
         let (mut rest, mut next) = (&queued.commands[..], Vec::new());
         let (mut sent, mut ends) = (words.to_vec(), vec![words.len()]);
         while split_command(&mut rest, &mut next).is_some() {
