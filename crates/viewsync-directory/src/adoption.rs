@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use viewsync_proto::Name;
 
+use crate::certainty::{Assurance, Behind, Seen};
 use crate::controller::SMALL_DIRECTORY;
 use crate::description::{Description, GroupEntry, Item};
 use crate::edit::{Refusal, check_size, some_of};
@@ -36,42 +37,6 @@ pub struct Adoption {
     pub seen: Seen,
 }
 
-/// What a fleet file shows of the record's past.
-#[derive(Debug, Clone, Default)]
-pub struct Seen {
-    /// The version that it was saved at.
-    pub version: Option<Version>,
-    /// The servers that it lists.
-    pub servers: BTreeSet<Name>,
-}
-
-impl Seen {
-    /// A record that is behind the file cannot tell which servers must answer or be named.
-    fn check(&self, base: &Record) -> Result<(), CannotAdopt> {
-        let is_known =
-            |it: &Name| base.description().servers.contains_key(it) || base.is_retired(it);
-        let strangers = Vec::from_iter(self.servers.iter().filter(|it| !is_known(it)).cloned());
-        match self.version.filter(|it| !base.history.supersedes(*it)) {
-            _ if !strangers.is_empty() => Err(CannotAdopt::LacksServers(strangers)),
-            Some(version) => Err(CannotAdopt::LacksVersion(version)),
-            None => Ok(()),
-        }
-    }
-}
-
-/// How sure it is that no published edit is lost.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Assurance {
-    /// No server that answered has a copy, as at the first adoption.
-    FromFiles,
-    /// The copies are no majority. The named servers must stay stopped until they have been erased.
-    Minority,
-    /// They are a bare majority, so one old disk could hide an edit.
-    BareMajority,
-    /// They meet every majority in two servers.
-    Quorum,
-}
-
 /// Why there is no plan.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CannotAdopt {
@@ -84,19 +49,9 @@ pub enum CannotAdopt {
     /// This one was named, and is not in the record.
     #[error("there is no server {0}")]
     Unknown(Name),
-    /// The operator's file lists these servers, and the newest copy has never had them.
-    #[error(
-        "no copy that answers knows of {}, so groups may be running there: start them or, if they \
-         never joined or have been erased, take them out of this file",
-        some_of(.0)
-    )]
-    LacksServers(Vec<Name>),
-    /// The operator's file was saved at this version, which the newest copy lacks.
-    #[error(
-        "no copy that answers has this file's version, {0}, so groups may have moved to any silent \
-         server: start those or, once all of them have been erased, delete the `# version` line"
-    )]
-    LacksVersion(Version),
+    /// The newest copy is older than the operator's file.
+    #[error(transparent)]
+    Behind(#[from] Behind),
     /// The copies of these two have branched.
     #[error("{0} and {1} have different edits: look at both, and choose one with --pick")]
     Branched(Name, Name),
@@ -140,8 +95,11 @@ impl Plan {
 
 impl Adoption {
     /// The generation to ask promises for. The tiebreak must be random.
+    ///
+    /// It is above the file's too, since a silent server may have a record from before every other disk was lost.
     pub fn next_generation(&self, tiebreak: u64) -> Generation {
-        let highest = self.answers.values().map(|it| it.promise.number).max();
+        let promised = self.answers.values().map(|it| it.promise.number);
+        let highest = promised.chain(self.seen.version.map(|it| it.generation.number)).max();
         Generation { number: highest.unwrap_or(0).saturating_add(1), tiebreak }
     }
 
@@ -167,14 +125,7 @@ impl Adoption {
             return Err(CannotAdopt::Branched(source.clone(), rival.clone()));
         }
         self.seen.check(base)?;
-        let has_vote = |it: &Name| self.answers.get(it).is_some_and(|it| it.vote().is_some());
-        let assurance = if base.voters.are_met(2, has_vote) {
-            Assurance::Quorum
-        } else if base.voters.are_met(1, has_vote) {
-            Assurance::BareMajority
-        } else {
-            Assurance::Minority
-        };
+        let assurance = Assurance::of(base, &self.answers);
         // The operator's pick may drop a published branch.
         let is_in_doubt = base.is_in_doubt() || assurance < Assurance::Quorum || rival.is_some();
         let changes = vec![Change::SetDoubt(is_in_doubt)];
@@ -214,7 +165,7 @@ impl Adoption {
         mut changes: Vec<Change>,
         assurance: Assurance,
     ) -> Result<Plan, CannotAdopt> {
-        self.check_names(generation, base, fleet)?;
+        self.check_names(generation, base, fleet, assurance)?;
         let has_answered = |it: &Name| self.answers.contains_key(it);
         let running = fleet.servers.keys().filter(|it| has_answered(it) && !base.is_retired(it));
         let running = Vec::from_iter(running.cloned());
@@ -248,6 +199,7 @@ impl Adoption {
         generation: Generation,
         base: &Record,
         fleet: &Description,
+        assurance: Assurance,
     ) -> Result<(), CannotAdopt> {
         if let Some((server, _)) = self.answers.iter().find(|(_, it)| it.promise > generation) {
             return Err(CannotAdopt::Outbid(server.clone()));
@@ -260,7 +212,9 @@ impl Adoption {
             }
         }
         let is_accounted_for = |it: &Name| {
-            let is_excused = base.is_parked(it) && !base.is_voter(it);
+            // Fewer copies may all have missed its return.
+            let is_still_parked = base.is_parked(it) && assurance == Assurance::Quorum;
+            let is_excused = is_still_parked && !base.is_voter(it);
             is_excused
                 || self.answers.contains_key(it)
                 || self.absent.contains(it)

@@ -5,6 +5,7 @@
 //! [`Offer`]s back. An [`Adoption`] starts a directory, or replaces one.
 
 mod adoption;
+mod certainty;
 mod codec;
 mod controller;
 mod copy;
@@ -20,7 +21,8 @@ mod record;
 mod version;
 mod voters;
 
-pub use adoption::{Adoption, Assurance, CannotAdopt, Plan, Seen};
+pub use adoption::{Adoption, CannotAdopt, Plan};
+pub use certainty::{Assurance, Behind, Certainty, Seen};
 pub use codec::{BadBytes, decode, encode};
 pub use controller::{Barrier, Controller, REPORT_EVERY, Summary};
 pub use copy::{LocalCopy, Rejection, Unsynced};

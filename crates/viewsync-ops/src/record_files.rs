@@ -125,9 +125,12 @@ fn version_in(text: &str) -> Result<Option<Version>, String> {
 /// What the text of a fleet file shows of the record's past.
 pub fn seen_in(text: &str) -> Result<Seen, String> {
     let file = viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?;
-    let servers = file.get("servers").and_then(Value::as_table).into_iter().flat_map(Table::keys);
-    let servers = servers.map(|it| it.parse().map_err(|why| format!("servers.{it}: {why}")));
-    Ok(Seen { version: version_in(text)?, servers: servers.collect::<Result<_, _>>()? })
+    let names = |key: &str| {
+        let names = file.get(key).and_then(Value::as_table).into_iter().flat_map(Table::keys);
+        let names = names.map(|it| it.parse().map_err(|why| format!("{key}.{it}: {why}")));
+        names.collect::<Result<_, _>>()
+    };
+    Ok(Seen { version: version_in(text)?, servers: names("servers")?, groups: names("groups")? })
 }
 
 /// The edit that the text of a file asks for. Each key that it omits keeps the record's value.

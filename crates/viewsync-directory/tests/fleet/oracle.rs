@@ -56,14 +56,23 @@ impl Oracle {
         );
     }
 
+    /// A command has been told that this version has every published edit.
+    pub fn trusted(&self, version: Version) {
+        let Some(last) = self.last_act else { return };
+        assert!(self.has_kept(version, last), "{version} was trusted, and lacks {last}");
+    }
+
+    fn has_kept(&self, version: Version, last: Version) -> bool {
+        let is_excused = |it: &Version| !self.extends(last, *it) && self.extends(version, *it);
+        self.extends(version, last) || self.excused.iter().any(is_excused)
+    }
+
     pub fn acted_on(&mut self, version: Version) {
         if let Some(last) = self.last_act {
             if self.extends(last, version) {
                 return;
             }
-            let is_excused = |it: &Version| !self.extends(last, *it) && self.extends(version, *it);
-            let is_kept = self.extends(version, last) || self.excused.iter().any(is_excused);
-            assert!(is_kept, "{version} was acted on, and lacks {last}");
+            assert!(self.has_kept(version, last), "{version} was acted on, and lacks {last}");
             assert!(version > last, "the serial {version} is below {last}");
         }
         self.acts += 1;

@@ -293,6 +293,21 @@ impl Run {
         }
     }
 
+    /// A command reaches some of the servers, and no controller. Returns whether it may trust their newest copy.
+    fn learn(&mut self) -> bool {
+        let mut hosts = self.world.running();
+        hosts.retain(|_| self.rng.u8(..3) > 0);
+        let look = self.world.survey(&hosts, None);
+        let Some((source, version)) = look.source().unwrap() else { return false };
+        let record = self.world.copy(index_of(source)).record().unwrap();
+        let is_trusted =
+            Certainty::of(record, false, &look.answers, &Seen::default()).has_every_edit();
+        if is_trusted {
+            self.world.oracle.trusted(version);
+        }
+        is_trusted
+    }
+
     /// With every living server running, `adopt` must lead to an edit that all of them have. It takes a second only if a group
     /// turns out to remember a generation that the survivors missed.
     fn heal(&mut self) -> usize {
@@ -364,6 +379,25 @@ fn no_published_edit_is_lost_and_every_fleet_heals() {
     }
     println!("{acts} versions were acted on");
     assert!(acts as u64 >= 3 * count || count < 100, "the faults leave too little to check");
+}
+
+#[test]
+fn a_copy_that_a_command_trusts_has_every_published_edit() {
+    let (from, count) = (number("FROM", 0), number("SEEDS", 2000) / 4);
+    let mut trusted = 0;
+    for seed in from..from + count {
+        let run = || {
+            let mut run = Run::new(seed);
+            let is_trusted = |_: &u32| {
+                run.step();
+                run.learn()
+            };
+            (0..1500).filter(is_trusted).count()
+        };
+        trusted += std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("seed {seed} failed"));
+    }
+    println!("{trusted} copies were trusted");
+    assert!(trusted as u64 >= 100 * count || count < 100, "the faults leave too little to check");
 }
 
 #[test]

@@ -71,13 +71,60 @@ fn a_copy_that_is_behind_the_operators_file_is_not_adopted() {
     let new = world.record().version();
     world.crash(&[0, 1]);
     let mut adopt = |version, servers: &[usize]| {
-        let seen = Seen { version, servers: servers.iter().map(|it| server(*it)).collect() };
+        let servers = servers.iter().map(|it| server(*it)).collect();
+        let seen = Seen { version, servers, ..Seen::default() };
         let gone = [0, 1].map(server).into();
         world.adopt_among(&[2], Adoption { gone, seen, ..Adoption::default() }).map(drop)
     };
-    assert_eq!(adopt(Some(new), &[0, 1, 2]), Err(CannotAdopt::LacksVersion(new)));
-    assert_eq!(adopt(None, &[2, 9]), Err(CannotAdopt::LacksServers(vec![server(9)])));
+    let behind = |version, servers| Err(CannotAdopt::Behind(Behind { version, servers }));
+    assert_eq!(adopt(Some(new), &[0, 1, 2]), behind(Some(new), vec![]));
+    assert_eq!(adopt(None, &[2, 9]), behind(None, vec![server(9)]));
     assert_eq!(adopt(Some(old), &[0, 1, 2]), Ok(()));
+}
+
+#[test]
+fn only_a_quorum_excuses_a_parked_server() {
+    let mut world = World::new(6, &[0, 1, 2]);
+    move_directory(&mut world, &[0, 1, 2]);
+    stop(&mut world, &[3, 4, 5]);
+    assert!((3..6).all(|it| world.record().is_parked(&server(it))));
+    assert_eq!(world.adopt(&[], &[]).unwrap().assurance, Assurance::Quorum);
+    world.settle();
+    world.crash(&[1, 2]);
+    let parked = Vec::from_iter((3..6).map(server));
+    assert_eq!(world.adopt(&[], &[1, 2]).unwrap_err(), CannotAdopt::Silent(parked));
+    assert_eq!(world.adopt(&[3, 4, 5], &[1, 2]).unwrap().assurance, Assurance::Minority);
+}
+
+#[test]
+fn a_command_is_told_how_sure_its_record_is() {
+    let mut world = World::new(3, &[0]);
+    let old = world.record();
+    world.apply([setting("x", 1)]).unwrap();
+    world.settle();
+    let new = world.record();
+    let mut certainty = |record: &Record, is_vouched_for, hosts: &[usize], seen: &Seen| {
+        Certainty::of(record, is_vouched_for, &world.survey(hosts, None).answers, seen)
+    };
+    let saved = Seen { version: Some(new.version()), ..Seen::default() };
+    assert_eq!(certainty(&new, true, &[], &saved), Certainty::Sure);
+    assert_eq!(certainty(&new, false, &[0, 1, 2], &saved), Certainty::Copy(Assurance::Quorum));
+    assert_eq!(certainty(&new, false, &[0], &saved), Certainty::Copy(Assurance::Minority));
+    let unfetched = certainty(&old, false, &[0, 1, 2], &Seen::default());
+    assert_eq!(unfetched, Certainty::Copy(Assurance::Minority));
+    let behind = Certainty::Behind(Behind { version: saved.version, servers: vec![] });
+    assert_eq!(certainty(&old, true, &[], &saved), behind);
+
+    let by_hand = Seen { servers: [server(9)].into(), ..Seen::default() };
+    assert_eq!(certainty(&new, true, &[], &by_hand), Certainty::Sure);
+    let behind = Certainty::Behind(Behind { version: None, servers: vec![server(9)] });
+    assert_eq!(certainty(&new, false, &[0, 1, 2], &by_hand), behind);
+
+    let file = |based_on, value| Edit { based_on, items: described([setting("x", value)]) };
+    let key = setting("x", 1).key();
+    assert_eq!(new.may_have_missed(&file(Some(old.version()), 0)), []);
+    assert_eq!(new.may_have_missed(&file(Some(new.version()), 2)), std::slice::from_ref(&key));
+    assert_eq!(new.may_have_missed(&file(None, 2)), [key]);
 }
 
 #[test]
