@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use viewsync::directory::{self, is_directory_group};
 use viewsync::{Epoch, Name, Origin};
 use viewsync_engine::Piece;
+use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
 use viewsync_plan::pieces;
 
@@ -53,31 +54,38 @@ pub struct Backup {
 impl Backup {
     /// After an error, any earlier file is as it was.
     pub async fn run(self) -> anyhow::Result<()> {
-        let (mut client, mut record) = self.target.reach().await?;
+        let (mut client, mut managed) = self.target.reach().await?;
         let mut attempts = 0;
         loop {
-            let Err(error) = self.attempt(&client, record.as_deref()).await else { return Ok(()) };
+            let Err(error) = self.attempt(&client, managed.as_ref()).await else { return Ok(()) };
             attempts += 1;
             let has_moved = error.is::<KeysMoved>();
-            let Some(before) = record.filter(|_| attempts < MOST_ATTEMPTS) else {
+            let Some(before) = managed.filter(|_| attempts < MOST_ATTEMPTS) else {
                 return Err(error);
             };
             tokio::time::sleep(REST * attempts).await;
-            (client, record) = self.target.reach().await?;
+            (client, managed) = self.target.reach().await?;
             // A move may create or remove a group too.
-            if !has_moved && record.as_ref().is_none_or(|it| it.custody() == before.custody()) {
+            let is_same = |it: &ManagedFleet| it.record().custody() == before.record().custody();
+            if !has_moved && managed.as_ref().is_none_or(is_same) {
                 return Err(error);
             }
         }
     }
 
-    async fn attempt(
-        &self,
-        client: &Client,
-        record: Option<&directory::Record>,
-    ) -> anyhow::Result<()> {
+    async fn attempt(&self, client: &Client, managed: Option<&ManagedFleet>) -> anyhow::Result<()> {
         let (shown, mut survey) = (self.file.display(), client.survey().await);
-        let (groups, lacks) = self.choose(client, &mut survey).await?;
+        let (groups, mut lacks) = self.choose(client, &mut survey).await?;
+        let record = managed.map(|it| &**it.record());
+        let mut missed = managed.map(ManagedFleet::groups_missed).unwrap_or_default();
+        missed.retain(|name| !lacks.contains(name) && groups.iter().all(|it| it.group != *name));
+        ensure!(
+            missed.is_empty() || !self.groups.is_empty(),
+            "nothing was written, since this fleet file has {}, and no copy of the record that answers does: start the \
+             silent servers, name the groups to copy, or take any that has been removed out of the file",
+            few(missed, 8)
+        );
+        lacks.extend(missed);
         if let Some(why) = record.map(pieces::orphans).transpose()?.flatten() {
             ensure!(
                 !self.groups.is_empty(),

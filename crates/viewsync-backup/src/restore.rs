@@ -45,10 +45,10 @@ pub struct Restore {
 impl Restore {
     /// Nothing changes unless the whole file is sound and belongs to these groups.
     pub async fn run(self) -> anyhow::Result<()> {
-        let ((client, record), shown) = (self.target.reach().await?, self.file.display());
+        let ((client, managed), shown) = (self.target.reach().await?, self.file.display());
+        let record = managed.as_ref().map(|it| &**it.record());
         let unusable = || format!("cannot restore from {shown}, so nothing was changed");
-        let (mut file, mut held) =
-            self.check_file(&client, record.as_deref()).await.with_context(unusable)?;
+        let (mut file, mut held) = self.check_file(&client, record).await.with_context(unusable)?;
         let header = file.header().clone();
         pass_over_open_groups(&client, &mut file, &mut held).await.with_context(unusable)?;
         let (running, new) = destination::check(&client, &held).await.with_context(unusable)?;

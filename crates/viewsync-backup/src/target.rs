@@ -1,10 +1,8 @@
 //! Which fleet a command is about.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use viewsync::directory::Record;
 use viewsync_ops::Client;
 use viewsync_ops::managed::ManagedFleet;
 
@@ -22,10 +20,9 @@ pub struct Target {
 }
 
 impl Target {
-    /// With the record, if the fleet is managed.
-    pub async fn reach(&self) -> anyhow::Result<(Client, Option<Arc<Record>>)> {
+    /// With the record, if the fleet is managed. It fails if that is older than the file.
+    pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
         let timeout = Duration::from_millis(self.timeout_ms);
-        let (client, managed) = ManagedFleet::reach(&self.fleet, &self.seeds, timeout).await?;
-        Ok((client, managed.map(|it| it.record().clone())))
+        Ok(ManagedFleet::reach(&self.fleet, &self.seeds, timeout).await?)
     }
 }

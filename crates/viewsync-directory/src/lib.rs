@@ -5,6 +5,7 @@
 //! [`Offer`]s back. An [`Adoption`] starts a directory, or replaces one.
 
 mod adoption;
+mod basis;
 mod certainty;
 mod codec;
 mod controller;
@@ -22,6 +23,7 @@ mod version;
 mod voters;
 
 pub use adoption::{Adoption, CannotAdopt, Plan};
+pub use basis::{Basis, StaleOrder};
 pub use certainty::{Assurance, Behind, Certainty, Seen};
 pub use codec::{BadBytes, decode, encode};
 pub use controller::{Barrier, Controller, REPORT_EVERY, Summary};

@@ -9,7 +9,7 @@ pub(crate) mod start_vetoes;
 pub(crate) mod trust;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Full, Limited};
@@ -75,6 +75,10 @@ pub struct Client {
     record: Option<Arc<Record>>,
     /// Whether its fleet is a record's, and not a file's.
     pub(crate) is_by_record: bool,
+    /// Whether a record has been sought, and none was found.
+    pub(crate) found_no_record: bool,
+    /// The servers that its next survey takes for silent.
+    missed: Arc<Mutex<BTreeMap<Name, RequestError>>>,
 }
 
 impl Client {
@@ -118,6 +122,7 @@ impl Client {
         });
         let mut client = Client::with_secrets(server.fleet(), reloader.token(), keys, timeout);
         client.is_by_record = reloader.follows_a_record();
+        client.found_no_record = !client.is_by_record;
         client
     }
 
@@ -135,6 +140,8 @@ impl Client {
             dialler: Arc::default(),
             record: None,
             is_by_record: false,
+            found_no_record: false,
+            missed: Arc::default(),
         }
     }
 
@@ -324,10 +331,15 @@ impl Client {
     async fn statuses(&self, own: Option<Report>) -> Survey {
         let servers = self.fleet.servers().iter().map(|spec| &spec.name);
         let others = servers.filter(|it| own.as_ref().is_none_or(|own| own.status.server != **it));
+        let missed =
+            std::mem::take(&mut *self.missed.lock().unwrap_or_else(PoisonError::into_inner));
+        let others = others.filter(|it| !missed.contains_key(*it));
         let mut replies = self.ask_each(others, Method::GET, "/status", Bytes::new()).await;
+        replies.extend(missed.into_iter().map(|(server, why)| (server, Err(why))));
         replies.extend(own.map(|own| (own.status.server.clone(), Ok(own))));
 
-        let mut survey = Survey { record: self.record.clone(), ..Survey::default() };
+        let (record, found_no_record) = (self.record.clone(), self.found_no_record);
+        let mut survey = Survey { record, found_no_record, ..Survey::default() };
         for (server, reply) in replies {
             match reply.and_then(|it| {
                 self.check_sender(&server, &it.status.server, &it.status.cluster).and(Ok(it))
@@ -431,6 +443,14 @@ impl Client {
         &self,
         plans: impl IntoIterator<Item = (Name, Plan)>,
     ) -> BTreeMap<Name, Result<(), RequestError>> {
+        self.found_at("/found", plans).await
+    }
+
+    async fn found_at(
+        &self,
+        path: &str,
+        plans: impl IntoIterator<Item = (Name, Plan)>,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
         let mut orders = BTreeMap::<Name, usize>::new();
         let requests = Vec::from_iter(plans.into_iter().map(|(group, plan)| {
             *orders.entry(plan.founder.clone()).or_default() += 1;
@@ -439,7 +459,7 @@ impl Client {
         let are_spread = orders.values().all(|it| *it <= ORDERS_AT_ONCE);
         let at_once = if are_spread { self.at_once() / 4 } else { ORDERS_AT_ONCE };
         let patient = Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() };
-        patient.ask_all(at_once, Method::POST, "/found", requests).await
+        patient.ask_all(at_once, Method::POST, path, requests).await
     }
 
     /// Tells each of these servers to drop a group and forget it.

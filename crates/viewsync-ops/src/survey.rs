@@ -38,6 +38,8 @@ pub struct Survey {
     pub past_servers: BTreeMap<Name, BTreeSet<Name>>,
     /// A managed fleet's record, if its directory vouches that it has every server that each group has been on.
     pub record: Option<Arc<Record>>,
+    /// Whether a record has been sought, and none was found.
+    pub found_no_record: bool,
 }
 
 impl Survey {
@@ -147,7 +149,10 @@ impl Survey {
             Err(obstacle) if obstacle.cause == Cause::Absent => obstacle.clone(),
             Err(_) => return verdict,
         };
-        for server in fleet.group(group).into_iter().flat_map(|spec| &spec.roster) {
+        let is_force = matches!(order, Some(Order::Force { .. }));
+        let must_be_gone = is_force && self.may_hide_a_record(fleet);
+        let roster = fleet.group(group).into_iter().flat_map(|spec| &spec.roster);
+        for server in roster.chain(self.silent_about(group).filter(|_| must_be_gone)) {
             let why = match self.answers.contains_key(server) {
                 true if is_unheard_of => Why::FileDiffers,
                 false if !order.is_some_and(|it| it.excused().contains(server)) => Why::Silent,
@@ -158,6 +163,15 @@ impl Survey {
             }
         }
         if obstacle.waiting_for.is_empty() { verdict } else { Err(obstacle) }
+    }
+
+    /// Whether the fleet may be managed although no server has shown a record. A silent one may then have the only
+    /// word of which group holds which data, and nobody can tell a spare from that one. So none can be merely absent.
+    pub fn may_hide_a_record(&self, fleet: &Fleet) -> bool {
+        let is_empty = |it: &ServerStatus| {
+            it.notes.is_empty() && it.groups.iter().all(|it| it.identity.is_none())
+        };
+        self.found_no_record && (fleet.is_managed() || self.answers.values().all(is_empty))
     }
 
     /// False proves nothing: a server that has restarted has not yet applied the end of its log.

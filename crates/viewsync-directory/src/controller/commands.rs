@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use viewsync_proto::{Name, Time};
 
 use super::Controller;
+use crate::basis::Basis;
 use crate::custody::Custody;
 use crate::description::{Description, GroupEntry, Item, Key, ServerEntry};
 use crate::directory::Directory;
@@ -184,21 +185,25 @@ impl Controller {
     }
 
     /// Gives the group with this mark a tombstone (D5). That names the identities which servers now report, so
-    /// a repeat extends it to files that have turned up since.
+    /// a repeat extends it to files that have turned up since. It is refused unless its `basis` still holds (D9).
     pub fn remove(
         &self,
         now: Time,
         directory: &Directory,
         group: &Name,
         mark: u64,
+        basis: Option<&Basis>,
     ) -> Result<Option<Entry>, Refusal> {
         let record = self.editable(now, directory)?;
+        let is_live = record.description().groups.contains_key(group);
         if is_directory_group(group) {
             return Err(bad_group(group, "the directory cannot be removed"));
         } else if record.mark_of(group) != Some(mark) {
             return Ok(None);
         } else if let Some(why) = record.custody().get(group).and_then(|it| it.objection.as_ref()) {
             return Err(bad_group(group, why));
+        } else if is_live && basis.is_some_and(|it| *it != record.basis_of(group)) {
+            return Err(Refusal::Overtaken);
         }
         let life = record.lives().get(group).cloned().unwrap_or_default();
         let reported = self.reports(now).filter_map(|(_, it)| it.identity_in(group));

@@ -53,7 +53,9 @@ impl World {
             .reports(self.now)
             .flat_map(|(_, it)| it.groups.get(group));
         self.oracle.condemn(mark, heard.filter_map(|it| it.identity));
-        self.command(owner, |it, now, directory| it.remove(now, directory, &name(group), mark))
+        self.command(owner, |it, now, directory| {
+            it.remove(now, directory, &name(group), mark, None)
+        })
     }
 
     pub fn create(&mut self, group: &str, roster: &[usize]) -> Result<(), Refusal> {
@@ -373,4 +375,44 @@ fn a_new_controller_calls_no_server_silent_before_it_has_had_time_to_report() {
     assert_refused(world.retire(6), "may still be running");
     world.settle();
     assert_eq!(world.summary().silent, [server(6)]);
+}
+
+#[test]
+fn a_removal_is_refused_once_its_group_has_been_given_something() {
+    let mut world = World::new(3, &[0]);
+    world.create("gala", &[1]).unwrap();
+    world.settle();
+    let (gala, mark) = (name("gala"), world.record().lives()["gala"].mark);
+    let entrust = |world: &mut World, group: &str| {
+        let custody = Custody { bytes: vec![1].into(), objection: None };
+        let (version, custody) = (world.record().version(), [(name(group), custody)].into());
+        world.command(0, |it, now, directory| it.entrust(now, directory, version, &custody))
+    };
+    let remove = |world: &mut World, basis: &Basis| {
+        world.command(0, |it, now, directory| it.remove(now, directory, &gala, mark, Some(basis)))
+    };
+    let stale = world.record().basis_of(&gala);
+    entrust(&mut world, "gala").unwrap();
+    assert_eq!(remove(&mut world, &stale), Err(Refusal::Overtaken));
+    let fresh = world.record().basis_of(&gala);
+    entrust(&mut world, "seats").unwrap();
+    assert_eq!(remove(&mut world, &fresh), Ok(()));
+    assert!(!world.record().description().groups.contains_key("gala"));
+}
+
+#[test]
+fn a_server_refuses_an_order_that_rests_on_an_older_record() {
+    let mut world = World::new(3, &[0]);
+    let (seats, planned) = (name("seats"), Some(world.record().version()));
+    assert_eq!(LocalCopy::blank(name("c")).check_order(&seats, None), Ok(()));
+    assert_eq!(world.copy(2).check_order(&seats, None), Err(StaleOrder::NoRecord));
+    world.apply([setting("x", 1)]).unwrap();
+    world.settle();
+    assert_eq!(world.copy(2).check_order(&seats, planned), Ok(()));
+    world.apply([Item::Group(seats.clone(), group(&[1]))]).unwrap();
+    world.settle();
+    assert_eq!(world.copy(2).check_order(&seats, planned), Err(StaleOrder::Changed(seats.clone())));
+    let planned = Some(world.record().version());
+    let later = world.adopt(&[], &[]).unwrap().record.version().generation;
+    assert_eq!(world.copy(2).check_order(&seats, planned), Err(StaleOrder::Replaced(later)));
 }

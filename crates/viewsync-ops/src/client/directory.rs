@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use http_body_util::Full;
 use hyper::body::Bytes;
@@ -14,7 +14,7 @@ use minicbor::{Decode, Encode};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::directory::{
-    Custody, Description, Edit, Generation, GroupEntry, Offer, Record, ServerEntry, Summary,
+    Basis, Custody, Description, Edit, Generation, GroupEntry, Offer, Record, ServerEntry, Summary,
     Version, decode, encode,
 };
 use viewsync::{Fleet, Name};
@@ -77,9 +77,9 @@ pub enum Command {
     /// Creates groups, with this mark.
     #[n(2)]
     Create(#[n(0)] BTreeMap<Name, GroupEntry>, #[n(1)] u64),
-    /// Removes the group of this name and mark.
+    /// Removes the group of this name and mark, unless it has changed. Release 0.4.0 gives no basis.
     #[n(3)]
-    Remove(#[n(0)] Name, #[n(1)] u64),
+    Remove(#[n(0)] Name, #[n(1)] u64, #[n(2)] Option<Basis>),
     /// Adds a server.
     #[n(4)]
     Join(#[n(0)] Name, #[n(1)] ServerEntry),
@@ -147,7 +147,17 @@ impl Port {
 impl Client {
     /// The same client, for other servers.
     pub fn with_fleet(&self, fleet: Fleet) -> Client {
-        Client { fleet: fleet.into(), record: None, ..self.clone() }
+        Client { fleet: fleet.into(), record: None, missed: Arc::default(), ..self.clone() }
+    }
+
+    /// These have only just had their time to answer, so its next survey does not wait for them again.
+    pub(crate) fn having_missed(self, silent: BTreeMap<Port, RequestError>) -> Client {
+        let is_ours = |(port, why): (Port, RequestError)| {
+            let server = port.server.filter(|it| self.address_of(it) == Ok(&port.address))?;
+            Some((server, why))
+        };
+        let missed = Arc::new(Mutex::new(silent.into_iter().filter_map(is_ours).collect()));
+        Client { missed, ..self }
     }
 
     /// Its surveys take this record's word for where each group can be.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hyper::Method;
+use viewsync::directory::Version;
 use viewsync::{Format, Name, Order, Plan, Quorum};
 
 use super::{Client, FORMING_TAKES, RequestError, to_body};
@@ -16,6 +17,18 @@ impl Client {
         survey: &Survey,
         plans: impl IntoIterator<Item = (Name, Plan)>,
     ) -> BTreeMap<Name, Result<(), RequestError>> {
+        self.order_by(None, survey, plans).await
+    }
+
+    /// The same, for plans that rest on this version of a managed fleet's record too. If any server knows of a later
+    /// change, no order is given.
+    pub async fn order_by(
+        &self,
+        record: Option<Version>,
+        survey: &Survey,
+        plans: impl IntoIterator<Item = (Name, Plan)>,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
+        let query = record.map(|it| format!("?record={it}")).unwrap_or_default();
         let mut plans = BTreeMap::from_iter(plans);
         let format_limit = survey.format_limit();
         // A group that is forced, or a fleet that was upgraded, may have run before in any format that the file allows.
@@ -35,8 +48,16 @@ impl Client {
         }));
         let keepers = survey.answers.keys().filter(|_| !fences.is_empty());
         let patient = Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() };
-        let replies = patient.ask_each::<()>(keepers, Method::POST, "/fences", to_body(&fences));
-        let failed = replies.await.into_iter().filter_map(|(at, it)| Some((at, it.err()?)));
+        let path = format!("/fences{query}");
+        // A server that finds the plans stale says why.
+        let replies: BTreeMap<Name, Result<Option<String>, _>> =
+            patient.ask_each(keepers, Method::POST, &path, to_body(&fences)).await;
+        let refusal = replies.iter().find_map(|(at, it)| Some((at, it.as_ref().ok()?.as_ref()?)));
+        if let Some((server, why)) = refusal {
+            let why = RequestError::Refused(format!("{server} refuses: {why}"));
+            return plans.into_keys().map(|group| (group, Err(why.clone()))).collect();
+        }
+        let failed = replies.into_iter().filter_map(|(at, it)| Some((at, it.err()?)));
         let (failed, mut outcomes) = (BTreeMap::from_iter(failed), BTreeMap::new());
         if let Some((server, why)) = failed.first_key_value() {
             let is_spoilt = |(group, plan): &(Name, Plan)| {
@@ -49,7 +70,7 @@ impl Client {
             (spoilt, plans) = plans.into_iter().partition(is_spoilt);
             outcomes.extend(spoilt.into_iter().map(refuse));
         }
-        outcomes.extend(self.found(plans).await);
+        outcomes.extend(self.found_at(&format!("/found{query}"), plans).await);
         outcomes
     }
 }

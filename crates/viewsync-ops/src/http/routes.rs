@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use viewsync::directory::{LocalCopy, is_directory_group};
+use viewsync::directory::{LocalCopy, Version, is_directory_group};
 use viewsync::{Name, Server};
 
 use super::access;
@@ -191,6 +191,7 @@ impl Port {
         }
         let file = |kind, text: &'static str| reply(StatusCode::OK, kind, text);
         let query = request.uri.query().unwrap_or_default();
+        let based_on = || values_of("record", query).find_map(|it| it.parse().ok());
         match (route, access) {
             (("GET", "/healthz"), _) => self.health().await,
             (("GET", "/readyz"), access) => match &Vec::from_iter(values_of("group", query))[..] {
@@ -228,8 +229,10 @@ impl Port {
             (("POST", "/directory"), _) => self.directory(body, upgrade).await,
             (("POST", "/revoked"), _) => with_body(body, |it| self.revoke(it)).await,
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
-            (("POST", "/fences"), _) => with_body(body, |it| self.record_orders(it)).await,
-            (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
+            (("POST", "/fences"), _) => {
+                with_body(body, |it| self.record_orders(it, based_on())).await
+            }
+            (("POST", "/found"), _) => with_body(body, |it| self.found(it, based_on())).await,
             (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
@@ -404,7 +407,16 @@ impl Port {
         }
     }
 
-    async fn record_orders(&self, fences: Vec<viewsync::Fence>) -> Response {
+    async fn record_orders(
+        &self,
+        fences: Vec<viewsync::Fence>,
+        based_on: Option<Version>,
+    ) -> Response {
+        if let Err(why) =
+            fences.iter().try_for_each(|it| self.keeper.check_basis(&it.group, based_on))
+        {
+            return json(&why);
+        }
         if let Some(OrderWatcher(hear)) = self.order_watcher.get() {
             fences
                 .iter()
@@ -415,8 +427,12 @@ impl Port {
         self.carry_out(async move { server.record_orders(fences).await }).await
     }
 
-    async fn found(&self, Founding { group, plan }: Founding) -> Response {
-        if let Err(why) = self.keeper.check_plan(&group, &plan) {
+    async fn found(
+        &self,
+        Founding { group, plan }: Founding,
+        based_on: Option<Version>,
+    ) -> Response {
+        if let Err(why) = self.keeper.check_plan(&group, &plan, based_on) {
             return say(StatusCode::CONFLICT, why);
         }
         tracing::warn!(%group, order = ?plan.order, "an operator gives this server a plan");

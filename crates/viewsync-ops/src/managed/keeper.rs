@@ -151,9 +151,21 @@ impl Keeper {
         census.starting.iter().filter_map(veto).collect()
     }
 
+    /// Every server's check of an order that rests on this version of the record, or on none (D9).
+    pub fn check_basis(&self, group: &Name, based_on: Option<Version>) -> Result<(), String> {
+        let check = |it: &LocalCopy| it.check_order(group, based_on).map_err(|why| why.to_string());
+        self.copy.borrow().as_ref().map_or(Ok(()), check)
+    }
+
     /// The founder's own check.
-    pub fn check_plan(&self, group: &Name, plan: &Plan) -> Result<(), String> {
+    pub fn check_plan(
+        &self,
+        group: &Name,
+        plan: &Plan,
+        based_on: Option<Version>,
+    ) -> Result<(), String> {
         self.check_order(group, matches!(plan.order, Some(Order::Force { .. })))?;
+        self.check_basis(group, based_on)?;
         match self.record().is_some_and(|it| it.is_starting(group)) && plan.identity.is_none() {
             true => Err("it was never seen to start: remove it, and create it again".into()),
             false => Ok(()),

@@ -1,26 +1,25 @@
 //! A managed fleet as a command sees it: finding its controller, asking for a change, and waiting for that.
 
+mod learning;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout_at};
-use viewsync::directory::{Answer, Key, Offer, Record, Stage, Summary, Version};
+use tokio::time::{Instant, sleep};
+use viewsync::directory::{Answer, Certainty, Key, Offer, Record, Seen, Stage, Summary, Version};
 use viewsync::{Fleet, Name, toml};
 
-use crate::client::Client;
-use crate::client::directory::{Command, Outcome, Port, Request, Shown};
+use self::learning::{Goal, Learned, learn, show};
+use crate::client::directory::{Command, Outcome, Port, Request};
+use crate::client::{Client, RequestError};
 use crate::error::Error;
-use crate::record_files::{fleet_of, new_groups};
+use crate::record_files::{fleet_of, new_groups, seen_in};
 use crate::words::few;
 
 /// How long a change waits for a controller. A new one takes a few seconds to hear from every server.
 pub const PATIENCE: Duration = Duration::from_secs(15);
-/// How many of a file's servers are asked whether the fleet is managed.
-const MOST_TRIED: usize = 8;
-/// Once one of them has said no, the others get this long to differ. That one may have an empty disk.
-const GRACE: Duration = Duration::from_millis(250);
 const SHORTEST_REST: Duration = Duration::from_millis(5);
 const LONGEST_REST: Duration = Duration::from_millis(200);
 /// How long a creation waits for servers off the roster to know of it, so that clients can use any.
@@ -30,54 +29,73 @@ const SPREADS_WITHIN: Duration = Duration::from_secs(2);
 pub struct ManagedFleet {
     /// It has the caller's own certificates and token.
     client: Client,
-    /// Where to ask for a newer copy, if the directory is no longer where this one says.
-    sources: Vec<Port>,
+    seeds: Vec<Port>,
+    /// What the caller's file shows.
+    seen: Seen,
     record: Arc<Record>,
     controller: Option<(Port, Summary)>,
+    /// What the servers said when the record was first sought.
+    answers: BTreeMap<Name, Answer>,
+}
+
+fn ports_of(seeds: &[String]) -> Vec<Port> {
+    seeds.iter().map(|it| Port { address: it.clone(), server: None }).collect()
 }
 
 impl ManagedFleet {
-    /// A client for the fleet that this file leads to: the record's if that is managed, and otherwise the file's own.
+    /// A client for the fleet that this file leads to: the record's if some server has one, and otherwise the file's own.
+    /// It fails if that record is [behind](Certainty::Behind) the file.
     pub async fn reach(
         file: &Path,
         seeds: &[String],
         timeout: Duration,
     ) -> Result<(Client, Option<ManagedFleet>), Error> {
+        let (client, managed) = ManagedFleet::glance(file, seeds, timeout).await?;
+        managed.iter().try_for_each(ManagedFleet::check_not_behind)?;
+        Ok((client, managed))
+    }
+
+    /// The same with any record, for a command that only looks.
+    pub async fn glance(
+        file: &Path,
+        seeds: &[String],
+        timeout: Duration,
+    ) -> Result<(Client, Option<ManagedFleet>), Error> {
         let fleet = if seeds.is_empty() { Fleet::load(file) } else { Fleet::load_local(file) };
-        let client = Client::new(fleet?, timeout)?.with_seeds(seeds);
-        match ManagedFleet::find(&client, seeds).await {
-            Some(fleet) => Ok((fleet.client()?, Some(fleet))),
-            None if seeds.is_empty() => Ok((client, None)),
+        let mut client = Client::new(fleet?, timeout)?.with_seeds(seeds);
+        let text = std::fs::read_to_string(file).map_err(|it| it.to_string());
+        let seen = text.and_then(|it| seen_in(&it));
+        let seen = seen.map_err(|why| Error::Directory(format!("{}: {why}", file.display())))?;
+        let mut learned = learn(&client, &ports_of(seeds), None, Goal::Certainty(&seen)).await;
+        let silent = std::mem::take(&mut learned.silent);
+        match ManagedFleet::of(&client, seeds, seen, learned) {
+            Some(fleet) => Ok((fleet.client()?.having_missed(silent), Some(fleet))),
+            None if seeds.is_empty() => {
+                client.found_no_record = true;
+                Ok((client.having_missed(silent), None))
+            }
             None => Err(ManagedFleet::why_not_found(&client, seeds).await),
         }
     }
 
-    /// Asks the `seeds`, which are any servers' operator ports, or else a few of the client's own servers.
+    /// Asks the `seeds`, which are any servers' operator ports, or else the client's own servers.
     /// Gives `None` if none that answers has a record, as in a fleet that has never been adopted.
     pub async fn find(client: &Client, seeds: &[String]) -> Option<ManagedFleet> {
-        let mut fleet = ManagedFleet::copied(client, seeds).await?;
-        fleet.refresh().await;
-        Some(fleet)
+        let seen = Seen::default();
+        let learned = learn(client, &ports_of(seeds), None, Goal::Certainty(&seen)).await;
+        ManagedFleet::of(client, seeds, seen, learned)
     }
 
-    /// The same, from one server's copy, without a word to the controller.
+    /// One server's copy, without a word to the controller.
     pub(super) async fn copied(client: &Client, seeds: &[String]) -> Option<ManagedFleet> {
-        let listed = client.fleet().servers().iter().filter_map(|it| it.http.as_ref());
-        let addresses =
-            if seeds.is_empty() { Vec::from_iter(listed) } else { seeds.iter().collect() };
-        let all = Vec::from_iter(
-            addresses.into_iter().map(|it| Port { address: it.clone(), server: None }),
-        );
-        let mut sources =
-            Vec::from_iter(all.iter().step_by(all.len().div_ceil(MOST_TRIED).max(1)).cloned());
-        let mut found = first_copy(client, &sources).await;
-        if found.is_err() && sources.len() < all.len() {
-            found = first_copy(client, &all).await;
-        }
-        let source = found.ok()??;
-        let record: Option<Record> = client.ask_port(&source, Request::Fetch).await.ok()?;
-        sources.push(source);
-        Some(ManagedFleet { sources, ..ManagedFleet::at(client.clone(), record?.into()) })
+        let learned = learn(client, &ports_of(seeds), None, Goal::AnyCopy).await;
+        ManagedFleet::of(client, seeds, Seen::default(), learned)
+    }
+
+    fn of(client: &Client, seeds: &[String], seen: Seen, learned: Learned) -> Option<ManagedFleet> {
+        let Learned { record, controller, answers, .. } = learned;
+        let (client, seeds) = (client.clone(), ports_of(seeds));
+        Some(ManagedFleet { client, seeds, seen, record: record?, controller, answers })
     }
 
     /// What to say when [`ManagedFleet::find`] has found nothing.
@@ -95,21 +113,38 @@ impl ManagedFleet {
 
     /// For a caller that has a record already. The controller has yet to be asked.
     pub fn at(client: Client, record: Arc<Record>) -> ManagedFleet {
-        ManagedFleet { client, sources: Vec::new(), record, controller: None }
+        let (seeds, seen, answers) = Default::default();
+        ManagedFleet { client, seeds, seen, record, controller: None, answers }
     }
 
     /// The newest copy at this one's directory and at a few other servers, since the directory may have moved.
     pub(super) async fn newest_copy(client: Client, record: Arc<Record>) -> Arc<Record> {
-        let others = fastrand::choose_multiple(record.description().servers.keys(), MOST_TRIED);
-        let sources = others.into_iter().filter_map(|it| Port::of(&record, it)).collect();
-        let mut fleet = ManagedFleet { sources, ..ManagedFleet::at(client, record) };
-        fleet.find_newer_copy().await;
-        fleet.record
+        learn(&client, &[], Some(record.clone()), Goal::NewerCopy).await.record.unwrap_or(record)
     }
 
     /// The controller's record at the latest look or, if it did not answer, the newest copy that was found.
     pub fn record(&self) -> &Arc<Record> {
         &self.record
+    }
+
+    /// How far [`ManagedFleet::record`] can be trusted.
+    pub fn certainty(&self) -> Certainty {
+        let is_vouched_for = self.summary().is_some_and(|it| it.can_publish);
+        Certainty::of(&self.record, is_vouched_for, &self.answers, &self.seen)
+    }
+
+    /// Fails if the record is fit only to be looked at.
+    pub fn check_not_behind(&self) -> Result<(), Error> {
+        match self.certainty() {
+            Certainty::Behind(why) => Err(Error::Directory(why.to_string())),
+            Certainty::Sure | Certainty::Copy(_) => Ok(()),
+        }
+    }
+
+    /// The groups of the caller's file whose creation the record may have missed.
+    pub fn groups_missed(&self) -> Vec<Name> {
+        let may_miss = !self.certainty().has_every_edit();
+        self.seen.groups_beyond(&self.record).filter(|_| may_miss).cloned().collect()
     }
 
     /// What the controller said at the latest look, if it answered.
@@ -123,60 +158,48 @@ impl ManagedFleet {
             .is_some_and(|it| it.can_publish && it.published == Some(self.record.version().count))
     }
 
-    /// A client for the servers and groups of the record. Parked servers are left out, as they are from restarts.
+    /// A client for the servers and groups of the record. Parked servers are left out, as they are from restarts,
+    /// unless it may have missed their return.
     pub fn client(&self) -> Result<Client, Error> {
-        let fleet = fleet_of(self.client.fleet(), &self.record.counted_fleet())
-            .map_err(Error::Directory)?;
-        let mut client = self.client.with_fleet(fleet);
+        let certainty = self.certainty();
+        let fleet = match certainty.has_every_edit() {
+            true => fleet_of(self.client.fleet(), &self.record.counted_fleet()),
+            false => fleet_of(self.client.fleet(), self.record.description()),
+        };
+        let mut client = self.client.with_fleet(fleet.map_err(Error::Directory)?);
         client.is_by_record = true;
-        let is_sure = self.summary().is_some_and(|it| it.can_publish) && !self.record.is_in_doubt();
+        let is_sure = certainty == Certainty::Sure;
         Ok(if is_sure { client.with_record(self.record.clone()) } else { client })
     }
 
-    /// Gives these servers the record, unless they have it. One that fails to take it is offered it again by the controller.
-    pub async fn lend_record(&self, servers: impl IntoIterator<Item = &Name>) {
+    /// Gives the record to each of these servers whose copy is older. Returns those, and whether each has taken it.
+    pub async fn lend_record(
+        &self,
+        servers: impl IntoIterator<Item = &Name>,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
         let ports = servers.into_iter().filter_map(|it| Port::of(&self.record, it));
-        let offers = ports.map(|it| (it, Request::Take(Offer::lending(self.record.clone()))));
-        self.client.ask_ports::<()>(offers).join_all().await;
+        let looks = self.client.ask_ports::<Answer>(ports.map(|it| (it, Request::Look(None))));
+        let mut behind = looks.join_all().await;
+        behind.retain(|(_, it)| {
+            !it.as_ref().is_ok_and(|it| it.version >= Some(self.record.version()))
+        });
+        let offer = Request::Take(Offer::lending(self.record.clone()));
+        let offers = self.client.ask_ports(behind.into_iter().map(|(it, _)| (it, offer.clone())));
+        offers.join_all().await.into_iter().filter_map(|(at, it)| Some((at.server?, it))).collect()
     }
 
     /// Looks once.
     pub async fn refresh(&mut self) {
-        let known = self.controller.take().map(|(port, _)| port);
-        if known.is_some() && self.show(Vec::from_iter(known)).await {
+        if let Some((port, _)) = self.controller.take()
+            && let Some((record, summary)) = show(&self.client, &port, self.record.clone()).await
+        {
+            (self.record, self.controller) = (record, Some((port, summary)));
             return;
         }
-        while !self.show(Port::of_directory(&self.record)).await && self.find_newer_copy().await {}
-    }
-
-    async fn show(&mut self, ports: Vec<Port>) -> bool {
-        let requests = ports.into_iter().map(|it| (it, Request::Show(self.record.version())));
-        let mut asking = self.client.ask_ports::<Shown>(requests);
-        while let Some(reply) = asking.join_next().await {
-            if let Ok((port, Ok(Shown { record, summary }))) = reply {
-                self.record = record.map_or(self.record.clone(), Arc::new);
-                self.controller = Some((port, summary));
-                return true;
-            }
-        }
-        false
-    }
-
-    async fn find_newer_copy(&mut self) -> bool {
-        let ports = Port::of_directory(&self.record).into_iter().chain(self.sources.clone());
-        let ports = BTreeMap::from_iter(ports.map(|it| (it.address.clone(), it))).into_values();
-        let looks = self.client.ask_ports::<Answer>(ports.map(|it| (it, Request::Look(None))));
-        let copies = looks
-            .join_all()
-            .await
-            .into_iter()
-            .filter_map(|(port, it)| Some((it.ok()?.version?, port)));
-        let Some((_, port)) = copies.max().filter(|(it, _)| *it > self.record.version()) else {
-            return false;
-        };
-        let fetched = self.client.ask_port::<Option<Record>>(&port, Request::Fetch).await;
-        let newer = fetched.ok().flatten().filter(|it| it.version() > self.record.version());
-        newer.map(|it| self.record = it.into()).is_some()
+        let known = Some(self.record.clone());
+        let learned = learn(&self.client, &self.seeds, known, Goal::Controller).await;
+        self.record = learned.record.unwrap_or(self.record.clone());
+        self.controller = learned.controller;
     }
 
     /// Looks until the controller shows that this is so, or the time is up. Returns which.
@@ -307,6 +330,15 @@ impl ManagedFleet {
     /// Removes the group that has this name in [`ManagedFleet::record`], with all its data. Returns the servers
     /// that have yet to delete their files. Its name and keys are free once there are none.
     pub async fn remove_group(&mut self, group: &Name) -> Result<BTreeSet<Name>, Error> {
+        self.remove_group_if(group, |_| Ok(())).await
+    }
+
+    /// The same, if `check` passes what the record has for the group at the moment of its removal.
+    pub async fn remove_group_if(
+        &mut self,
+        group: &Name,
+        check: impl Fn(&Record) -> Result<(), String>,
+    ) -> Result<BTreeSet<Name>, Error> {
         let unknown = || Error::Directory(format!("the fleet has no group {group}"));
         let mark = self.record.mark_of(group).ok_or_else(unknown)?;
         let awaited = |it: &ManagedFleet| match it.record.lives().get(group) {
@@ -324,7 +356,18 @@ impl ManagedFleet {
         let deadline = Instant::now() + PATIENCE;
         // A group that was just starting may have files that the first tombstone does not name.
         loop {
-            self.change(Command::Remove(group.clone(), mark)).await?;
+            if self.record.description().groups.contains_key(group) {
+                check(&self.record).map_err(Error::Directory)?;
+            }
+            let basis = self.record.basis_of(group);
+            let removal = Command::Remove(group.clone(), mark, Some(basis.clone()));
+            if let Err(error) = self.change(removal).await {
+                self.refresh().await;
+                if self.record.basis_of(group) == basis || Instant::now() >= deadline {
+                    return Err(error);
+                }
+                continue;
+            }
             if self.wait_until(SPREADS_WITHIN / 2, is_over).await || Instant::now() >= deadline {
                 return Ok(awaited(self));
             }
@@ -343,25 +386,6 @@ impl ManagedFleet {
                 self.wait_until(PATIENCE, is_gone).await;
                 return Ok(());
             }
-        }
-    }
-}
-
-/// The first of these that has a copy. It is an error if none answers at all.
-async fn first_copy(client: &Client, ports: &[Port]) -> Result<Option<Port>, ()> {
-    let mut looks =
-        client.ask_ports::<Answer>(ports.iter().map(|it| (it.clone(), Request::Look(None))));
-    let mut deadline = None;
-    loop {
-        let next = match deadline {
-            Some(deadline) => timeout_at(deadline, looks.join_next()).await.ok().flatten(),
-            None => looks.join_next().await,
-        };
-        match next {
-            Some(Ok((port, Ok(answer)))) if answer.version.is_some() => return Ok(Some(port)),
-            Some(Ok((_, Err(crate::RequestError::Unreachable(_))))) => {}
-            Some(_) => _ = deadline.get_or_insert(Instant::now() + GRACE),
-            None => return deadline.map(|_| None).ok_or(()),
         }
     }
 }

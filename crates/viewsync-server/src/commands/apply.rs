@@ -1,6 +1,5 @@
-//! `viewsync show` and `viewsync apply`: reading and editing a managed fleet's record.
+//! `viewsync apply`: editing a managed fleet's record.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -8,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Error, bail};
 use viewsync::directory::{Edit, Item, Key, Record, Summary, Version};
 use viewsync::{Fleet, Name};
+use viewsync_ops::differences;
 use viewsync_ops::managed::{Command, ManagedFleet, edit_of, fleet_of, local_settings, to_text};
-use viewsync_ops::{differences, print_error};
 
 use super::status::say_waiting_items;
 use super::target::{RunningFleet, TROUBLE};
@@ -17,17 +16,6 @@ use super::text::{count, few, say};
 
 /// The rest of a plan is only counted.
 const MOST_SHOWN: usize = 20;
-
-#[derive(Debug, clap::Args)]
-pub struct ShowArgs {
-    // Gains: one step, where `>` would empty the file before it is read. Off because the file's comments are lost.
-    // Turn it on to edit the file in place. Nothing was measured. See journal/2027-01-10-a-managed-fleet.md.
-    /// Replace the fleet file with it, and print nothing
-    #[arg(long)]
-    save: bool,
-    #[command(flatten)]
-    target: RunningFleet,
-}
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -51,32 +39,6 @@ pub struct Args {
 
 fn read(path: &Path) -> anyhow::Result<String> {
     std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-pub async fn show(ShowArgs { save, target }: ShowArgs) -> anyhow::Result<ExitCode> {
-    let (fleet, path) = (target.managed().await?, &target.file.fleet);
-    let settings = local_settings(&read(path)?).map_err(Error::msg)?;
-    let text = to_text(&Fleet::load_local(path)?, settings, fleet.record()).map_err(Error::msg)?;
-    if save {
-        replace(path, &text).with_context(|| format!("cannot write {}", path.display()))?;
-    } else {
-        say(text.trim_end());
-    }
-    let trouble = match fleet.summary() {
-        Some(summary) => summary.trouble.clone(),
-        None => Some(format!("this is one server's copy, since {}", fleet.why_down())),
-    };
-    trouble.iter().for_each(|it| print_error(format!("# {it}")));
-    Ok(trouble.map_or(ExitCode::SUCCESS, |_| TROUBLE.into()))
-}
-
-fn replace(path: &Path, text: &str) -> std::io::Result<()> {
-    let path = path.canonicalize()?;
-    let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
-    draft.write_all(text.as_bytes())?;
-    draft.as_file().set_permissions(path.metadata()?.permissions())?;
-    draft.as_file().sync_all()?;
-    Ok(draft.persist(&path).map(drop)?)
 }
 
 /// What this file would change. Whatever no record has must be as in the file that the command reaches the fleet by.

@@ -52,7 +52,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
     anyhow::ensure!(errors.is_empty(), "servers would not start with {}", path.display());
     if !args.offline {
-        match args.target.reach().await {
+        match args.target.glance().await {
             Ok((client, Some(mut fleet))) => {
                 let edit = apply::edit_in(path, &args.target, fleet.record())?;
                 apply::say_plan(client.fleet(), fleet.record(), &edit)?;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tokio::time::Instant;
-use viewsync::directory::{Adoption, Description, Edit, GroupEntry, Record, is_directory_group};
+use viewsync::directory::{
+    Adoption, Description, Edit, GroupEntry, Record, Summary, is_directory_group,
+};
 use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
 use viewsync_ops::managed::{Command, ManagedFleet, Proposal};
 use viewsync_ops::{
@@ -84,13 +86,19 @@ pub struct Forcing {
 impl Forcing {
     pub async fn show(
         args: &Args,
-        (client, managed): (Client, Option<ManagedFleet>),
+        (client, mut managed): (Client, Option<ManagedFleet>),
     ) -> anyhow::Result<Forcing> {
         let adoption = match &managed {
             Some(fleet) => args.adoption(fleet).await?,
             None => None,
         };
-        let (groups, survey) = args.look(&client).await?;
+        let (mut groups, mut survey) = args.look(&client).await?;
+        // An adoption gives every server the record by itself.
+        if let Some(fleet) = managed.as_mut().filter(|_| adoption.is_none())
+            && lend_record(fleet, &groups, &survey).await?
+        {
+            (groups, survey) = args.look(&client).await?;
+        }
         let second_look = Instant::now() + SECOND_LOOK_AFTER;
         ensure!(!groups.is_empty(), "no group asks for `force`: see `viewsync status`");
         let (fleet, order) = (client.fleet(), args.order());
@@ -109,8 +117,19 @@ impl Forcing {
             }
         }
         check_names(&order, &names, fleet, &survey)?;
+        let may_hide_a_record = survey.may_hide_a_record(fleet);
+        let absent = args.absent.iter().filter(|it| !survey.answers.contains_key(*it));
+        let absent = few(absent.filter(|it| may_hide_a_record && !args.gone.contains(it)), 8);
+        ensure!(
+            absent.is_empty(),
+            "{absent} cannot be named as absent: the fleet may be managed, and no server that answers has its record, \
+             so only they may know where its data has moved. Start them, or erase them and name them with --gone"
+        );
         let plans = args.plans(&groups, fleet, &survey)?;
         plans.iter().for_each(|(name, plan)| say_risks(name, plan, &survey));
+        if may_hide_a_record && !args.gone.is_empty() {
+            say("No server has shown a record, so erase the gone before they start again.");
+        }
 
         if let Some(adoption) = &adoption {
             say(format_args!(
@@ -144,15 +163,8 @@ impl Forcing {
         }
 
         let mut failures = Vec::new();
-        let replies = client.order(&survey, plans.clone()).await;
-        // An owner with an empty disk would not know that its group must wait to be told its keys.
-        if let Some(fleet) = &managed {
-            fleet
-                .lend_record(BTreeSet::from_iter(
-                    plans.values().flat_map(|it| it.participants.keys()),
-                ))
-                .await;
-        }
+        let version = managed.as_ref().map(|it| it.record().version());
+        let replies = client.order_by(version, &survey, plans.clone()).await;
         for (name, reply) in replies {
             match (reply, plans[&name].origin) {
                 (Ok(()), Origin::NothingLost) => {
@@ -183,6 +195,33 @@ impl Forcing {
         }
         Ok(plans)
     }
+}
+
+/// A server with an empty disk would plan from its file, and not know that its group must wait to be told its keys.
+/// Returns whether any server was behind.
+async fn lend_record(
+    fleet: &mut ManagedFleet,
+    groups: &[GroupOverview],
+    survey: &Survey,
+) -> anyhow::Result<bool> {
+    let (version, mut lent) = (fleet.record().version(), Vec::new());
+    for (server, reply) in fleet.lend_record(survey.answers.keys()).await {
+        let takes_part = |it: &GroupOverview| survey.participants(&it.group).of(&server).is_some();
+        match reply {
+            Ok(()) => lent.push(server),
+            Err(why) if groups.iter().any(takes_part) => {
+                bail!("{server} has not taken the record: {why}")
+            }
+            Err(_) => {}
+        }
+    }
+    let have_followed = |_: &ManagedFleet, it: &Summary| {
+        it.have_followed(version) && lent.iter().all(|server| !it.silent.contains(server))
+    };
+    if !lent.is_empty() {
+        fleet.wait_until(DIRECTORY_RETURNS_IN, have_followed).await;
+    }
+    Ok(!lent.is_empty())
 }
 
 /// A record that may have gone back learns only from running groups where keys have moved. So a forced group could be
@@ -242,13 +281,14 @@ async fn take_off_rosters(
 impl Args {
     /// As [`RunningFleet::reach`], once a directory that is only restarting has had time to return.
     pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
-        let (client, managed) = self.target.reach().await?;
+        let (client, managed) = self.target.glance().await?;
         let Some(mut fleet) = managed else { return Ok((client, None)) };
         fleet
             .wait_until(DIRECTORY_RETURNS_IN, |it, summary| {
                 it.is_published() || summary.trouble.is_some()
             })
             .await;
+        fleet.check_not_behind()?;
         Ok((fleet.client()?, Some(fleet)))
     }
 

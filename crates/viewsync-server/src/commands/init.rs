@@ -91,7 +91,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !failed.is_empty() {
         return Ok(ExitCode::FAILURE);
     } else if client.fleet().is_managed() {
-        start_the_directory(client, &args.absent)
+        start_the_directory(client, &args)
             .await
             .context("the fleet is not managed yet: repeat `init` once that is put right")?;
     }
@@ -113,8 +113,9 @@ fn check_placement(fleet: &Fleet) -> anyhow::Result<()> {
     }
 }
 
-async fn start_the_directory(client: Client, absent: &[Name]) -> anyhow::Result<()> {
-    let orders = Adoption { absent: absent.iter().cloned().collect(), ..Adoption::default() };
+async fn start_the_directory(client: Client, args: &Args) -> anyhow::Result<()> {
+    let (absent, seen) = (args.absent.iter().cloned().collect(), args.target.file.seen()?);
+    let orders = Adoption { absent, seen, ..Adoption::default() };
     Proposal::new(client, orders).await?.carry_out().await?;
     say("The fleet is managed: from now on, change it with `viewsync apply`.");
     Ok(())

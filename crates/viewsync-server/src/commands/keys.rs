@@ -7,8 +7,9 @@ use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use viewsync::Name;
+use viewsync::directory::Record;
 use viewsync::toml::Table;
 use viewsync_ops::managed::{ManagedFleet, PATIENCE};
 use viewsync_plan::pieces;
@@ -242,11 +243,18 @@ async fn merge(MergeArgs { group, into, options, target }: MergeArgs) -> anyhow:
     tokio::time::sleep(EMPTY_GROUP_STAYS).await;
     ensure!(fleet.wait_until(PATIENCE, |_, _| true).await, fleet.why_down());
     // The group's own word counts too, since a record may have gone back.
-    let report = transfer::report(&fleet, &group).await?;
-    if !held(&fleet, &group)?.is_empty() || report.served().next().is_some() {
-        bail!("{group} has been given other keys meanwhile, and stays");
-    }
-    fleet.remove_group(&group).await?;
+    let serves_keys = transfer::report(&fleet, &group).await?.served().next().is_some();
+    let is_empty = |record: &Record| match pieces::of_record(record).map(|mut it| it.remove(&group))
+    {
+        _ if record.is_in_doubt() => {
+            Err(format!("the record may have lost edits, so {group} stays: see `viewsync status`"))
+        }
+        Ok(Some(pieces)) if pieces.is_empty() && !serves_keys => Ok(()),
+        _ => Err(format!("{group} has been given other keys meanwhile, and stays")),
+    };
+    // A controller of release 0.4.0 ignores the basis, so the look is as late as it can be.
+    fleet.refresh().await;
+    fleet.remove_group_if(&group, is_empty).await?;
     say(format_args!("removed {group}"));
     Ok(())
 }

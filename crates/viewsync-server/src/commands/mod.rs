@@ -15,6 +15,7 @@ mod recover;
 mod reload;
 mod remove;
 mod revoke;
+mod show;
 mod status;
 mod target;
 mod text;
@@ -61,7 +62,7 @@ pub enum Command {
     /// Have a running fleet keep its own description, or replace its directory
     Adopt(adopt::Args),
     /// Print a managed fleet's description, as a fleet file
-    Show(apply::ShowArgs),
+    Show(show::Args),
     /// Change a managed fleet to agree with a file, or part of one. Whatever that omits stays
     ///
     /// Exits with 1 if the edit is refused, and with 3 if it is made but a group has not finished moving.
@@ -100,7 +101,7 @@ impl Command {
             Command::Reload(args) => reload::run(args).await,
             Command::Remove(args) => remove::run(args).await,
             Command::Adopt(args) => adopt::run(args).await,
-            Command::Show(args) => apply::show(args).await,
+            Command::Show(args) => show::run(args).await,
             Command::Apply(args) => apply::run(args).await,
             Command::Create(args) => create::run(args).await,
             Command::Drain(args) => placing::drain(args).await,

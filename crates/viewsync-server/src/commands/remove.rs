@@ -5,9 +5,10 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use viewsync::Name;
-use viewsync::directory::is_directory_group;
+use viewsync::directory::{Record, is_directory_group};
 use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Client, GroupOverview, RequestError, Survey};
+use viewsync_plan::pieces;
 
 use super::target::{RunningFleet, TROUBLE, is_known};
 use super::text::{confirm, few, say, say_problems};
@@ -88,12 +89,15 @@ async fn by_tombstone(mut fleet: ManagedFleet, name: &Name, yes: bool) -> anyhow
     if let Some(why) = fleet.record().custody().get(name).and_then(|it| it.objection.as_ref()) {
         anyhow::bail!("{name} cannot be removed, since {why}");
     }
-    let pieces = viewsync_plan::pieces::of_record(fleet.record())?.remove(name);
-    if let Some(pieces) = pieces.filter(|it| !it.is_empty()) {
+    let held = |record: &Record| {
+        pieces::of_record(record).map(|mut it| it.remove(name).unwrap_or_default())
+    };
+    let shown = held(fleet.record())?;
+    if !shown.is_empty() {
         say(format_args!(
             "It holds {}, which no group will then serve, even one with a shorter prefix. \
              To hand them to another, use `viewsync merge` instead.",
-            few(pieces, 8)
+            few(&shown, 8)
         ));
     }
     match fleet.record().description().groups.get(name) {
@@ -106,7 +110,11 @@ async fn by_tombstone(mut fleet: ManagedFleet, name: &Name, yes: bool) -> anyhow
     if !yes {
         confirm(name)?;
     }
-    let awaited = few(fleet.remove_group(name).await?, 8);
+    let is_as_shown = |record: &Record| match held(record) {
+        Ok(pieces) if pieces == shown => Ok(()),
+        _ => Err(format!("the keys of {name} have changed meanwhile, so it stays")),
+    };
+    let awaited = few(fleet.remove_group_if(name, is_as_shown).await?, 8);
     say(format_args!("removed {name}"));
     if awaited.is_empty() {
         return Ok(ExitCode::SUCCESS);

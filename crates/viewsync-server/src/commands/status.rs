@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (client, managed) = args.target.reach().await?;
+    let (client, managed) = args.target.glance().await?;
     let mut overview = target::overview(&client, &args.groups).await?;
     if !overview.failing_paths.is_empty() && overview.is_well_but_for_paths() {
         tokio::time::sleep(REDIALLED_WITHIN).await;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use viewsync::directory::Seen;
+use viewsync::directory::{Behind, Certainty, Seen};
 use viewsync::{ConfigError, Fleet, Name};
 use viewsync_ops::managed::{ManagedFleet, PATIENCE, seen_in};
 use viewsync_ops::{Client, GroupOverview, Overview, Survey};
@@ -53,33 +53,44 @@ pub struct RunningFleet {
 }
 
 impl RunningFleet {
-    /// A client for a managed fleet's record, or else for the file.
+    /// A client for a managed fleet's record, or else for the file. It fails if that record is older than the file.
     pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
+        let (client, managed) = self.glance().await?;
+        managed.iter().try_for_each(ManagedFleet::check_not_behind)?;
+        Ok((client, managed))
+    }
+
+    /// The same with any record, for a command that only looks.
+    pub async fn glance(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
         let (timeout, path) = (Duration::from_millis(self.timeout_ms), &self.file.fleet);
         anyhow::ensure!(
             path.try_exists().unwrap_or(true),
             "{}: cannot be read, since it does not exist: name the fleet file with --fleet or VIEWSYNC_FLEET",
             path.display()
         );
-        Ok(ManagedFleet::reach(path, &self.seeds, timeout).await?)
+        Ok(ManagedFleet::glance(path, &self.seeds, timeout).await?)
     }
 
     pub async fn client(&self) -> anyhow::Result<Client> {
         Ok(self.reach().await?.0)
     }
 
-    /// Fails for any other fleet.
+    /// As [`RunningFleet::glance`], but it fails for a fleet that is not managed.
     pub async fn managed(&self) -> anyhow::Result<ManagedFleet> {
-        match self.reach().await? {
+        match self.glance().await? {
             (_, Some(fleet)) => Ok(fleet),
             (client, None) => Err(ManagedFleet::why_not_found(&client, &[]).await.into()),
         }
     }
 
-    /// The same, once its controller has answered.
+    /// A managed fleet whose controller has answered, and so will judge each change.
     pub async fn directory(&self) -> anyhow::Result<ManagedFleet> {
         let mut fleet = self.managed().await?;
         let is_up = fleet.summary().is_some() || fleet.wait_until(PATIENCE, |_, _| true).await;
+        // The change may be to add the file's other servers.
+        if let Certainty::Behind(why @ Behind { version: Some(_), .. }) = fleet.certainty() {
+            anyhow::bail!(why);
+        }
         anyhow::ensure!(is_up, fleet.why_down());
         Ok(fleet)
     }

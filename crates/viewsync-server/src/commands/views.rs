@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let overview = target::overview(&args.target.client().await?, &args.groups).await?;
+    let overview = target::overview(&args.target.glance().await?.0, &args.groups).await?;
     let groups: BTreeMap<_, _> =
         overview.groups.iter().map(|group| (&group.group, &group.recent_views)).collect();
     if args.json {

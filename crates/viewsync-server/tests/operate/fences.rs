@@ -20,20 +20,31 @@ fn force_refuses_to_pass_over_four_fifths_of_a_fleet_until_they_are_erased() {
 
 #[test]
 fn outsiders_remember_an_order_through_a_restart_and_keep_the_gone_from_resuming() {
+    pass_over_a_and_b("", "force g --gone a,b", Format::V7);
+}
+
+/// They can be named so only while some disk that answers has a group.
+#[test]
+fn outsiders_remember_an_order_through_a_restart_and_keep_the_absent_from_resuming() {
+    pass_over_a_and_b(&channel("h", "efghij"), "force g --absent a,b", Format::V8);
+}
+
+/// Unless some server shows a newer format, the order takes the oldest, since a and b may have an older build.
+fn pass_over_a_and_b(other: &str, force: &str, format: Format) {
     let (fleet, outsiders) = ("abcdefghij", "efghij");
-    let mut cluster = Cluster::formed(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE]);
+    let mut cluster = Cluster::formed(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE, other]);
     cluster.kill_together("abcd");
-    cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "cd"), DURABLE]);
+    cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "cd"), DURABLE, other]);
     cluster.start_all("cd");
     cluster.run("reload --no-wait");
     // The command cannot tell that the file of the gone lists the outsiders. They are not erased after all.
-    let command = format!("{} --erased", cluster.advised("g", "force g --absent a,b"));
+    let command = format!("{} --erased", cluster.advised("g", force));
     cluster.run_typing(&command, "g\n").expect(0, &[]);
     let forced = cluster.wait_for("g", |g| members(g) == "cd");
-    assert_eq!(forced.agreed.unwrap().format, Format::V7, "the gone may have an older build");
+    assert_eq!(forced.agreed.unwrap().format, format);
 
     cluster.kill_together("cdefghij");
-    cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE]);
+    cluster.write_fleet(fleet, &[TOLD_TO_START, &channel("g", "ab"), DURABLE, other]);
     cluster.start_all(outsiders);
     cluster.start_all("ab");
     let is_told = || cluster.run("status").text.contains("passed these servers over");

@@ -5,18 +5,28 @@ use viewsync_harness::Signal;
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
 
 fn write_roster(cluster: &Cluster, roster: &str) {
-    cluster.write_fleet("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", roster)]);
+    write_roster_beside(cluster, roster, "");
+}
+
+fn write_roster_beside(cluster: &Cluster, roster: &str, other: &str) {
+    cluster.write_fleet("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", roster), other]);
+}
+
+/// Unless some disk that answers has a group, no server can be named as absent.
+fn bystander() -> String {
+    channel("h", "e")
 }
 
 /// The group starts on a, b and c, and moves to a, b and d. Server c never gets the new file, so it
 /// keeps its state. Then the others lose their disks.
-fn only_a_retired_server_has_state() -> Cluster {
-    let mut cluster = Cluster::new("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+fn only_a_retired_server_has_state(other: &str) -> Cluster {
+    let mut cluster =
+        Cluster::new("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc"), other]);
     cluster.copy_fleet_to('c');
     cluster.start_all("abcdef");
     cluster.run("init").expect(0, &["started g"]);
     cluster.wait_until_whole();
-    write_roster(&cluster, "abd");
+    write_roster_beside(&cluster, "abd", other);
     cluster.run("reload a b d").expect(0, &[]);
     eventually("c knows", || cluster.send('c', "g").contains("not-member").then_some(()));
     cluster.kill_together("abd");
@@ -26,7 +36,7 @@ fn only_a_retired_server_has_state() -> Cluster {
 
 #[test]
 fn status_and_force_say_that_a_state_off_the_roster_is_kept() {
-    let mut cluster = only_a_retired_server_has_state();
+    let mut cluster = only_a_retired_server_has_state("");
     cluster.start_all("abd");
     let force = cluster.advised("g", "force g");
     let kept = "It keeps the state at c";
@@ -37,7 +47,7 @@ fn status_and_force_say_that_a_state_off_the_roster_is_kept() {
 
 #[test]
 fn a_retired_server_with_the_state_of_an_earlier_life_is_no_second_primary() {
-    let mut cluster = only_a_retired_server_has_state();
+    let mut cluster = only_a_retired_server_has_state(&bystander());
     cluster.signal('c', Signal::STOP);
     cluster.start_all("abd");
     cluster
@@ -75,11 +85,13 @@ fn a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wai
 
 #[test]
 fn the_note_of_an_earlier_life_is_older_than_the_living_groups() {
-    let mut cluster =
-        Cluster::formed("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    let mut cluster = Cluster::formed(
+        "abcdef",
+        &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc"), &bystander()],
+    );
     cluster.kill_together("abc");
     "ab".chars().for_each(|server| cluster.wipe(server));
-    write_roster(&cluster, "def");
+    write_roster_beside(&cluster, "def", &bystander());
     cluster.start_all("ab");
     cluster.run("reload --no-wait").expect(3, &["no answer from c"]);
     let force = cluster.advised("g", "force g --absent c");

@@ -132,7 +132,9 @@ impl Member {
             Command::Entrust(based_on, custody) => {
                 controller.entrust(now, directory, *based_on, custody)
             }
-            Command::Remove(group, mark) => controller.remove(now, directory, group, *mark),
+            Command::Remove(group, mark, basis) => {
+                controller.remove(now, directory, group, *mark, basis.as_ref())
+            }
             Command::Join(server, entry) => {
                 controller.join(now, directory, server, entry, |it| judge(it).map(drop))
             }

@@ -125,7 +125,7 @@ pub fn moved_keys(
 }
 
 pub async fn where_is(WhereArgs { keys, target }: WhereArgs) -> anyhow::Result<()> {
-    let (client, managed) = target.reach().await?;
+    let (client, managed) = target.glance().await?;
     let Overview { groups, .. } = overview(&client, &[]).await?;
     let recorded = managed.as_ref().map(|it| pieces::of_record(it.record())).transpose()?;
     let pieces_of = |it: &GroupOverview| -> Option<Vec<Piece>> {

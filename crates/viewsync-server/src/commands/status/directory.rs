@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use viewsync::Name;
-use viewsync::directory::{Stage, Summary, is_directory_group};
+use viewsync::directory::{Certainty, Stage, Summary, is_directory_group};
 use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Overview, Remedy};
 
@@ -36,6 +36,11 @@ impl<'a> Standing<'a> {
                 Some("most servers are not reporting to the directory".into())
             }
             Some(summary) => summary.trouble.clone(),
+        };
+        let trouble = match (trouble, fleet.certainty()) {
+            (Some(trouble), Certainty::Behind(why)) => Some(format!("{trouble}. Also, {why}")),
+            (None, Certainty::Behind(why)) if why.version.is_some() => Some(why.to_string()),
+            (trouble, _) => trouble,
         };
         let parked =
             record.description().servers.keys().filter(|it| record.is_parked(it)).collect();
