@@ -28,11 +28,11 @@ pub use format::effects::{Effect, NO_EVENT, effects, event_class, evictions};
 pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
 pub use host::{Context, Eviction, Host};
 pub use limits::{
-    MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES, memory_ceiling,
+    MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES, TOO_MUCH_WORK, memory_ceiling,
 };
 pub use piece::{Piece, SlottedKey};
 pub use rdb::dumped::{DumpPages, Dumped};
 pub use reply::Protocol;
-pub use rules::{Category, NO_CHANNEL, Rules};
+pub use rules::{CHANNEL_OF_EVENT, CHANNEL_OF_KEY, Category, NO_CHANNEL, Pay, Rules, key_of_event};
 pub use slot::{SLOTS, hash_tag, slot};
 pub use text::glob::matches_pattern;

@@ -51,6 +51,7 @@ pub const WRITE_TOO_LARGE: Error =
     Error::new("ERR request writes more than 12 MiB, counting keys, and had no effect");
 pub const REPLY_TOO_LARGE: Error =
     Error::new("ERR reply is larger than 16 MiB, so the request had no effect");
+/// For a request that needs more steps or time than it may have.
 pub const TOO_MUCH_WORK: Error =
     Error::new("ERR request takes too long, and had no effect: do the work in smaller parts");
 pub const SCRIPT_TOO_LARGE: Error =

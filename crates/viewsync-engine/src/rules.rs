@@ -5,10 +5,29 @@
 
 use crate::commands::{Command, Route, Words};
 use crate::error::{Error, Result};
-use crate::text::glob::matches_pattern;
+use crate::text::glob::matches_paying;
 
 const KEY_PATTERN: u8 = b'~';
 const CHANNEL_PATTERN: u8 = b'&';
+/// To come to a pattern.
+const COMPARISONS_PER_PATTERN: usize = 2;
+/// The channel of a key's events begins so.
+pub const CHANNEL_OF_KEY: &[u8] = b"__keyspace@0__:";
+/// That of one kind of event begins so, and its messages are keys.
+pub const CHANNEL_OF_EVENT: &[u8] = b"__keyevent@0__:";
+
+/// The key that a message tells of, if its channel is one for keyspace events.
+pub fn key_of_event<'a>(channel: &'a [u8], message: &'a [u8]) -> Option<&'a [u8]> {
+    channel
+        .strip_prefix(CHANNEL_OF_KEY)
+        .or(channel.starts_with(CHANNEL_OF_EVENT).then_some(message))
+}
+
+/// Is told of the comparisons as a check makes them, and ends it by an error. The patterns are the operator's,
+/// but the names are the client's, so no check has a bound of its own.
+pub trait Pay: FnMut(usize) -> Result {}
+
+impl<T: FnMut(usize) -> Result> Pay for T {}
 
 /// A kind of command. Each is one bit of the encoded rules.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,14 +92,18 @@ impl<'a> Rules<'a> {
         self.0.first().is_some_and(|it| it & category as u8 != 0)
     }
 
-    fn matches(self, kind: u8, name: &[u8]) -> bool {
-        // The patterns are the operator's, and short.
-        self.texts(kind).any(|it| matches_pattern(it, name, &mut { usize::MAX }) == Some(true))
+    fn matches(self, kind: u8, name: &[u8], pay: &mut impl Pay) -> Result<bool> {
+        for pattern in self.texts(kind) {
+            if matches_paying(pattern, name, |work| pay(COMPARISONS_PER_PATTERN + work))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether this is one of its keys.
-    pub fn has_key(self, key: &[u8]) -> bool {
-        self.matches(KEY_PATTERN, key)
+    pub fn has_key(self, key: &[u8], pay: &mut impl Pay) -> Result<bool> {
+        self.matches(KEY_PATTERN, key, pay)
     }
 
     /// Whether every key is.
@@ -89,8 +112,8 @@ impl<'a> Rules<'a> {
     }
 
     /// Whether this is one of its channels.
-    pub fn has_channel(self, channel: &[u8]) -> bool {
-        self.matches(CHANNEL_PATTERN, channel)
+    pub fn has_channel(self, channel: &[u8], pay: &mut impl Pay) -> Result<bool> {
+        self.matches(CHANNEL_PATTERN, channel, pay)
     }
 
     /// As in Redis, a subscriber's pattern must be one of the user's own, unless that has every channel.
@@ -114,7 +137,7 @@ impl<'a> Rules<'a> {
     }
 
     /// Fails with `NOPERM` unless it may send this command, which has been [resolved](Command::resolve).
-    pub fn check(self, command: &Command, words: &Words) -> Result {
+    pub fn check(self, command: &Command, words: &Words, pay: &mut impl Pay) -> Result {
         let name = command.name;
         match command.route {
             _ if command.flushes(words) && name == "script" => {
@@ -124,7 +147,13 @@ impl<'a> Rules<'a> {
             _ if command.is_scripting => self.require(Category::Script, name)?,
             Route::Channel => {
                 self.require(Category::PubSub, name)?;
-                return if self.has_channel(words[1]) { Ok(()) } else { Err(NO_CHANNEL) };
+                // Subscribers take such a message for a change of that key.
+                let is_allowed = self.has_channel(words[1], pay)?
+                    && match key_of_event(words[1], words[2]) {
+                        Some(key) => self.allows(Category::Write) && self.has_key(key, pay)?,
+                        None => true,
+                    };
+                return if is_allowed { Ok(()) } else { Err(NO_CHANNEL) };
             }
             Route::Connection if name != "watch" => {}
             _ if matches!(name, "ping" | "echo" | "time") => {}
@@ -139,7 +168,7 @@ impl<'a> Rules<'a> {
         {
             return Err(self.refusal(name));
         }
-        if command.keys(words).all(|key| self.has_key(key)) { Ok(()) } else { Err(NO_KEY) }
+        command.keys(words).try_for_each(|key| self.has_key(key, pay)?.then_some(()).ok_or(NO_KEY))
     }
 }
 

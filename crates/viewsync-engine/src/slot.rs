@@ -1,5 +1,10 @@
 //! Redis Cluster's division of keys.
 
+use crc::{CRC_16_XMODEM, Crc, Table};
+
+/// It takes 16 bytes at a step. A request can name 16 MiB of keys, and is placed before its time is counted.
+static CHECKSUM: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
+
 /// How many slots there are.
 pub const SLOTS: u16 = 16_384;
 
@@ -14,7 +19,7 @@ pub const SLOTS: u16 = 16_384;
 /// assert_ne!(slot(b"a{}{gala}"), slot(b"gala"));
 /// ```
 pub fn slot(key: &[u8]) -> u16 {
-    crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % SLOTS
+    CHECKSUM.checksum(hash_tag(key).unwrap_or(key)) % SLOTS
 }
 
 /// The part of a key that alone decides its [`slot`], if there is one.

@@ -15,7 +15,7 @@
 mod following;
 mod local;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use viewsync_proto::Time;
 use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Replies, Run};
@@ -25,7 +25,7 @@ use self::local::Local;
 use crate::client::Clients;
 use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, STALE_CONFIRMATIONS, TURN_BYTES};
 use crate::net::{GroupId, Net};
-use crate::timing::{LAST_CHANCE, NEWS_LASTS, TICK};
+use crate::timing::{LAST_CHANCE, NEWS_LASTS, TICK, TIMEOUT};
 use crate::wire::Reply;
 use crate::{AskFailure, ClientId};
 
@@ -39,8 +39,25 @@ pub struct Lane {
     batch_bytes: usize,
     /// Since when it has wanted an answer and had none, and when it last wanted one.
     stall: Option<(Time, Time)>,
+    unanswered: Unanswered,
     /// How many in a row have been answered in full and soon, at the first attempt.
     smooth_batches: u8,
+}
+
+/// The clients that have had no reply since an attempt was lost, and when that attempt's batch began. Their own
+/// request may be what fells each owner, while the group goes on answering the others.
+#[derive(Default)]
+struct Unanswered(BTreeMap<ClientId, Time>);
+
+impl Unanswered {
+    /// Gives those of the batch's clients that have been tried for long enough.
+    fn note_loss(&mut self, trip: &Trip, net: &Net) -> BTreeSet<ClientId> {
+        let now = net.clock.running;
+        // A client that has gone is never answered.
+        self.0.retain(|_, since| now - *since < 3 * TIMEOUT);
+        let is_overdue = |it: &ClientId| now - *self.0.entry(*it).or_insert(trip.began) >= TIMEOUT;
+        trip.clients.iter().copied().filter(is_overdue).collect()
+    }
 }
 
 struct Session {
@@ -78,6 +95,7 @@ impl Lane {
             sessions,
             batch_bytes: BATCH_BYTES,
             stall: None,
+            unanswered: Unanswered::default(),
             smooth_batches: 0,
         }
     }
@@ -139,7 +157,7 @@ impl Lane {
         if now - since >= net.groups[self.id].timeout(&net.clock) {
             self.give_up(net, clients);
         }
-        (0..SESSIONS).for_each(|session| self.try_again(session, net));
+        (0..SESSIONS).for_each(|session| self.try_again(session, net, clients));
         while self.free_session(net).is_some_and(|session| self.begin(session, net, clients)) {}
         true
     }
@@ -171,31 +189,30 @@ impl Lane {
     /// Fails the requests that have themselves waited as long as the group has been silent.
     fn give_up(&mut self, net: &mut Net, clients: &mut Clients) {
         self.smooth_batches = 0;
-        for at in 0..SESSIONS {
-            if self.is_behind(at) {
-                continue;
-            }
-            let session = &mut self.sessions[at];
-            // One that has only just been sent may yet be turned back, and so not be in doubt. A fence has no requests.
-            let is_due = |it: &&mut Trip| {
-                !it.clients.is_empty() && net.clock.running - it.began >= LAST_CHANCE
-            };
-            let Some(trip) = session.trip.as_mut().filter(is_due) else { continue };
-            let awaited =
-                trip.clients.iter().filter(|it| clients.expire(net, **it, self.id)).count();
-            if !trip.clients.iter().all(|it| clients.awaits_whole_run(*it, self.id)) {
-                trip.batch.withdraw();
-                session.needs_fence |= trip.has_writes;
-            }
-            if let Some(trip) = session.trip.take_if(|_| awaited == 0) {
-                self.waiting
-                    .extend(trip.clients.into_iter().filter(|it| clients.unsend(*it, self.id)));
-            }
-        }
+        (0..SESSIONS).for_each(|at| self.give_up_on(at, net, clients));
         self.waiting.retain(|client| clients.expire(net, *client, self.id));
     }
 
-    fn try_again(&mut self, session: usize, net: &mut Net) {
+    fn give_up_on(&mut self, at: usize, net: &mut Net, clients: &mut Clients) {
+        if self.is_behind(at) {
+            return;
+        }
+        let session = &mut self.sessions[at];
+        // One that has only just been sent may yet be turned back, and so not be in doubt. A fence has no requests.
+        let is_due =
+            |it: &&mut Trip| !it.clients.is_empty() && net.clock.running - it.began >= LAST_CHANCE;
+        let Some(trip) = session.trip.as_mut().filter(is_due) else { return };
+        let awaited = trip.clients.iter().filter(|it| clients.expire(net, **it, self.id)).count();
+        if !trip.clients.iter().all(|it| clients.awaits_whole_run(*it, self.id)) {
+            trip.batch.withdraw();
+            session.needs_fence |= trip.has_writes;
+        }
+        if let Some(trip) = session.trip.take_if(|_| awaited == 0) {
+            self.waiting.extend(trip.clients.into_iter().filter(|it| clients.unsend(*it, self.id)));
+        }
+    }
+
+    fn try_again(&mut self, session: usize, net: &mut Net, clients: &mut Clients) {
         let is_behind = self.is_behind(session);
         let Some(trip) = &mut self.sessions[session].trip else { return };
         // After a loss nobody could say what became of it, so then its old owner is heard out.
@@ -210,6 +227,10 @@ impl Lane {
             && !is_behind
             && let Some(term) = net.open_term(self.id, false)
         {
+            if !self.unanswered.note_loss(trip, net).is_empty() {
+                self.give_up_on(session, net, clients);
+            }
+            let Some(trip) = &mut self.sessions[session].trip else { return };
             if !trip.batch.earlier().is_empty() {
                 trip.batch.withdraw();
             }
@@ -346,6 +367,12 @@ impl Lane {
         }
         match trip.batch.in_doubt_since {
             Some(_) => session.trip = Some(Trip { ticket: None, ..trip }),
+            None if may_have_happened => {
+                let overdue = self.unanswered.note_loss(&trip, net);
+                self.take_apart(clients, trip.clients);
+                self.waiting
+                    .retain(|it| !overdue.contains(it) || clients.expire(net, *it, self.id));
+            }
             None => self.take_apart(clients, trip.clients),
         }
     }
@@ -364,6 +391,7 @@ impl Lane {
             if replies.lengths.is_empty() {
                 passed_over.push(client);
             } else {
+                self.unanswered.0.remove(&client);
                 answered_bytes += clients.answer(net, client, self.id, replies);
                 self.local.waiting.extend(clients.unsend(client, self.id).then_some(client));
             }

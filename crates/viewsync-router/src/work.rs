@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use viewsync_engine::matches_pattern;
+use viewsync_engine::{Pay, TOO_MUCH_WORK, matches_pattern};
 use viewsync_proto::Time;
 
 use crate::timing::Clock;
@@ -39,6 +39,15 @@ impl Work {
         let is_match = matches_pattern(pattern, name, &mut left);
         self.steps += STEPS_PER_ITEM + allowed - left;
         is_match
+    }
+
+    /// For one check against a user's rules, which fails if it takes too long.
+    pub fn paying(&mut self) -> impl Pay {
+        let most = self.most.max(self.steps + SPARE_STEPS);
+        move |steps| {
+            self.steps += steps;
+            if self.steps <= most { Ok(()) } else { Err(TOO_MUCH_WORK) }
+        }
     }
 }
 

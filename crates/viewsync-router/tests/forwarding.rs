@@ -291,6 +291,39 @@ fn a_group_that_answers_however_slowly_fails_no_request() {
 }
 
 #[test]
+fn a_request_that_no_owner_answers_is_given_up_on_although_others_are_answered() {
+    for (request, error) in [("GET poison\n", "-CLUSTERDOWN"), ("SET poison 1\n", "-INDOUBT")] {
+        let mut it = Outsider::new();
+        it.router.open(it.now, Handshake::unguarded(2, Router::commands()));
+        it.say(request);
+        let is_poison = |batch: &Batch| {
+            batch.runs.iter().any(|it| it.requests.windows(6).any(|word| word == b"poison"))
+        };
+        let (mut heard, mut answered) = (String::new(), 0);
+        for _ in 0..30 {
+            it.wait(500);
+            it.router.handle_input(it.now, 2, b"GET seat\n", false);
+            it.poll();
+            // The other client's batch comes first, so that the two are never joined.
+            it.batches.make_contiguous().sort_by_key(|it| is_poison(&it.1));
+            for _ in 0..it.batches.len() {
+                if is_poison(&it.batches[0].1) {
+                    assert_eq!(heard, "", "it is sent again after its answer");
+                    it.end(Reply::Failed(AskFailure::NoReply));
+                } else if it.batches[0].1.runs.is_empty() {
+                    it.end(Reply::Answer(Answer::Replies(Default::default(), EraAge::default())));
+                } else {
+                    it.serve();
+                    answered += 1;
+                }
+            }
+            heard += &it.heard();
+        }
+        assert!(heard.starts_with(error) && answered >= 28, "{heard:?}, {answered}");
+    }
+}
+
+#[test]
 fn a_pause_of_this_server_fails_no_request() {
     let mut it = Outsider::new();
     it.say("SET seat ann\n");

@@ -87,7 +87,9 @@ fn list_keys(
         call.budget.time_item()?;
         let has_type = |name: &[u8]| name.eq_ignore_ascii_case(entry.type_name().as_bytes());
         if options.type_name.is_none_or(has_type)
-            && call.rules.as_ref().is_none_or(|it| Rules(it).has_key(entry.key()))
+            && call.rules.as_ref().map_or(Ok(true), |it| {
+                Rules(it).has_key(entry.key(), &mut glob::paying(&mut call.budget))
+            })?
             && options.matches(entry.key(), &mut call.budget)?
         {
             if entry.is_due(call.context.expired_before_ms) {

@@ -9,6 +9,7 @@ use super::{Access, replies};
 use crate::commands::{Command, Route, prefix_of_keys};
 use crate::data::digest;
 use crate::error::{CROSS_SLOT, Error, Result, fail};
+use crate::text::glob;
 use crate::text::number::{Short, format_float, integer};
 use crate::{Protocol, Rules};
 
@@ -144,14 +145,19 @@ fn run(running: &mut Running, words: &[Word]) -> Result {
     let call = &mut running.call;
     if let Some(rules) = &call.rules {
         call.budget.spend(rules.len() / 4)?;
-        Rules(rules).check(command, &words).map_err(|why| {
-            format!("ERR ACL failure in script: {}", why.text().trim_start_matches("NOPERM "))
-        })?;
+        Rules(rules).check(command, &words, &mut glob::paying(&mut call.budget)).map_err(
+            |why| {
+                format!("ERR ACL failure in script: {}", why.text().trim_start_matches("NOPERM "))
+            },
+        )?;
     }
     command.check_sizes(&words).map_err(|why| call.budget.refuse(why))?;
-    if !command.keys(&words).all(|key| call.host.serves(key)) {
-        call.require_owner()?;
-        return Err(call.budget.refuse(CROSS_SLOT));
+    for key in command.keys(&words) {
+        call.budget.spend_on_bytes(key.len())?;
+        if !call.host.serves(key) {
+            call.require_owner()?;
+            return Err(call.budget.refuse(CROSS_SLOT));
+        }
     }
     if command.route == Route::EveryGroup {
         // Only the owner keeps asking whether the fleet has got another group.

@@ -17,12 +17,17 @@ pub fn matches_pattern(pattern: &[u8], text: &[u8], allowed: &mut usize) -> Opti
 }
 
 pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool> {
+    matches_paying(pattern, text, paying(budget))
+}
+
+/// Takes comparisons from a request's budget.
+pub fn paying(budget: &mut Budget) -> impl FnMut(usize) -> Result {
     let mut unpaid = 0;
-    matches_paying(pattern, text, |work| {
+    move |work| {
         let owed = unpaid + work;
         unpaid = owed % COMPARISONS_PER_STEP;
         budget.spend(owed / COMPARISONS_PER_STEP)
-    })
+    }
 }
 
 /// What every name that fits must begin with.
@@ -40,7 +45,7 @@ pub fn literal_prefix(mut pattern: &[u8]) -> Vec<u8> {
 }
 
 /// On a mismatch only the last star takes more.
-fn matches_paying<E>(
+pub fn matches_paying<E>(
     pattern: &[u8],
     text: &[u8],
     mut spend: impl FnMut(usize) -> std::result::Result<(), E>,

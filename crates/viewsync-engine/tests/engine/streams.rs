@@ -149,7 +149,9 @@ fn a_users_rules_apply_to_every_key_wherever_it_is() {
             let line = line.replace("KEY", key);
             let words = Vec::from_iter(line.split(' ').map(str::as_bytes));
             assert_eq!(
-                Rules(&rules).check(Command::resolve(&words).unwrap(), &words).is_ok(),
+                Rules(&rules)
+                    .check(Command::resolve(&words).unwrap(), &words, &mut |_| Ok(()))
+                    .is_ok(),
                 is_allowed,
                 "{line}"
             );

@@ -18,6 +18,7 @@ use crate::feed::{Feeds, Push};
 use crate::limits::{MODEST_BYTES, READ_BYTES};
 use crate::net::{GroupId, Net};
 use crate::timing::TICK;
+use crate::work::{MOST_STEPS, Work};
 use crate::{Action, ClientId, Stats};
 
 #[derive(Default)]
@@ -315,10 +316,12 @@ impl Clients {
 
 impl Clients {
     /// For the feeds.
-    pub fn sink(&mut self) -> impl FnMut(ClientId, Push) {
+    pub fn sink(&mut self) -> impl FnMut(ClientId, Push) -> usize {
         // The latest large message, and its copy. Keeping the first keeps its address from being used again.
         let mut large = <(Bytes, Bytes)>::default();
+        let mut work = Work::up_to(MOST_STEPS);
         move |id, push| {
+            let before = work.steps;
             let push = match push {
                 Push::Message(words, last) if last.len() > MODEST_BYTES => {
                     if !std::ptr::eq::<[u8]>(&**last, &*large.0) {
@@ -328,9 +331,9 @@ impl Clients {
                 }
                 other => other,
             };
-            let Some(connection) = self.connections.get_mut(&id) else { return };
+            let Some(connection) = self.connections.get_mut(&id) else { return 0 };
             match self.memory.may_push(connection) {
-                true => connection.receive_push(push),
+                true => connection.receive_push(push, &mut work),
                 false => connection.stage = Stage::Aborted,
             }
             if self.touched.last() != Some(&id) {
@@ -338,6 +341,7 @@ impl Clients {
             }
             let usage = connection.usage();
             self.memory.recount(&mut connection.counted, usage);
+            work.steps - before
         }
     }
 
@@ -435,7 +439,7 @@ impl Clients {
         for (to, keys) in redirects {
             match self.connections.get_mut(&to) {
                 Some(target) => target.receive_redirected(&keys),
-                None => self.sink()(id, Push::RedirectBroken(to)),
+                None => _ = self.sink()(id, Push::RedirectBroken(to)),
             }
             self.touched.push(to);
         }

@@ -1,21 +1,14 @@
 //! Keyspace events: their channels, and Redis's setting `notify-keyspace-events`.
 
-use viewsync_engine::event_class;
+use viewsync_engine::{CHANNEL_OF_EVENT, CHANNEL_OF_KEY, event_class};
 
 /// Redis's letters, in the order that it lists them. The first so many are what `A` stands for.
 const LETTERS: &str = "g$lshzxetdnocKEmSTIV";
 const ALL: &str = LETTERS.split_at(10).0;
-const OF_KEY: &[u8] = b"__keyspace@0__:";
-const OF_EVENT: &[u8] = b"__keyevent@0__:";
 
 /// The channel that is named after the key, and the one that is named after the event.
 pub fn channels(event: &str, key: &[u8]) -> [Vec<u8>; 2] {
-    [[OF_KEY, key].concat(), [OF_EVENT, event.as_bytes()].concat()]
-}
-
-/// The key that a message tells of, if its channel is one of those.
-pub fn key_of_event<'a>(channel: &'a [u8], message: &'a [u8]) -> Option<&'a [u8]> {
-    channel.strip_prefix(OF_KEY).or(channel.starts_with(OF_EVENT).then_some(message))
+    [[CHANNEL_OF_KEY, key].concat(), [CHANNEL_OF_EVENT, event.as_bytes()].concat()]
 }
 
 /// Which events this server's subscribers are sent. At first that is all, since a client may have set it at another.

@@ -20,7 +20,7 @@ mod waiters;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-pub use keyspace::{EventFilter, key_of_event};
+pub use keyspace::EventFilter;
 pub use source::{Audience, Source};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
 use tracking::Tracking;
@@ -53,7 +53,8 @@ pub enum Push<'a> {
     Close,
 }
 
-pub type Sink<'a> = &'a mut dyn FnMut(ClientId, Push);
+/// It returns the steps that the client's rules took.
+pub type Sink<'a> = &'a mut dyn FnMut(ClientId, Push) -> usize;
 
 #[derive(Default)]
 pub struct Feeds {
@@ -252,18 +253,23 @@ impl Feeds {
             while self.delivering.is_open(&mut net.clock)
                 && let Some(event) = news.events.next()
             {
-                let mut pushes = 0;
+                let mut pushing = 0;
                 let steps =
                     self.deliver(news.id, &mut news.decision, event, &mut |client, push| {
-                        pushes += 1;
-                        sink(client, push)
+                        pushing += 2 * STEPS_PER_ITEM + sink(client, push);
+                        0
                     });
-                self.delivering.pay(&net.clock, steps + (1 + 2 * pushes) * STEPS_PER_ITEM);
+                self.delivering.pay(&net.clock, STEPS_PER_ITEM + steps + pushing);
             }
             if news.events.len() > 0 {
                 return self.undelivered.push_front(news);
             }
-            self.delivering.pay(&net.clock, self.tracking.broadcast(sink));
+            let mut checking = 0;
+            let steps = self.tracking.broadcast(&mut |client, push| {
+                checking += sink(client, push);
+                0
+            });
+            self.delivering.pay(&net.clock, steps + checking);
         }
     }
 
@@ -457,7 +463,7 @@ impl Feeds {
             for (topic, clients) in self.topics.all(kind) {
                 if Origin::of(kind, topic) != Origin::ThisServer && is_affected(kind, topic) {
                     let told = clients.iter().filter(|(_, is_confirmed)| **is_confirmed);
-                    told.for_each(|(&client, _)| sink(client, Push::Close));
+                    told.for_each(|(&client, _)| _ = sink(client, Push::Close));
                 }
             }
         }

@@ -13,8 +13,15 @@ use crate::work::{MOST_STEPS, STEPS_PER_ITEM, Work};
 pub const INVALIDATIONS: &[u8] = b"__redis__:invalidate";
 pub const SWITCH_MASTER: &[u8] = b"+switch-master";
 /// Sentinel's clients also subscribe to these, on which nothing is ever sent.
-const OTHER_SENTINEL_CHANNELS: [&[u8]; 4] =
-    [b"+replica-reconf-done", b"+slave-reconf-done", b"+sdown", b"-sdown"];
+const OTHER_SENTINEL_CHANNELS: [&[u8]; 7] = [
+    b"+replica-reconf-done",
+    b"+slave-reconf-done",
+    b"+sdown",
+    b"-sdown",
+    b"-odown",
+    b"+slave",
+    b"+sentinel",
+];
 /// Those of node-redis, which do not fit `+switch-master`. So it moves only when it hears that the owner is down.
 const SENTINEL_PATTERNS: [&[u8]; 6] =
     [b"[-+]odown", b"[-+]sdown", b"switch-master", b"+slave", b"+sentinel", b"+slave-reconf-done"];
@@ -37,6 +44,11 @@ pub enum Origin {
 }
 
 impl Origin {
+    /// Clients believe what they hear on the server's own channels and patterns, so those carry nothing else.
+    fn may_use(&self, kind: Kind, topic: &[u8]) -> bool {
+        (*self == Origin::ThisServer) == (Origin::of(kind, topic) == Origin::ThisServer)
+    }
+
     pub fn of(kind: Kind, topic: &[u8]) -> Origin {
         let is_own = || {
             [INVALIDATIONS, SWITCH_MASTER, Topics::OWNER_DOWN]
@@ -141,14 +153,10 @@ impl Topics {
 
     /// `*` does not bring every write in the fleet unasked.
     pub(super) fn may_hear(&self, pattern: &[u8], origin: &Origin) -> bool {
-        match origin {
-            Origin::ThisServer => Origin::of(Kind::Pattern, pattern) == Origin::ThisServer,
-            Origin::Keyspace => {
-                Origin::of(Kind::Pattern, pattern) == Origin::Keyspace
-                    || self.event_filter.is_asked_for
-            }
-            Origin::Publishers => true,
-        }
+        let is_asked_for = || {
+            Origin::of(Kind::Pattern, pattern) == Origin::Keyspace || self.event_filter.is_asked_for
+        };
+        origin.may_use(Kind::Pattern, pattern) && (*origin != Origin::Keyspace || is_asked_for())
     }
 
     pub fn publish(&self, origin: Origin, channel: &[u8], message: &[u8], sink: Sink) {
@@ -163,6 +171,9 @@ impl Topics {
         message: &Bytes,
         sink: Sink,
     ) -> usize {
+        if !origin.may_use(Kind::Channel, channel) {
+            return 0;
+        }
         send(
             self.all(Kind::Channel).get(channel),
             Push::Message(&[b"message", channel], message),
@@ -186,7 +197,9 @@ impl Topics {
 
     pub(super) fn publish_sharded(&self, channel: &[u8], message: &Bytes, sink: Sink) {
         send(
-            self.all(Kind::Shard).get(channel),
+            self.all(Kind::Shard)
+                .get(channel)
+                .filter(|_| Origin::Publishers.may_use(Kind::Channel, channel)),
             Push::Message(&[b"smessage", channel], message),
             sink,
         );

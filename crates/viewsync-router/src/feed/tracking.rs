@@ -264,7 +264,7 @@ impl Tracking {
 
     /// Tells all that may hold any key of this group to drop everything.
     pub fn invalidate_group(&self, id: GroupId, sink: Sink) {
-        followers(&self.trackers, id).for_each(|client| sink(client, Push::Invalidate(&[])));
+        followers(&self.trackers, id).for_each(|client| _ = sink(client, Push::Invalidate(&[])));
     }
 
     /// The same, and each is then [told its keys](Tracking::recall_next) too.
@@ -298,7 +298,7 @@ impl Tracking {
             return (Some(Cursor::BroadcastReads(Bound::Unbounded)), 0);
         };
         let holders = readers.iter().filter(|it| it.1.copies.is_some() && clients.contains(it.0));
-        holders.for_each(|it| sink(*it.0, Push::Invalidate(std::slice::from_ref(key))));
+        holders.for_each(|it| _ = sink(*it.0, Push::Invalidate(std::slice::from_ref(key))));
         (Some(Cursor::Readers(Bound::Excluded(key.clone()))), readers.len() * steps_to_recall(key))
     }
 
@@ -328,7 +328,7 @@ impl Tracking {
             self.bytes -= readers.len() * (key.len() + OVERHEAD_BYTES);
             readers
                 .keys()
-                .for_each(|&client| sink(client, Push::Invalidate(std::slice::from_ref(&key))));
+                .for_each(|&client| _ = sink(client, Push::Invalidate(std::slice::from_ref(&key))));
         }
     }
 }

@@ -184,7 +184,7 @@ impl Waiters {
             self.alarms.pop_first();
             self.cue_probe(client);
         }
-        self.cued.drain(..).for_each(|client| sink(client, Push::Cue));
+        self.cued.drain(..).for_each(|client| _ = sink(client, Push::Cue));
         let before = self.keys.len();
         if before > 0 && clock.has_reached(self.next_sweep) {
             self.next_sweep = clock.running + KEPT_FOR;

@@ -83,6 +83,8 @@ pub struct Net {
     pub passes: Passes,
     /// For choosing which changes each follower is sent.
     pub filtering: Ration,
+    /// For costly checks of commands against their users' rules.
+    pub checking: Ration,
     allowance: Allowance,
     searches: BTreeMap<Goal, Search>,
     /// When each lookup last ended, and whether for lack of time.
@@ -116,6 +118,7 @@ impl Net {
             paths,
             passes: Passes::default(),
             filtering: Ration::default(),
+            checking: Ration::default(),
             allowance: Allowance::default(),
             searches,
             looked_up,

@@ -91,6 +91,7 @@ impl Connection {
     /// A command that the handshake knows.
     pub(super) fn greet(&mut self, cx: &mut Context, words: &Words) -> Outcome {
         self.last_command = Handshake::name_of(words[0]).unwrap_or(self.last_command);
+        let rules = self.rules().filter(|_| self.listening.is_active()).map(|it| it.0.to_vec());
         match self.handshake.step(words.iter().map(|it| Bytes::copy_from_slice(it)).collect()) {
             Step::Answer(reply) => self.say(cx, reply),
             Step::AnswerAndClose(reply) => {
@@ -99,6 +100,11 @@ impl Connection {
             }
             // A place has come free, and it needs no token.
             Step::Call(_) => return self.start(cx, words),
+        }
+        if self.listening.is_active()
+            && self.rules().is_some_and(|it| Some(it.0) != rules.as_deref())
+        {
+            self.change_user();
         }
         Ok(())
     }

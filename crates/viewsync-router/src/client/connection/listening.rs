@@ -221,7 +221,7 @@ impl Connection {
     }
 
     fn add_topics(&mut self, cx: &mut Context, kind: Kind, topics: &Words) -> Outcome {
-        self.check_may_subscribe(kind, topics)?;
+        self.check_may_subscribe(cx, kind, topics)?;
         let new = Vec::from_iter(
             topics.iter().copied().filter(|it| !cx.feeds.topics.has(self.id(), kind, it)),
         );
@@ -295,9 +295,12 @@ impl Connection {
         }
         let (mut work, mut listed) = (Work::up_to(MOST_STEPS), Vec::new());
         let outcome = cx.feeds.topics.all(kind).keys().try_for_each(|it| {
-            work.matches(pattern, it).map(|fits| {
-                listed.extend((fits && self.may_know_of_channel(it)).then(|| it.clone()))
-            })
+            if work.matches(pattern, it)?
+                && self.may_know_of_channel(it, &mut work.paying()).ok()?
+            {
+                listed.push(it.clone());
+            }
+            Some(())
         });
         let reply_steps = listed.iter().map(|it| STEPS_PER_ITEM + it.len()).sum::<usize>();
         cx.feeds.listing.pay(&cx.net.clock, work.steps + reply_steps);
@@ -420,7 +423,7 @@ impl Connection {
 
     /// Follows each reply that is out of date already with its invalidation.
     pub fn judge_reads(&mut self, feeds: &mut Feeds) {
-        let client = self.id();
+        let (client, work) = (self.id(), &mut Work::up_to(MOST_STEPS));
         for (id, reads, seen) in std::mem::take(&mut self.listening.answered_reads) {
             let (is_deaf, tracking) =
                 (reads.is_uncovered || feeds.is_lost(id), &mut feeds.tracking);
@@ -438,10 +441,10 @@ impl Connection {
                 keys.extend(unnamed.keys.into_iter().filter(is_stale));
             }
             if unnamed.has_more || is_deaf && is_broadcast {
-                self.receive_push(Push::Invalidate(&[]));
+                self.receive_push(Push::Invalidate(&[]), work);
             }
             if !keys.is_empty() {
-                self.receive_push(Push::Invalidate(&keys));
+                self.receive_push(Push::Invalidate(&keys), work);
             }
         }
     }
@@ -524,18 +527,32 @@ impl Connection {
 
 /// What is sent unasked.
 impl Connection {
-    pub fn receive_push(&mut self, push: Push) {
+    /// If its rules take too long, a subscriber is closed, and a near cache is emptied.
+    pub fn receive_push(&mut self, push: Push, work: &mut Work) {
         if !self.follow_user() {
             self.deliver(Push::Close);
         }
         match push {
-            Push::Message(words, last) if !self.may_hear(words, last) => {}
-            Push::Invalidate(keys) => match self.readable_part(keys) {
-                None => self.deliver(push),
-                Some(part) if part.is_empty() => {}
-                Some(part) => self.deliver(Push::Invalidate(&part)),
+            Push::Message(words, last) => match self.may_hear(words, last, work) {
+                Ok(true) => self.deliver(push),
+                Ok(false) => {}
+                Err(_) => self.deliver(Push::Close),
+            },
+            Push::Invalidate(keys) => match self.readable_part(keys, work) {
+                Ok(None) => self.deliver(push),
+                Ok(Some(part)) if part.is_empty() => {}
+                Ok(Some(part)) => self.deliver(Push::Invalidate(&part)),
+                Err(_) => self.deliver(Push::Invalidate(&[])),
             },
             _ => self.deliver(push),
+        }
+    }
+
+    /// It has logged in as a user with other rules, which would hide some of what it is owed.
+    pub(super) fn change_user(&mut self) {
+        self.deliver(Push::Invalidate(&[]));
+        if self.listening.has_subscriptions() {
+            self.deliver(Push::Close);
         }
     }
 

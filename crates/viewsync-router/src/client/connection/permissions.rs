@@ -1,17 +1,27 @@
 //! Holds a named user to its [`Rules`]. Other connections have none, and may do anything.
 
 use bytes::{Bytes, BytesMut};
-use viewsync_engine::{Category, Command, NO_CHANNEL, Route, Rules};
+use viewsync_engine::{
+    Category, Command, NO_CHANNEL, Pay, Route, Rules, TOO_MUCH_WORK, key_of_event,
+};
 use viewsync_proto::Format;
 use viewsync_replica::request;
 use viewsync_resp::{Handshake, Value};
 
 use super::dispatch::Span;
 use super::{Connection, Context, Outcome, Stage, Words, fail};
-use crate::feed::{Kind, Origin, key_of_event};
+use crate::feed::{Kind, Origin};
 use crate::net::{GroupId, Net};
+use crate::work::{MOST_STEPS, Work};
 
-fn passes_on<T>(checked: Result<T, viewsync_engine::Error>) -> Outcome<T> {
+/// A command's check needs no turn if it takes so many steps, and so many more for each word. That is about what parsing took.
+const FREE_STEPS: (usize, usize) = (1024, 16);
+/// The most for one command. It takes about as long as a request may run.
+const MOST_CHECKING_STEPS: usize = 3 * MOST_STEPS;
+
+type Checked<T> = Result<T, viewsync_engine::Error>;
+
+fn passes_on<T>(checked: Checked<T>) -> Outcome<T> {
     checked.or_else(|error| fail(error.text()))
 }
 
@@ -56,12 +66,33 @@ impl Connection {
     ) -> Outcome {
         self.sends_rules &= self.transaction.is_open();
         let Some(rules) = self.rules() else { return Ok(()) };
-        passes_on(rules.check(command, words))?;
+        self.check_in_turn(cx, words, |work| rules.check(command, words, &mut work.paying()))?;
         if command.needs_rules() && !(command.route == Route::EveryGroup && rules.has_all_keys()) {
             self.check_owners_take_rules(cx, command, words)?;
             self.sends_rules = true;
         }
         Ok(())
+    }
+
+    /// The costly checks of all clients share a part of the server's time.
+    fn check_in_turn(
+        &self,
+        cx: &mut Context,
+        words: &Words,
+        check: impl Fn(&mut Work) -> Checked<()>,
+    ) -> Outcome {
+        let free = (FREE_STEPS.0 + FREE_STEPS.1 * words.len()).min(MOST_STEPS / 8);
+        match check(&mut Work::up_to(free)) {
+            Err(error) if error.text() == TOO_MUCH_WORK.text() => {}
+            checked => return passes_on(checked),
+        }
+        if !cx.net.checking.is_open(&mut cx.net.clock) {
+            return self.await_turn(cx);
+        }
+        let mut work = Work::up_to(MOST_CHECKING_STEPS);
+        let checked = check(&mut work);
+        cx.net.checking.pay(&cx.net.clock, work.steps);
+        passes_on(checked)
     }
 
     fn check_owners_take_rules(
@@ -119,58 +150,75 @@ impl Connection {
     }
 
     /// Anybody may hear what Sentinel and tracking say. Keyspace events are filtered by their keys as they come.
-    pub(super) fn check_may_subscribe(&self, kind: Kind, topics: &Words) -> Outcome {
+    pub(super) fn check_may_subscribe(
+        &self,
+        cx: &mut Context,
+        kind: Kind,
+        topics: &Words,
+    ) -> Outcome {
         let Some(rules) = self.rules() else { return Ok(()) };
         let name = match kind {
             Kind::Channel => "subscribe",
             Kind::Pattern => "psubscribe",
             Kind::Shard => "ssubscribe",
         };
-        passes_on(topics.iter().try_for_each(|topic| {
-            let origin = Origin::of(kind, topic);
-            if origin == Origin::ThisServer {
-                return Ok(());
-            }
-            rules.require(Category::PubSub, name)?;
-            let is_allowed = match (origin, kind) {
-                (Origin::Keyspace, Kind::Channel) => self.may_know_of_channel(topic),
-                (Origin::Keyspace, _) => rules.allows(Category::Read),
-                (_, Kind::Pattern) => rules.has_channel_pattern(topic),
-                _ => rules.has_channel(topic),
-            };
-            if is_allowed { Ok(()) } else { Err(NO_CHANNEL) }
-        }))
+        self.check_in_turn(cx, topics, |work| {
+            let pay = &mut work.paying();
+            topics.iter().try_for_each(|topic| {
+                let origin = Origin::of(kind, topic);
+                if origin == Origin::ThisServer {
+                    return Ok(());
+                }
+                rules.require(Category::PubSub, name)?;
+                let is_allowed = match (origin, kind) {
+                    (Origin::Keyspace, Kind::Channel) => self.may_know_of_channel(topic, pay)?,
+                    (Origin::Keyspace, _) => rules.allows(Category::Read),
+                    (_, Kind::Pattern) => rules.has_channel_pattern(topic),
+                    _ => rules.has_channel(topic, pay)?,
+                };
+                if is_allowed { Ok(()) } else { Err(NO_CHANNEL) }
+            })
+        })
     }
 
-    fn may_read(&self, key: &[u8]) -> bool {
-        self.rules().is_none_or(|it| it.allows(Category::Read) && it.has_key(key))
+    fn may_read(&self, key: &[u8], pay: &mut impl Pay) -> Checked<bool> {
+        let Some(rules) = self.rules() else { return Ok(true) };
+        Ok(rules.allows(Category::Read) && rules.has_key(key, pay)?)
     }
 
     /// The name of a keyspace event's channel may hold a key.
-    pub(super) fn may_know_of_channel(&self, channel: &[u8]) -> bool {
-        self.rules().is_none_or(|rules| match key_of_event(channel, b"") {
-            Some(b"") => rules.allows(Category::Read),
-            Some(key) => self.may_read(key),
-            None => rules.has_channel(channel),
+    pub(super) fn may_know_of_channel(&self, channel: &[u8], pay: &mut impl Pay) -> Checked<bool> {
+        self.rules().map_or(Ok(true), |rules| match key_of_event(channel, b"") {
+            Some(b"") => Ok(rules.allows(Category::Read)),
+            Some(key) => self.may_read(key, pay),
+            None => rules.has_channel(channel, pay),
         })
     }
 
     /// `words` end with the channel. A pattern can match more than the user may hear.
-    pub(super) fn may_hear(&self, words: &Words, message: &[u8]) -> bool {
-        let (Some(rules), [verb, .., channel]) = (self.rules(), words) else { return true };
+    pub(super) fn may_hear(&self, words: &Words, message: &[u8], work: &mut Work) -> Checked<bool> {
+        let (Some(rules), [verb, .., channel]) = (self.rules(), words) else { return Ok(true) };
         match key_of_event(channel, message).filter(|_| *verb != b"smessage") {
-            Some(key) => self.may_read(key),
-            None => {
-                rules.has_channel(channel)
-                    || Origin::of(Kind::Channel, channel) == Origin::ThisServer
-            }
+            Some(key) => self.may_read(key, &mut work.paying()),
+            None if Origin::of(Kind::Channel, channel) == Origin::ThisServer => Ok(true),
+            None => rules.has_channel(channel, &mut work.paying()),
         }
     }
 
-    /// The keys of an invalidation that it may hear of, unless that is all of them.
-    pub(super) fn readable_part(&self, keys: &[Bytes]) -> Option<Vec<Bytes>> {
-        let is_whole = self.rules().is_none() || keys.iter().all(|it| self.may_read(it));
-        (!is_whole).then(|| keys.iter().filter(|it| self.may_read(it)).cloned().collect())
+    /// The keys of an invalidation that it may hear of, unless it has no rules.
+    pub(super) fn readable_part(
+        &self,
+        keys: &[Bytes],
+        work: &mut Work,
+    ) -> Checked<Option<Vec<Bytes>>> {
+        if self.rules().is_none() || keys.is_empty() {
+            return Ok(None);
+        }
+        let mut part = Vec::new();
+        for key in keys {
+            part.extend(self.may_read(key, &mut work.paying())?.then(|| key.clone()));
+        }
+        Ok(Some(part))
     }
 
     /// A named user can list only its own connections, and send its invalidations only to them.
