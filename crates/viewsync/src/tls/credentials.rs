@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, PoisonError, RwLock};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_cert_signed_by_trust_anchor};
@@ -37,6 +37,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 });
 
 const IS_REVOKED: &str = "its certificate has been revoked";
+/// Timers do not follow the wall clock when that is set.
+const READ_CLOCK_EVERY: Duration = Duration::from_secs(60);
 
 /// A server's certificate, its key, and the authorities that it trusts. Clones share them, and
 /// all follow a [`Server::reload`](crate::Server::reload).
@@ -48,6 +50,7 @@ pub struct Credentials {
     revocations: Revocations,
     /// The peers that have shaken hands, and have yet to be told of the revocations.
     met: watch::Sender<BTreeSet<Name>>,
+    new_authorities: watch::Sender<()>,
 }
 
 #[derive(Debug)]
@@ -57,6 +60,7 @@ struct Loaded {
     authorities: String,
     dir: PathBuf,
     trusted: Vec<CertificateDer<'static>>,
+    verifier: Arc<ChainVerifier>,
     accepting: Arc<ServerConfig>,
     dialing: Arc<ClientConfig>,
 }
@@ -77,6 +81,7 @@ impl Credentials {
             current,
             revocations,
             met,
+            new_authorities: watch::Sender::default(),
         })
     }
 
@@ -91,17 +96,9 @@ impl Credentials {
         self.met.send_replace(BTreeSet::new())
     }
 
-    /// Ends once the peer's certificate has been revoked.
-    pub(crate) fn until_revoked<S>(
-        &self,
-        stream: &TlsStream<S>,
-    ) -> impl Future<Output = io::Error> + use<'_, S> {
-        let leaf = stream.get_ref().1.peer_certificates().and_then(|it| it.first().cloned());
-        async move {
-            let leaf = leaf.expect("a peer has shown a certificate");
-            self.revocations.until(|it| it.covers(&leaf)).await;
-            io::Error::other(IS_REVOKED)
-        }
+    /// Call it before a handshake, so that no change during that is missed.
+    pub(crate) fn watch_trust(&self) -> TrustWatch<'_> {
+        TrustWatch { ours: self, authorities: self.new_authorities.subscribe() }
     }
 
     /// For a port that serves clients or operators. It asks for no client certificate, and
@@ -152,12 +149,16 @@ impl Credentials {
         self.current().authorities.clone()
     }
 
-    /// Uses what `new` has read, for handshakes from now on.
+    /// Uses what `new` has read, for open connections too.
     pub(crate) fn replace_with(&self, new: &Credentials) {
         assert!((&self.cluster, &self.server) == (&new.cluster, &new.server));
         self.revocations.merge(&new.revocations);
         let loaded = new.current();
-        *self.current.write().unwrap_or_else(PoisonError::into_inner) = loaded;
+        let old = std::mem::replace(
+            &mut *self.current.write().unwrap_or_else(PoisonError::into_inner),
+            loaded.clone(),
+        );
+        self.new_authorities.send_if_modified(|()| old.authorities != loaded.authorities);
     }
 
     /// Answers a peer's handshake, and says which server it has proved to be.
@@ -206,6 +207,51 @@ impl Credentials {
 
     fn current(&self) -> Arc<Loaded> {
         self.current.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+/// Holds an open connection to what a handshake would now require.
+pub(crate) struct TrustWatch<'a> {
+    ours: &'a Credentials,
+    authorities: watch::Receiver<()>,
+}
+
+impl<'a> TrustWatch<'a> {
+    /// Ends once the peer's certificate has been revoked, has expired, or has lost its authority. A peer that has
+    /// a newer one then connects again.
+    pub fn until_lost<S>(
+        mut self,
+        stream: &TlsStream<S>,
+    ) -> impl Future<Output = io::Error> + use<'a, S> {
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        async move {
+            let (leaf, intermediates) =
+                chain.split_first().expect("a peer has shown a certificate");
+            let end = chain.iter().filter_map(end_of).min();
+            let has_expired = async {
+                // A certificate is good throughout its last second.
+                let end = end?.checked_add(Duration::from_secs(1))?;
+                while let Ok(left) = end.duration_since(SystemTime::now()) {
+                    tokio::time::sleep(left.min(READ_CLOCK_EVERY)).await;
+                }
+                Some(io::Error::other("its certificate has expired"))
+            };
+            let is_orphaned = async {
+                loop {
+                    self.authorities.changed().await.ok()?;
+                    let verifier = &self.ours.current().verifier;
+                    if let Err(error) = verifier.verify(leaf, intermediates, UnixTime::now()) {
+                        return Some(io::Error::new(io::ErrorKind::InvalidData, error));
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = self.ours.revocations.until(|it| it.covers(leaf)) => io::Error::other(IS_REVOKED),
+                Some(error) = has_expired => error,
+                Some(error) = is_orphaned => error,
+            }
+        }
     }
 }
 
@@ -272,7 +318,7 @@ impl Loaded {
             .with_protocol_versions(&[&TLS13])
             .expect("ring supports TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(ShortChains(chain_verifier)))
+            .with_custom_certificate_verifier(Arc::new(ShortChains(chain_verifier.clone())))
             .with_client_cert_resolver(resolver);
         dialing.resumption = Resumption::disabled();
         // Never negotiated. It shows a server whose handshake fails that the caller was one of its kind.
@@ -283,6 +329,7 @@ impl Loaded {
             authorities,
             dir: dir.to_owned(),
             trusted,
+            verifier: chain_verifier,
             accepting: Arc::new(accepting),
             dialing: Arc::new(dialing),
         })
@@ -410,6 +457,7 @@ mod tests {
             authorities: ours.authorities_digest(),
             dir: dir.clone(),
             trusted: trusted.clone(),
+            verifier: ours.current().verifier.clone(),
             accepting: accepting.into(),
             dialing: dialing.into(),
         };

@@ -309,6 +309,29 @@ async fn a_server_that_missed_a_keys_revocation_shuts_it_out() {
 }
 
 #[tokio::test]
+async fn a_certificate_that_expires_loses_its_connections_unless_it_has_been_renewed() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]).with_tls();
+    let [a, _b, _c] = cluster.form().await;
+    let (fleet, dir) = (cluster.fleet_of("a"), cluster.path("certs"));
+    let issue = |server, end| {
+        let (authority, spec) = (Authority::load(&dir).unwrap(), fleet.server(server).unwrap());
+        authority.issue(fleet.cluster(), spec, end).unwrap().save(&dir).unwrap();
+    };
+    let (mut members, end) = (Vec::new(), SystemTime::now() + HOUR / 240);
+    for (server, rest) in [("b", ["a", "c"]), ("c", ["a", "b"])] {
+        cluster.crash(server);
+        a.view_of(&rest).await;
+        issue(server, end);
+        members.push(cluster.start(server).await);
+        a.view_of(&["a", "b", "c"]).await;
+    }
+    issue("b", end + HOUR);
+    cluster.reload("b").unwrap();
+    tokio::time::sleep(end.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    a.view_of(&["a", "b"]).await;
+}
+
+#[tokio::test]
 async fn only_a_list_that_a_trusted_authority_has_signed_revokes() {
     let mut cluster = Cluster::of(&["a", "b", "c"]).with_tls();
     let _a = cluster.start("a").await;
