@@ -29,9 +29,9 @@ pub enum Error {
          [auth] operator_token_file (`viewsync certs` makes the files), or `insecure = true`"
     )]
     Exposed(SocketAddr),
-    /// A reload would leave the client port open to anybody who can reach it.
+    /// The client port would be open to anybody who can reach it, or listen on its path.
     #[error(
-        "the client port {0} is not on the loopback address, so the fleet file needs [auth] \
+        "the client port {0} is not on the loopback address, so the fleet file needs [tls] and [auth] \
          client_token_file, or `insecure = true`"
     )]
     ClientPortExposed(SocketAddr),

@@ -317,10 +317,7 @@ impl Reloader {
             return Err(Error::PortMoved);
         }
         self.server.check_reload(wanted)?;
-        let is_open = !wanted.authenticates_clients() && !wanted.insecure();
-        if let Some(port) = self.exposed_client_port.get().copied().filter(|_| is_open) {
-            return Err(Error::ClientPortExposed(port));
-        }
+        self.exposed_client_port.get().map_or(Ok(()), |port| check_client_port(wanted, *port))?;
         self.port.map_or(Ok(()), |port| check_guarded(wanted, port))
     }
 }
@@ -333,6 +330,19 @@ fn operator_token(secrets: &Secrets, port: Option<SocketAddr>) -> Result<Option<
 /// Whether the operator port may be open to the network.
 pub(crate) fn is_guarded(fleet: &Fleet) -> bool {
     fleet.auth().operator_token_file.is_some() && fleet.tls_dir().is_some()
+}
+
+/// Whether a client port may be.
+pub(crate) fn guards_clients(fleet: &Fleet) -> bool {
+    fleet.authenticates_clients() && fleet.tls_dir().is_some()
+}
+
+pub(crate) fn check_client_port(fleet: &Fleet, port: SocketAddr) -> Result<(), Error> {
+    if guards_clients(fleet) || fleet.insecure() || port.ip().to_canonical().is_loopback() {
+        Ok(())
+    } else {
+        Err(Error::ClientPortExposed(port))
+    }
 }
 
 fn check_guarded(fleet: &Fleet, port: SocketAddr) -> Result<(), Error> {

@@ -17,6 +17,7 @@ use crate::managed::{BesideDirectory, JoinArgs, fleet_of};
 use crate::open_files;
 use crate::operations::Operations;
 use crate::output::flush_output;
+use crate::reload::{check_client_port, guards_clients};
 use crate::rivalries::Rivalries;
 use crate::signals::{Termination, catch_hangups, end_on_panic, end_with_parent};
 
@@ -181,14 +182,15 @@ impl Service {
         &self.operations
     }
 
-    /// [`viewsync::listen`], for a client port, which reloads then keep guarded. It blocks on DNS, so call it before joining any group.
+    /// [`viewsync::listen`], for a client port. Off the loopback address that takes TLS and a token, now and at each
+    /// reload, unless the fleet is `insecure`. It blocks on DNS, so call it before joining any group.
     pub fn listen_for_clients(&self, address: &str) -> Result<Vec<std::net::TcpListener>, Error> {
         let fleet = self.server.fleet();
-        let has_token = fleet.authenticates_clients();
         let failed = || Error::io(format!("listen for clients on {address}"));
-        let listeners =
-            viewsync::listen(address, has_token && fleet.tls_dir().is_some()).map_err(failed())?;
-        self.operations.guard_client_port(listeners[0].local_addr().map_err(failed())?);
+        let listeners = viewsync::listen(address, guards_clients(&fleet)).map_err(failed())?;
+        let port = listeners[0].local_addr().map_err(failed())?;
+        check_client_port(&fleet, port)?;
+        self.operations.guard_client_port(port);
         Ok(listeners)
     }
 

@@ -99,6 +99,8 @@ fn exposures(fleet: &Fleet) -> Vec<String> {
     let (tls, auth) = (fleet.tls_dir().is_some(), fleet.auth());
     let needs = [
         ("peer", peer, "[tls]", tls),
+        ("client", client, "[tls]", tls),
+        ("cluster", cluster, "[tls]", tls),
         ("client", client, "[auth] client_token_file", fleet.authenticates_clients()),
         ("cluster", cluster, "[auth] client_token_file", fleet.authenticates_clients()),
         ("operator", http, "[tls]", tls),
