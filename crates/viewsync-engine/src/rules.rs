@@ -132,6 +132,15 @@ impl<'a> Rules<'a> {
         if self.has_all_keys() { Ok(()) } else { Err(self.refusal(name)) }
     }
 
+    /// Whether the owner must be [given them](crate::Engine::act_as) with this command, which they allow.
+    pub fn are_needed_for(self, command: &Command, words: &Words) -> bool {
+        match command.name {
+            "script" => words[1].eq_ignore_ascii_case(b"load") && !self.allows(Category::Write),
+            _ if command.route == Route::EveryGroup && self.has_all_keys() => false,
+            _ => command.reaches_unnamed_keys(),
+        }
+    }
+
     fn refusal(self, name: &str) -> Error {
         format!("NOPERM User {} has no permissions to run the '{name}' command", self.user()).into()
     }
@@ -162,7 +171,7 @@ impl<'a> Rules<'a> {
         }
         // A listing leaves out the keys of others. The rest of those for every group cannot.
         if command.route == Route::EveryGroup
-            && !command.needs_rules()
+            && !command.reaches_unnamed_keys()
             && name != "script"
             && !self.has_all_keys()
         {
@@ -177,8 +186,7 @@ const NO_KEY: Error = Error::new("NOPERM No permissions to access a key");
 pub const NO_CHANNEL: Error = Error::new("NOPERM No permissions to access a channel");
 
 impl Command {
-    /// Whether it reaches keys that it does not name, so that the owner must be [given the rules](crate::Engine::act_as).
-    pub fn needs_rules(&self) -> bool {
+    fn reaches_unnamed_keys(&self) -> bool {
         matches!(self.name, "keys" | "scan") || self.is_scripting && self.route != Route::EveryGroup
     }
 

@@ -3,13 +3,20 @@
 use super::Words;
 use super::arguments::{are_flush_options, lower};
 use crate::call::Call;
-use crate::data::{Digest, digest};
+use crate::data::{Digest, digest, script_size};
 use crate::error::{Error, Result, fail, quoted};
 use crate::format::edit::Edit;
+use crate::rules::{Category, Rules};
 use crate::script::{self, Access};
 use crate::text::number::integer;
 
 const NO_SCRIPT: Error = Error::new("NOSCRIPT No matching script. Please use EVAL.");
+/// Loaded scripts may take one part in so many of a group's memory.
+const SHARE: usize = 16;
+const LEAST_SHARE_BYTES: usize = 1 << 20;
+const SHARE_IS_FULL: Error = Error::new(
+    "OOM loaded scripts may take only a sixteenth of a group's memory: send SCRIPT FLUSH",
+);
 
 fn parse_digest(word: &[u8]) -> Option<Digest> {
     Digest::try_from(word).ok().map(|digest| digest.map(|it| it.to_ascii_lowercase()))
@@ -54,13 +61,27 @@ fn compile(call: &mut Call, source: &[u8]) -> Result<Digest> {
     Ok(digest)
 }
 
+/// Whether a script that has been compiled goes into the data. If not, it is known as one from `EVAL` is.
+fn may_keep(call: &Call, source: &[u8]) -> Result<bool> {
+    let (limit, size) = (call.context.max_memory_bytes, script_size(source));
+    let (share, scripts) = (limit / SHARE, call.keys.script_bytes() + size);
+    if call.rules.as_ref().is_some_and(|it| !Rules(it).allows(Category::Write)) {
+        // This user may cost no other a key, a write or a script.
+        Ok(scripts <= share / 2 && call.keys.bytes() + size <= limit - share)
+    } else if scripts <= share.max(LEAST_SHARE_BYTES) {
+        Ok(true)
+    } else {
+        Err(SHARE_IS_FULL)
+    }
+}
+
 pub fn script(call: &mut Call, words: &Words) -> Result {
     call.require_owner()?;
     match (&lower(words[1])[..], &words[2..]) {
         (b"load", [source]) => {
             let digest = compile(call, source)?;
             call.reply.bulk(&digest);
-            if call.keys.script(&digest).is_none() {
+            if call.keys.script(&digest).is_none() && may_keep(call, source)? {
                 call.edit(Edit::LoadScript { source })?;
             }
         }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::entry::Change;
 use super::holdings::{Cut, CutStep, Holdings, LAST_ORDER, Spot};
-use super::keyspace::{Scripts, as_collection};
+use super::keyspace::{Scripts, as_collection, script_size};
 use super::stream::is_record;
 use super::{Collection, Entry, Keyspace, Kind, Member, Value, digest};
 use crate::format::FormatError;
@@ -16,8 +16,6 @@ use crate::format::edit::{Edit, PieceChange};
 use crate::format::stream;
 use crate::limits::MAX_VALUE_BYTES;
 use crate::piece::Piece;
-
-const SCRIPT_OVERHEAD_BYTES: usize = 200;
 
 /// Oldest first.
 pub type UndoLog = VecDeque<Undo>;
@@ -169,7 +167,7 @@ impl Keyspace {
                     bytes: self.script_bytes,
                 });
                 self.scripts.insert(rank, 0, (digest, source.into()));
-                self.script_bytes += source.len() + SCRIPT_OVERHEAD_BYTES;
+                self.script_bytes += script_size(source);
             }
             Edit::FlushScripts => {
                 self.script_flushes += 1;

@@ -22,6 +22,12 @@ pub fn digest(source: &[u8]) -> Digest {
 
 pub type Scripts = Tree<(Digest, Arc<[u8]>)>;
 
+/// What a loaded script counts against the limit on memory.
+pub fn script_size(source: &[u8]) -> usize {
+    const OVERHEAD_BYTES: usize = 200;
+    source.len() + OVERHEAD_BYTES
+}
+
 #[derive(Clone, Default)]
 pub struct Keyspace {
     pub holdings: Holdings,
@@ -54,6 +60,10 @@ impl Keyspace {
 
     pub fn bytes(&self) -> usize {
         self.sum(Contents::bytes) + self.script_bytes
+    }
+
+    pub fn script_bytes(&self) -> usize {
+        self.script_bytes
     }
 
     pub fn stored_bytes(&self) -> usize {

@@ -14,7 +14,7 @@ pub use apply::{Undo, UndoLog};
 pub use collection::{Collection, Kind, Member};
 pub use entry::{Entry, Value, fetch};
 pub use holdings::{Cut, Holding, LAST_ORDER};
-pub use keyspace::{Digest, Keyspace, digest};
+pub use keyspace::{Digest, Keyspace, digest, script_size};
 pub use sweep::{Block, Pages, SweepCursor};
 pub use tree::{Leaf, PREFETCH_BATCH, Tree};
 use triomphe::ThinArc;

@@ -1,6 +1,6 @@
 //! A request that passes a limit is refused whole.
 
-use viewsync_engine::{MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};
+use viewsync_engine::{Category, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES, Rules};
 
 use crate::support::Member;
 
@@ -119,4 +119,29 @@ fn a_long_key_counts_once_however_many_members_it_has() {
     owner.context.max_memory_bytes = 1 << 20;
     owner.eval("for n = 1, 1000 do redis.call('sadd', 's', n) end");
     assert_eq!(owner.transact(&[], &[&rename]), "[OK]");
+}
+
+#[test]
+fn loaded_scripts_have_a_share_and_a_readers_displace_nothing() {
+    let mut owner = Member::new();
+    owner.context.max_memory_bytes = 32 << 20;
+    let load = |owner: &mut Member, number: usize| {
+        owner.say(&format!("SCRIPT LOAD return({number})--{}", "x".repeat(100_000)))
+    };
+    let reader = Rules::encode("ann", [Category::Read, Category::Script], &[], &[]);
+    owner.engine.act_as(Some(Rules(&reader)));
+    for number in 0..40 {
+        let digest = load(&mut owner, number);
+        assert_eq!(owner.say(&format!("EVALSHA_RO {digest} 0")), number.to_string());
+    }
+    assert!((900_000..=1 << 20).contains(&owner.engine.memory_bytes()));
+    owner.engine.act_as(None);
+    let kept = (40..80).take_while(|it| !load(&mut owner, *it).contains("OOM")).count();
+    assert_eq!(kept, 10);
+
+    assert_eq!(owner.say("SCRIPT FLUSH"), "OK");
+    (0..30).for_each(|it| assert_eq!(owner.say(&format!("SETRANGE {it} 1048575 v")), "1048576"));
+    owner.engine.act_as(Some(Rules(&reader)));
+    let before = owner.engine.memory_bytes();
+    assert_eq!((load(&mut owner, 0).len(), owner.engine.memory_bytes()), (40, before));
 }

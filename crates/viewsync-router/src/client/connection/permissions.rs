@@ -67,7 +67,7 @@ impl Connection {
         self.sends_rules &= self.transaction.is_open();
         let Some(rules) = self.rules() else { return Ok(()) };
         self.check_in_turn(cx, words, |work| rules.check(command, words, &mut work.paying()))?;
-        if command.needs_rules() && !(command.route == Route::EveryGroup && rules.has_all_keys()) {
+        if rules.are_needed_for(command, words) {
             self.check_owners_take_rules(cx, command, words)?;
             self.sends_rules = true;
         }
