@@ -1,13 +1,14 @@
 //! Listing keys and members. They are kept in the order of a fixed hash, and a cursor is the next hash, so a
 //! scan gives whatever is there throughout exactly once, whichever members answer it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::slice;
 
 use super::arguments::{take, take_option};
 use super::{Command, Words};
 use crate::call::Call;
-use crate::data::{Entry, Kind, Tree};
+use crate::data::{CURSOR_BITS, Entry, Kind, Tree};
 use crate::error::{Error, Result, SYNTAX, fail};
 use crate::format::edit::Edit;
 use crate::limits::Budget;
@@ -20,6 +21,9 @@ use crate::text::number::{format_float, integer};
 const WHOLE_UP_TO: usize = 128;
 /// `COUNT` is a hint, so a larger one gets a shorter page and no error.
 const MAX_PAGE: usize = 10_000;
+/// About how many keys are looked at for a page of a user's own.
+const LEAST_SEARCHED: usize = 2048;
+const END_OF_ORDERS: u64 = 1 << CURSOR_BITS;
 
 #[derive(Default)]
 struct Options<'a> {
@@ -70,9 +74,47 @@ fn page<T: Clone>(
     // Names with one hash go in one page, since no cursor lies between them.
     let end = |tree: &Tree<T>| last.map_or(tree.len(), |last| tree.rank(last, |_| true));
     let next = trees.iter().filter_map(|it| order_at(it, end(it))).min();
-    reply.array(2);
-    reply.bulk(itoa::Buffer::new().format(next.unwrap_or(0)).as_bytes());
+    begin_page(next.unwrap_or(0), reply);
     trees.iter().map(|it| start(it)..end(it)).collect()
+}
+
+fn begin_page(next: u64, reply: &mut Reply) {
+    reply.array(2);
+    reply.bulk(itoa::Buffer::new().format(next).as_bytes());
+}
+
+fn ranks_between(tree: &Tree<Entry>, from: u64, to: u64) -> Range<usize> {
+    tree.rank(from.min(to), |_| false)..tree.rank(to, |_| false)
+}
+
+/// A hash lets its key's name be guessed. So this user's page ends at a key of its own or, if there are too few of
+/// those nearby, at a distance that depends only on the rough number of keys.
+fn end_of_users_page(
+    trees: &[Tree<Entry>],
+    cursor: u64,
+    count: usize,
+    rules: Rules,
+    budget: &mut Budget,
+) -> Result<u64> {
+    let keys = trees.iter().map(Tree::len).sum::<usize>().next_power_of_two();
+    let distance = END_OF_ORDERS / keys as u64 * count.max(LEAST_SEARCHED) as u64;
+    let mut end = cursor.saturating_add(distance).min(END_OF_ORDERS);
+    let mut own = BTreeSet::new();
+    for tree in trees {
+        for (order, entry) in tree.range(ranks_between(tree, cursor, end)) {
+            if *order >= end {
+                break;
+            }
+            budget.visit(1)?;
+            if rules.has_key(entry.key(), &mut glob::paying(budget))?
+                && own.insert(*order)
+                && own.len() > count
+            {
+                end = own.pop_last().expect("it has some");
+            }
+        }
+    }
+    Ok(end)
 }
 
 /// Lists these ranks of each tree.
@@ -124,7 +166,15 @@ pub fn keys(call: &mut Call, words: &Words) -> Result {
 pub fn scan(call: &mut Call, words: &Words) -> Result {
     let (cursor, options) = (cursor(words[1])?, Options::parse(&words[2..], None)?);
     let trees = call.listed();
-    let ranks = page(&trees, cursor, options.count.min(MAX_PAGE), &mut call.reply);
+    let count = options.count.min(MAX_PAGE);
+    let ranks = match call.rules.as_deref().map(Rules).filter(|it| !it.has_all_keys()) {
+        None => page(&trees, cursor, count, &mut call.reply),
+        Some(rules) => {
+            let end = end_of_users_page(&trees, cursor, count, rules, &mut call.budget)?;
+            begin_page(end % END_OF_ORDERS, &mut call.reply);
+            trees.iter().map(|it| ranks_between(it, cursor, end)).collect()
+        }
+    };
     list_keys(call, trees.into_iter().zip(ranks).collect(), &options)
 }
 

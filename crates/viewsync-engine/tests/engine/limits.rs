@@ -145,3 +145,31 @@ fn loaded_scripts_have_a_share_and_a_readers_displace_nothing() {
     let before = owner.engine.memory_bytes();
     assert_eq!((load(&mut owner, 0).len(), owner.engine.memory_bytes()), (40, before));
 }
+
+#[test]
+fn a_users_scan_gives_each_of_its_keys_once_and_depends_on_no_others_name() {
+    let rules = Rules::encode("ann", [Category::Read], &["own:*".into()], &[]);
+    let pages = |own: usize, other: &str, count: usize| {
+        let mut owner = Member::new();
+        (0..own).for_each(|it| _ = owner.say(&format!("SET own:{it} v")));
+        (0..20_000).for_each(|it| _ = owner.say(&format!("SET {other}:{it} v")));
+        owner.engine.act_as(Some(Rules(&rules)));
+        let (mut pages, mut cursor) = (Vec::new(), "0".to_owned());
+        while pages.is_empty() || cursor != "0" {
+            let page = owner.say(&format!("SCAN {cursor} COUNT {count}")).replace(['[', ']'], " ");
+            cursor = page.split_whitespace().next().unwrap().into();
+            pages.push(page);
+        }
+        assert!(!owner.say(&format!("SCAN {}", u64::MAX)).contains("own"));
+        pages
+    };
+    for (own, count) in [(0, 1), (5, 1), (300, 1), (300, 7), (5000, 100), (5000, 100_000)] {
+        let seen = pages(own, "voucher", count);
+        assert_eq!(seen, pages(own, "card", count));
+        let mut keys = Vec::from_iter(seen.iter().flat_map(|it| it.split_whitespace().skip(1)));
+        assert_eq!(keys.len(), own);
+        keys.sort_unstable();
+        keys.dedup();
+        assert_eq!(keys.len(), own);
+    }
+}
