@@ -10,4 +10,4 @@
 
 **Cost.** A command with some 100,000 keys, from a user with many patterns that begin with `*`, is refused.
 
-**Tests.** `one-script-of-a-reader-evicts-owner-after-owner`, `a-users-long-names-evict-a-server` in four cases, and `a_request_that_no_owner_answers_is_given_up_on_although_others_are_answered`.
+**Tests.** `one-script-of-a-reader-evicts-owner-after-owner`, `a-users-long-names-evict-a-server` in four cases, of which `pipeline` only shows that turns starve nobody, and `a_request_that_no_owner_answers_is_given_up_on_although_others_are_answered`.
