@@ -23,4 +23,4 @@ A server of 0.4.0 cannot, and a rolling upgrade must reach it. A thief can pose 
 
 - While 0.4.0 is supported, a thief who poses as it gets the token from a caller with no list, if a majority answers and none of those has heard of the revocation. The fallback can go with the next release.
 - A new command cannot reach a lone survivor of a 0.4.0 fleet with TLS, or such a fleet by one seed. It says so.
-- Applications' Redis libraries prove nothing. The manual has the operator take the address from them first.
+- Applications' Redis libraries prove nothing. The manual has the operator take the address from them first, and no server names a revoked one to them. Writing the test of the whole procedure showed that `SENTINEL SENTINELS` did, for as long as it was on a roster. The test is `sentinel-sends-clients-to-a-revoked-key`.

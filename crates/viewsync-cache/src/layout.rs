@@ -1,11 +1,12 @@
 //! What the router is told of the fleet.
 
+use viewsync::tls::Revocations;
 use viewsync::{Fleet, GroupSpec, Name};
 pub use viewsync_plan::settings::{agreed, wanted};
 use viewsync_router::{FiledGroup, FiledServer, FiledServers, Layout};
 
 /// The fleet as the router needs it.
-pub fn of_fleet(fleet: &Fleet) -> anyhow::Result<Layout> {
+pub fn of_fleet(fleet: &Fleet, revocations: Option<Revocations>) -> anyhow::Result<Layout> {
     let group = |spec: &GroupSpec| {
         let mut filed = FiledGroup { roster: spec.roster.clone(), settings: wanted(fleet, spec)? };
         filed.roster.sort();
@@ -17,11 +18,11 @@ pub fn of_fleet(fleet: &Fleet) -> anyhow::Result<Layout> {
         .filter(|it| !viewsync::directory::is_directory_group(&it.name))
         .map(group)
         .collect::<Result<_, _>>()?;
-    Ok(Layout { servers: Box::new(ServersOf(fleet.clone())), groups })
+    Ok(Layout { servers: Box::new(ServersOf(fleet.clone(), revocations)), groups })
 }
 
 #[derive(Debug)]
-struct ServersOf(Fleet);
+struct ServersOf(Fleet, Option<Revocations>);
 
 impl FiledServers for ServersOf {
     fn names(&self) -> Vec<&Name> {
@@ -30,7 +31,10 @@ impl FiledServers for ServersOf {
 
     fn get(&self, server: &Name) -> Option<FiledServer<'_>> {
         let spec = self.0.server(server)?;
-        let (client, cluster) = (spec.client.as_deref(), spec.cluster.as_deref());
+        // A client sends its token to whichever server it is told of.
+        let is_trusted = !self.1.as_ref().is_some_and(|it| it.covers_name(server));
+        let [client, cluster] =
+            [&spec.client, &spec.cluster].map(|it| it.as_deref().filter(|_| is_trusted));
         Some(FiledServer { address: &spec.address, client, cluster })
     }
 }

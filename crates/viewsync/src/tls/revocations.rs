@@ -145,6 +145,9 @@ impl Revocations {
 
     /// Whether every certificate of this server has been revoked.
     pub fn covers_name(&self, server: &Name) -> bool {
+        if self.is_empty() {
+            return false;
+        }
         let serial = serial_of_name(&self.cluster, server);
         let has_it = |it: &List| {
             it.serials.range((serial.clone(), Vec::new())..).next().is_some_and(|it| it.0 == serial)
