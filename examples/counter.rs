@@ -35,7 +35,7 @@ async fn main() -> anyhow::Result<()> {
         match event {
             Event::View { view, .. } => println!("members {:?}, count {count}", view.members),
             Event::Message { payload, .. } | Event::Replay { payload, .. } => {
-                count += u64::from_le_bytes(payload.try_into()?);
+                count += payload.try_into().map_or(0, u64::from_le_bytes);
             }
             Event::SnapshotWanted(writer) => writer.send(vec![count.to_le_bytes().to_vec().into()]),
             Event::Reset => count = 0,

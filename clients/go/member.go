@@ -41,6 +41,8 @@ type membership struct {
 	// In which view it last warned, and of which command.
 	warnedIn string
 	warnedOf uint64
+	// Why the sidecar says that it has not saved the state.
+	unsaved error
 	// The outcomes of the snapshots under way, by id.
 	given map[int64]chan error
 	// The snapshot that would be the saved one, if it left now.
@@ -106,6 +108,7 @@ func (r *Replica[State, Command, Result]) takePart() error {
 			if events, err = r.nextEvents(ctx, m); err == nil {
 				r.change(func() { err = r.handleAll(ctx, m, events) })
 				r.collectSnapshots(ctx, m, err == errLeft)
+				r.unsaved = cmp.Or(r.unsaved, m.unsaved)
 			}
 		}
 	}
@@ -224,6 +227,8 @@ func (r *Replica[State, Command, Result]) handle(ctx context.Context, m *members
 			}
 			m.joined.Do(ctx, "REPLY", r.group, fields[0], r.machine.Ledger.reply(asked))
 		}
+	case "unsaved":
+		m.unsaved = errors.New(fields[0].(string))
 	case "left":
 		err = errLeft
 	}

@@ -24,9 +24,12 @@ GROUP = "demo"
 
 def connect(port, **options):
     # No retries: a repeated SEND would count twice, and a new connection has not joined.
-    return redis.Redis(
-        port=port, decode_responses=True, socket_timeout=None, retry=Retry(NoBackoff(), 0), **options
-    )
+    text = {"decode_responses": True, "encoding_errors": "replace"}
+    return redis.Redis(port=port, socket_timeout=None, retry=Retry(NoBackoff(), 0), **text, **options)
+
+
+def is_name(text):
+    return text.isascii() and text.isalnum()
 
 
 class Tally:
@@ -61,7 +64,7 @@ class Tally:
 
     def apply(self, event):
         match event:
-            case ["message" | "replay", _sender, name]:
+            case ["message" | "replay", _sender, name] if is_name(name):  # Anybody can send anything.
                 self.counts[name] += 1
             case ["view", view_id, _me, _origin, members]:
                 print("view", view_id, *members, flush=True)
@@ -109,8 +112,7 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         name = self.path[1:]
-        valid = name.isascii() and name.isalnum()
-        self.answer(*self.server.tally.count(name) if valid else (400, "use letters and digits"))
+        self.answer(*self.server.tally.count(name) if is_name(name) else (400, "use letters and digits"))
 
     def answer(self, status, text):
         body = f"{text}\n".encode()

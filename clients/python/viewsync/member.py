@@ -86,6 +86,7 @@ class Member:
         call(connection, "JOIN", self._group, "QUICKRETURN", "WITHORDER")
         self.problem = "it is in no view yet: see `viewsync status`"
         is_leaving, reported = False, ["SERVING"]
+        unsaved: OSError | None = None  # the sidecar's own word
         while True:
             if self.closing.is_set() and not is_leaving:
                 is_leaving = True
@@ -103,7 +104,9 @@ class Member:
                     self._settler = threading.Thread(target=self._settle_doubts, daemon=True)
                     self._settler.start()
             self._collect_snapshots(connection, waits=has_left)
+            unsaved = next((OSError(it[1].decode()) for it in events if it[0] == b"unsaved"), unsaved)
             if has_left:
+                self.unsaved = self.unsaved or unsaved
                 return
             if reported != (health := self._health()):
                 reported = health

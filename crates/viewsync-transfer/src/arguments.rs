@@ -8,7 +8,7 @@ use viewsync_ops::{few, print_error, print_line};
 use crate::connection::{Connection, Login, is_url};
 use crate::private_redis::PrivateRedis;
 use crate::store::Store;
-use crate::transfer::{Choices, Transfer};
+use crate::transfer::{CLOCKS_DIFFER_MS, Choices, Transfer};
 
 /// The arguments of `import`.
 #[derive(Debug, clap::Args)]
@@ -85,7 +85,16 @@ impl Import {
             (options.redis(&redis)?, None)
         } else {
             let loaded = options.file(Some(Path::new(&redis)), &std::env::temp_dir());
-            loaded.map(|it| (it.0, Some(it.1))).with_context(|| format!("cannot read {redis}"))?
+            let (mut file, server) = loaded.with_context(|| format!("cannot read {redis}"))?;
+            // Its server drops what has expired by this machine's clock, and no later pass could tell.
+            let ahead_ms = file.unix_ms()?.saturating_sub(cache.unix_ms()?);
+            ensure!(
+                ahead_ms <= CLOCKS_DIFFER_MS,
+                "nothing was written, since this machine's clock is {} s ahead of the cache's, and \
+                 keys would expire early: set the clock that is wrong",
+                ahead_ms / 1000
+            );
+            (file, Some(server))
         };
         if options.db.is_none() {
             let others = few(redis.other_databases()?, 8);

@@ -81,6 +81,10 @@ impl Store {
             field(&info, "cluster_enabled") != Some("1"),
             "give the cache's client port, and not its cluster port"
         );
+        ensure!(
+            connection.call::<String>(&["ACL", "WHOAMI"])? != "operator",
+            "the operator can read a group that has halted after a loss: give a client's token"
+        );
         // Its pipelines are long, and it would rather wait than be refused.
         connection.call::<()>(&["CLIENT", "DEADLINE", "0"])?;
         Ok(Store { connection, dialect: Dialect::Cache })
@@ -114,6 +118,12 @@ impl Store {
             "Redis is a replica, and may lack writes: use the primary"
         );
         Ok(())
+    }
+
+    /// By its own clock.
+    pub fn unix_ms(&mut self) -> anyhow::Result<u64> {
+        let (seconds, micros): (u64, u64) = self.connection.call(&["TIME"])?;
+        Ok(seconds * 1000 + micros / 1000)
     }
 
     /// Those that have keys.

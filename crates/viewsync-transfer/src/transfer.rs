@@ -17,7 +17,7 @@ const BATCH_BYTES: usize = 4 << 20;
 const SHOW_EVERY: Duration = Duration::from_secs(1);
 const EXAMPLES: usize = 10;
 /// Three machines' clocks judge a deadline, and an old Redis gives it only roughly.
-const CLOCKS_DIFFER_MS: u64 = 1000;
+pub const CLOCKS_DIFFER_MS: u64 = 1000;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Choices {

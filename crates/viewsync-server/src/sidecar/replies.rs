@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use viewsync::{
     Event, MAX_MESSAGE_BYTES, Member, Origin, Outcome, Phase, Refusal, SendError, SnapshotWriter,
-    Uncommitted, View,
+    Uncommitted, Unsaved, View,
 };
 use viewsync_resp::Value;
 
@@ -41,6 +41,10 @@ pub fn view_event(view: &View, me: &Member, with_order: bool) -> Value {
     Value::array(
         [Value::bulk("view"), id, member(me), origin, members(view)].into_iter().chain(order),
     )
+}
+
+pub fn unsaved(why: Unsaved) -> Value {
+    tagged("unsaved", [Value::bulk(why.to_string())])
 }
 
 /// A member's last event.

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, Weak};
 use futures_util::FutureExt;
 use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use viewsync::{Event, Events, Mark, Outcome, Receipt, Requests, SendError};
+use viewsync::{Event, Events, Mark, Outcome, Receipt, Requests, SendError, Unsaved};
 use viewsync_resp::{Reply, Reserve, Value};
 
 use super::channel::is_channel;
@@ -58,6 +58,8 @@ struct Deliveries {
 struct Source {
     /// `None` once the group has been left.
     occupant: Option<(Events, SlotGuard)>,
+    /// The event that comes before `left`, if the state was not saved.
+    unsaved: Option<Value>,
     submitted: mpsc::UnboundedReceiver<Outcomes>,
     outcomes: SelectAll<Outcomes>,
     requests: Requests,
@@ -77,6 +79,7 @@ impl Stream {
         let reserve = claim.reserve().beside(other_reserve);
         let source = Source {
             occupant: Some((events, claim)),
+            unsaved: None,
             submitted,
             outcomes: SelectAll::new(),
             requests: membership.group.requests(),
@@ -219,13 +222,13 @@ impl Shared {
     /// A request waits behind the group's events, but for one at the head of every second reply. So neither
     /// can starve the other.
     async fn take(&self, source: &mut Source, is_first: bool) -> Option<(Value, usize)> {
-        let Source { occupant, submitted, outcomes, requests, favours_request } = source;
+        let Source { occupant, unsaved, submitted, outcomes, requests, favours_request } = source;
         *favours_request ^= is_first;
         let (event, mark) = loop {
             let Some((events, _)) = occupant else {
                 outcomes.extend(std::iter::from_fn(|| submitted.try_recv().ok()));
-                let event = match outcomes.next().await {
-                    Some(outcome) => outcome,
+                let event = match outcomes.next().await.or_else(|| unsaved.take()) {
+                    Some(event) => event,
                     None if self.finish() => replies::left(self.was_taken_off()),
                     None => return None,
                 };
@@ -252,6 +255,9 @@ impl Shared {
                 },
                 Some(request) = requests.next() => break (self.membership.requests.open(request), None),
             }
+            // While it has the slot, no later member can have replaced this.
+            let why = self.slots.server.unsaved().remove(self.membership.group.name());
+            *unsaved = why.filter(|it| *it != Unsaved::NoDisk).map(replies::unsaved);
             *occupant = None;
         };
         let deliveries = &mut *self.deliveries.lock().unwrap();

@@ -89,7 +89,12 @@ public final class Tally {
 
   private synchronized void apply(List<?> event) {
     switch ((String) event.get(0)) {
-      case "message", "replay" -> counts.merge((String) event.get(2), 1L, Long::sum);
+      case "message", "replay" -> {
+        // Anybody can send anything.
+        if (event.get(2) instanceof String name && name.matches("[A-Za-z0-9]+")) {
+          counts.merge(name, 1L, Long::sum);
+        }
+      }
       case "view" -> {
         System.out.println("view " + event.get(1) + " " + event.get(4));
         inPrimary = true;

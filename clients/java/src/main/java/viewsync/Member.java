@@ -31,6 +31,8 @@ final class Member {
   private final Map<Long, CompletableFuture<Void>> giving = new HashMap<>();
   // The snapshot that is the saved state, if this member is leaving.
   private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
+  // Why the sidecar says that it has not saved the state.
+  private String unsaved;
   private boolean hasLeft;
   private boolean hasBeenInView;
 
@@ -65,6 +67,9 @@ final class Member {
       latest.join();
     } catch (CompletionException failure) {
       throw new IOException("its last snapshot failed", failure.getCause());
+    }
+    if (unsaved != null) {
+      throw new IOException(unsaved);
     }
   }
 
@@ -101,6 +106,7 @@ final class Member {
         arriving.clear();
       }
       case "snapshot-wanted" -> give((Long) event.get(1));
+      case "unsaved" -> unsaved = text(event.get(1));
       case "left" -> hasLeft = true;
       default -> {
         // Requests, and the events of later sidecars.
