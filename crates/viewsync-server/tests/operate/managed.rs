@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use viewsync::directory::{Adoption, Answer, CannotAdopt};
-use viewsync::{Event, Fleet, Name, Outcome, Server};
+use viewsync::{Event, Fleet, Name, Order, Outcome, Server};
 use viewsync_harness::Signal;
 use viewsync_ops::managed::{ManagedFleet, Request};
 use viewsync_ops::{Client, Operations};
@@ -156,6 +156,27 @@ async fn a_server_destroys_no_group_of_the_record_for_a_command_that_goes_by_a_f
     let client = Client::new(Fleet::load(cluster.path("fleet.toml")).unwrap(), TIMEOUT).unwrap();
     let refusal = client.remove(&[name("b")], &name("g")).await.remove("b").unwrap().unwrap_err();
     assert!(refusal.to_string().contains("this fleet is managed"), "{refusal}");
+}
+
+#[tokio::test]
+async fn servers_take_no_order_that_rests_on_an_earlier_directory_or_on_none() {
+    let (mut cluster, g) = (adopted("ab", ""), name("g"));
+    let client = Client::new(Fleet::load(cluster.path("fleet.toml")).unwrap(), TIMEOUT).unwrap();
+    let earlier = ManagedFleet::find(&client, &[]).await.unwrap().record().version();
+    cluster.run("adopt --yes").expect(0, &[]);
+    cluster.kill_together("ab");
+    cluster.start_all("ab");
+    let force = cluster.advised("g", "force g");
+
+    let (survey, order) = (client.survey().await, Order::Force { gone: [].into() });
+    let plan = survey.judge(&g, client.fleet(), Some(&order)).unwrap();
+    for (version, why) in [(Some(earlier), "a later directory"), (None, "names no record")] {
+        let replies = client.order_by(version, &survey, [(g.clone(), plan.clone())]).await;
+        let refusal = replies[&g].clone().unwrap_err().to_string();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    assert!(client.found([(g.clone(), plan)]).await[&g].is_err());
+    cluster.run_typing(force, "g\n").expect(0, &["g has a primary"]);
 }
 
 #[test]
