@@ -1,8 +1,10 @@
 //! What an idle server costs does not grow with the fleet.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::fleet::{Fleet, eventually};
+use viewsync_harness::Wait;
+
+use crate::fleet::{Fleet, GENEROUS, eventually};
 
 /// Groups of three, none of which shares a server with another. Group `gN` has the prefix `N:`.
 fn serving(groups: usize) -> Fleet {
@@ -25,11 +27,15 @@ fn assert_stays_unconnected(fleet: &Fleet, servers: std::ops::Range<usize>) {
         fleet.connections(server, (0..fleet.listed).filter(|it| it / 3 != server / 3))
     };
     let total = || servers.clone().map(spare).sum::<usize>();
-    eventually("connections to close", || total() == 0);
-    for _ in 0..10 {
-        std::thread::sleep(Duration::from_millis(250));
-        assert_eq!(total(), 0);
-    }
+    // A server whose peer stalls for 50 ms rightly calls others, in search of a relay, and is not idle.
+    let mut connected_at = Instant::now();
+    let wait = Wait { limit: 3 * GENEROUS, pause: Duration::from_millis(250) };
+    wait.until("5 s with no spare connection", || {
+        if total() > 0 {
+            connected_at = Instant::now();
+        }
+        (connected_at.elapsed() >= Duration::from_secs(5)).then_some(())
+    });
 }
 
 #[test]

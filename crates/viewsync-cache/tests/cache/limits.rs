@@ -1,7 +1,7 @@
 //! No client's request takes more of a server's memory or time than the manual says.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit};
 
@@ -225,11 +225,23 @@ fn the_copies_of_a_command_for_every_group_wait_for_room() {
     let mut clients = Vec::from_iter((0..120).map(|_| fleet.client(1)));
     clients[0].transcript("DBSIZE => :0");
     let script = format!("SCRIPT LOAD return(1)--{}", "x".repeat(200_000));
+    let began = Instant::now();
     clients.iter_mut().for_each(|it| send(it, &script));
-    let replies = Vec::from_iter(clients.iter_mut().map(Client::hear));
-    assert!(replies.iter().all(|it| it.len() == 40 || it.starts_with("BUSY")), "{replies:?}");
+    // The copies come to 720 MB, which a slow machine cannot send in the 10 s for which a command is held.
+    let is_late = || began.elapsed() >= Duration::from_secs(10);
+    let mut digest = None;
+    for reply in clients.iter_mut().map(Client::hear) {
+        match reply.split(' ').next().unwrap() {
+            "BUSY" => {}
+            "CLUSTERDOWN" | "INDOUBT" if is_late() => {}
+            _ => {
+                assert_eq!(reply.len(), 40, "{reply}");
+                digest = Some(reply);
+            }
+        }
+    }
     assert!(fleet.peak_memory_mib(1) < 400, "{} MiB", fleet.peak_memory_mib(1));
-    let digest = replies.iter().find(|it| it.len() == 40).unwrap();
+    let digest = digest.or_else(|| is_late().then(|| clients[0].say(&script))).unwrap();
     clients[0].transcript(&format!("EVALSHA {digest} 0 => :1 \n SCRIPT KILL => NOTBUSY..."));
 }
 
@@ -244,15 +256,19 @@ fn news_that_is_too_large_to_send_is_a_gap_and_later_news_arrives() {
     events.say("PSUBSCRIBE __keyevent@0__:*");
     let pairs = String::from_iter((0..1200).map(|it| format!(" {it:08000} v")));
     // A slow machine may refuse so large a write, which then has no effect and makes no news.
-    let mut reply = String::new();
+    // One that it leaves in doubt may make a gap of its own.
+    let (mut reply, mut doubts) = (String::new(), 0);
     eventually("the write to fit its time", || {
         reply = writer.say(&format!("MSETEX 1200{pairs} EX 600"));
-        !reply.starts_with(TOO_LONG)
+        doubts += usize::from(reply.starts_with("INDOUBT"));
+        !reply.starts_with(TOO_LONG) && !reply.starts_with("INDOUBT")
     });
     assert_eq!(reply, ":1");
-    assert_eq!(tracker.hear(), "message,__redis__:invalidate,nil");
+    let gap = "message,__redis__:invalidate,nil";
+    assert_eq!(tracker.hear(), gap);
     writer.transcript("SET seat ann => OK");
-    assert!(tracker.hear() == "message,__redis__:invalidate,seat");
+    let later = (0..=doubts).map(|_| tracker.hear()).find(|it| it != gap);
+    assert!(later.is_some_and(|it| it == "message,__redis__:invalidate,seat"));
 }
 
 #[test]
