@@ -7,12 +7,13 @@
 # minutes: 1
 # parts: 2
 set -euo pipefail
-bin=${BIN:-target/release} dir=target/roll-${1:-1}
+bin=${BIN:-target/release} dir=target/roll-${1:-1}${TIMEOUT_MS:+-promptly}
 rm -rf "$dir"
-roll() { "$bin/viewsync-onsale" roll "$@" "$dir" --rate 500 --operations 1; }
+roll() { "$bin/viewsync-onsale" roll "$@" "$dir" --rate 500 --operations 1 ${TIMEOUT_MS:+--timeout-ms "$TIMEOUT_MS"}; }
 
 if [[ ${1:-1} == 1 ]]; then
-  tests/upgrade/build-next
+  mkdir -p target
+  flock target/next-format.lock tests/upgrade/build-next
   roll target/next-format/debug/viewsync-cache
 elif [[ -v OLD_BIN ]] || git cat-file -e acb43d2d; then
   released=${OLD_BIN:-$(tests/upgrade/build-released)}

@@ -15,6 +15,7 @@ mod roll;
 mod sale;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Parser;
@@ -38,6 +39,9 @@ enum Test {
         /// The newest format of --program
         #[arg(long, default_value_t = Format::NEWEST.0)]
         format: u16,
+        /// A request that waits this long has failed. The default is the time within which a view is promised
+        #[arg(long, default_value_t = 5000)]
+        timeout_ms: u64,
         #[command(flatten)]
         args: Args,
     },
@@ -66,7 +70,7 @@ enum Test {
 
 enum Clients {
     Sale,
-    Roll(PathBuf, Format),
+    Roll(PathBuf, Format, Duration),
     Checkout,
     History(Workload),
 }
@@ -115,8 +119,9 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let (args, kind) = match Test::parse() {
         Test::Sale(args) => (args, Clients::Sale),
-        Test::Roll { next, format, args } => {
-            (args, Clients::Roll(std::path::absolute(next)?, Format(format)))
+        Test::Roll { next, format, timeout_ms, args } => {
+            let timeout = Duration::from_millis(timeout_ms);
+            (args, Clients::Roll(std::path::absolute(next)?, Format(format), timeout))
         }
         Test::Checkout(args) => (args, Clients::Checkout),
         Test::History { atomic: true, args, .. } => (args, Clients::History(Workload::Atomic)),
@@ -147,7 +152,7 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         _ => Mix::Usual,
     };
     let faults = async {
-        if let Clients::Roll(next, format) = &kind {
+        if let Clients::Roll(next, format, _) = &kind {
             return roll::play(
                 &mut cluster,
                 &args.dir,
@@ -170,7 +175,10 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         timeout,
     };
     let is_roll = matches!(kind, Clients::Roll(..));
-    let buyers = load(if is_roll { roll::FRONT_ENDS } else { sale::FRONT_ENDS }, sale::TIMEOUT);
+    let buyers = match kind {
+        Clients::Roll(.., timeout) => load(roll::FRONT_ENDS, timeout),
+        _ => load(sale::FRONT_ENDS, sale::TIMEOUT),
+    };
     match kind {
         Clients::Sale | Clients::Roll(..) => {
             let failed = sale::run(&buyers, args.seed, args.cold, &victim, faults).await?;
