@@ -85,6 +85,10 @@ impl Outputs {
         }
         let all_held = report.violations.is_empty();
         ensure!(!all_held || report.misfires.is_empty(), "the run is weaker than its scenario");
+        ensure!(
+            !all_held || report.unjudged.is_empty(),
+            "the servers could not keep up: lower load.rate, or give them more cores"
+        );
         Ok(all_held)
     }
 

@@ -109,6 +109,16 @@ fn an_application_that_blocks_its_thread_is_evicted_and_the_others_go_on() {
 }
 
 #[test]
+fn a_run_that_ends_with_a_backlog_is_not_judged() {
+    // At 20 deliveries a second, the backlog outlasts the run on any machine.
+    let fault = r#"{ at_s = 0, do = "slow", group = 0, deliveries_per_s = 20 }"#;
+    let (folder, patient) = (scenario(3, 2, fault), "--set settings.evict_after_ms=60000");
+    let output = lab(&folder, "run", patient).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("COULD NOT BE JUDGED") && output.status.code() == Some(2), "{said}");
+}
+
+#[test]
 fn a_lost_majority_refuses_sends_and_then_recovers() {
     let folder = scenario(3, 6, r#"{ at_s = 0.5, do = "kill", count = 2, for_s = 4 }"#);
     let report = report_of(&folder, "run", "");

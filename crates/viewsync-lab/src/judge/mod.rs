@@ -21,12 +21,18 @@ const MOST_LISTED: usize = 3;
 /// How far the news of a minority, or of its end, may lag behind what the library does.
 const GRACE: Micros = SECOND;
 
-struct Findings {
+pub struct Findings {
     group: String,
-    violations: Vec<Violation>,
+    pub violations: Vec<Violation>,
+    /// What the run ended too soon to tell.
+    pub unjudged: Vec<String>,
 }
 
 impl Findings {
+    fn cannot_judge(&mut self, why: String) {
+        self.unjudged.push(format!("{}: {why}", self.group));
+    }
+
     fn broken(&mut self, promise: &str, evidence: String) {
         if self.violations.iter().filter(|known| known.promise == promise).count() < MOST_LISTED {
             let evidence = format!("{}: {evidence}", self.group);
@@ -36,15 +42,15 @@ impl Findings {
 }
 
 /// The promises that a group broke. `safe` says that it has safe delivery.
-pub fn judge_group(story: &Story<'_>, safe: bool) -> Vec<Violation> {
+pub fn judge_group(story: &Story<'_>, safe: bool) -> Findings {
     let group = crate::plan::layout::group_name(story.group);
-    let mut findings = Findings { group, violations: Vec::new() };
+    let mut findings = Findings { group, violations: Vec::new(), unjudged: Vec::new() };
     views::check(story, &mut findings);
     messages::check(story, safe, &mut findings);
     stability::check(story, &mut findings);
     minority::check(story, &mut findings);
     deadlines::check(story, &mut findings);
-    findings.violations
+    findings
 }
 
 /// The promises that a process saw broken, or broke by dying.

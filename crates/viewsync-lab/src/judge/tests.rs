@@ -9,6 +9,7 @@ use crate::plan::scenario::Kind;
 use crate::record::life::{
     DeliveryTime, Digest, Ending, Installed, Life, Outcomes, Spell, Stay, Tally,
 };
+use crate::record::ranges::Ranges;
 use crate::record::timeline::{Fault, Timeline};
 
 pub const KILL: Micros = 10 * SECOND;
@@ -115,7 +116,9 @@ fn broken_by(doctor: impl FnOnce(&mut Run)) -> Vec<String> {
     let mut run = Run::good();
     doctor(&mut run);
     let lives = run.lives.iter().flat_map(|life| judge_life(life, "s", &run.timeline, TIMES));
-    lives.chain(judge_group(&run.story(), run.safe)).map(|violation| violation.promise).collect()
+    let findings = judge_group(&run.story(), run.safe);
+    let broken = lives.chain(findings.violations).map(|violation| violation.promise);
+    broken.chain(findings.unjudged.iter().map(|_| "unjudged".into())).collect()
 }
 
 #[track_caller]
@@ -223,6 +226,47 @@ fn each_check_of_outcomes_can_fail() {
         run.cut_instead();
         run.stay(2).spells[0].taken_in = Some((KILL + SECOND, 10));
     });
+}
+
+/// The first server's 20th send became stable this long before the end. It has ten more under way,
+/// of which it has delivered six, and the second server three.
+fn behind(since: Micros, doctor: impl FnOnce(&mut Run)) -> Vec<String> {
+    broken_by(|run| {
+        run.stay(0).sends.stable_at = vec![(20, TIMES.finished - since)];
+        run.stay(0).sends.open = (21..31).into();
+        (run.tally(0, 1, 0).seqs, run.tally(1, 1, 0).seqs) = ((11..27).into(), (11..24).into());
+        doctor(run);
+    })
+}
+
+#[test]
+fn a_backlog_that_is_still_shrinking_is_not_judged() {
+    assert_eq!(behind(SECOND, |_| {}), ["unjudged"]);
+    assert_eq!(behind(SECOND, |run| run.safe = true), ["unjudged"]);
+    assert_eq!(behind(SECOND, |run| run.tally(1, 1, 0).seqs = (11..21).into()), ["unjudged"]);
+}
+
+#[test]
+fn a_backlog_excuses_no_send_that_is_lost() {
+    let both = ["same-deliveries", "no-lost-sends"];
+    assert_eq!(behind(5 * SECOND, |_| {}), both, "it has stood still");
+    let overtaken = |run: &mut Run| {
+        run.stay(0).sends.stable = Ranges::from(1..21).without(&(15..16).into());
+        run.stay(0).sends.in_doubt = (15..16).into();
+    };
+    assert_eq!(behind(SECOND, overtaken), both);
+
+    let differs = ["same-deliveries", "unjudged"];
+    let lacks_a_stable_one = |run: &mut Run| run.tally(1, 1, 0).seqs = (11..20).into();
+    assert_eq!(behind(SECOND, lacks_a_stable_one), differs);
+    let skips_one = |run: &mut Run| run.tally(1, 1, 0).seqs.insert(25..26);
+    assert_eq!(behind(SECOND, skips_one), differs);
+    let of_another_sender = |run: &mut Run| run.tally(1, 1, 1).seqs = (11..22).into();
+    assert_eq!(behind(SECOND, of_another_sender), differs);
+    let in_an_earlier_view = |run: &mut Run| run.tally(1, 0, 0).seqs = (1..10).into();
+    assert!(behind(SECOND, in_an_earlier_view).ends_with(&differs.map(String::from)));
+    let another_is_stuck = |run: &mut Run| run.stay(1).sends.open = (21..22).into();
+    assert_eq!(behind(SECOND, another_is_stuck), ["no-lost-sends", "unjudged"]);
 }
 
 /// The first server's sends 1 to 5 were reported stable at 2 s and the rest of that view's at 3 s.

@@ -41,6 +41,10 @@ pub enum News {
     Trapped(u64),
     /// Traffic is over, and every send has its outcome.
     Drained,
+    /// It makes no more sends. One that the library never answered is on record only through this.
+    Ended {
+        next_send: u64,
+    },
     Broken(Violation),
 }
 
@@ -114,6 +118,13 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
+    /// Those that are neither stable nor refused.
+    pub fn unsettled(&self) -> Ranges {
+        let mut unsettled = self.open.clone();
+        unsettled.add(&self.in_doubt);
+        unsettled
+    }
+
     /// A time by which this send had been reported stable, if one is known.
     pub fn stable_by(&self, seq: u64) -> Option<Micros> {
         let (_, at) =
@@ -172,6 +183,9 @@ impl Stay {
             (News::TakenInMinority(seq), Some(spell)) => spell.taken_in = Some((at, seq)),
             (News::Excluded { next_send }, _) if self.excluded_at == NEVER => {
                 (self.excluded_at, self.places.end) = (at, next_send);
+            }
+            (News::Ended { next_send }, _) if self.excluded_at == NEVER => {
+                self.places.end = next_send;
             }
             _ => {}
         }

@@ -38,6 +38,8 @@ pub struct Report {
     /// How many deliveries were held against the time at which their message was reported stable.
     pub stable_checked: usize,
     pub violations: Vec<Violation>,
+    /// Senders whose backlog was still shrinking when the run ended. With any, it has no verdict.
+    pub unjudged: Vec<String>,
     /// Faults that missed their coordinator. Any one makes the run void.
     pub misfires: Vec<String>,
     pub remarks: Vec<String>,

@@ -77,7 +77,9 @@ pub fn build(
         let mut story = Story::new(group, &own, timeline.among(&plan.roster), times);
         story.is_durable = plan.durable;
         let is_safe = plan.delivery == Delivery::Safe || plan.order == MessageOrder::Total;
-        report.violations.extend(judge_group(&story, is_safe));
+        let findings = judge_group(&story, is_safe);
+        report.violations.extend(findings.violations);
+        report.unjudged.extend(findings.unjudged);
         report.stable_checked += stability::cases(&story).len();
         for firing in guessed.iter().filter(|firing| firing.group == Some(group)) {
             let fired = story.timeline.0.iter().find(|fault| fault.id == firing.id);
@@ -159,6 +161,7 @@ fn traffic(layout: &Layout, parts: &[Part], window: Window) -> Report {
         outages: Vec::new(),
         stable_checked: 0,
         violations: Vec::new(),
+        unjudged: Vec::new(),
         misfires: Vec::new(),
         remarks: parts.iter().flat_map(|part| part.remarks.clone()).collect(),
         view_changes: Vec::new(),

@@ -84,7 +84,10 @@ pub fn render(report: &Report) -> String {
         heading = tag("h1", &report.name),
         style = include_str!("page.css"),
         tls = if report.tls { " · TLS" } else { "" },
-        standing = if report.violations.is_empty() && report.misfires.is_empty() {
+        standing = if report.violations.is_empty()
+            && report.unjudged.is_empty()
+            && report.misfires.is_empty()
+        {
             "held"
         } else {
             "broken"

@@ -14,6 +14,9 @@ pub fn verdict(report: &Report) -> String {
         0 if !report.misfires.is_empty() => {
             "THE RUN IS VOID: a fault missed its coordinator.".into()
         }
+        0 if !report.unjudged.is_empty() => {
+            "THE RUN COULD NOT BE JUDGED: it ended before its sends had drained.".into()
+        }
         0 => "Every promise held.".into(),
         count => format!("PROMISES WERE BROKEN: {count} found."),
     }
@@ -157,6 +160,7 @@ pub fn findings(report: &Report) -> impl Iterator<Item = String> {
         report.violations.iter().map(|broken| format!("{}: {}", broken.promise, broken.evidence));
     broken
         .take(MOST_LINES)
+        .chain(report.unjudged.iter().take(MOST_LINES).map(|why| format!("NOT JUDGED: {why}")))
         .chain(report.misfires.iter().map(|misfire| format!("MISSED: {misfire}")))
         .chain(report.remarks.iter().take(MOST_LINES).map(|remark| format!("note: {remark}")))
 }

@@ -106,6 +106,7 @@ impl MemberSlot {
         }
         let now = self.recorder.clock.now();
         self.sender.collect(now);
+        self.recorder.note(now, self.group, News::Ended { next_send: self.sender.next_place() });
         self.replica.time_deliveries(self.window);
         self.replica.leave(now);
         events
