@@ -19,7 +19,7 @@ mod text;
 
 pub use commands::{COMMANDS, Command, Route, Wait, takes_the_time};
 pub use copy::PieceCopy;
-pub use data::{Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor, order_of_name};
+pub use data::{Digest, digest, Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor, order_of_name};
 pub use engine::{Engine, HeldPiece, Version};
 pub use error::{CROSS_SLOT, Error};
 pub use format::FormatError;
@@ -34,5 +34,6 @@ pub use piece::{Piece, SlottedKey};
 pub use rdb::dumped::{DumpPages, Dumped};
 pub use reply::Protocol;
 pub use rules::{CHANNEL_OF_EVENT, CHANNEL_OF_KEY, Category, NO_CHANNEL, Pay, Rules, key_of_event};
+pub use script::MAX_SCRIPT_BYTES;
 pub use slot::{SLOTS, hash_tag, slot};
 pub use text::glob::matches_pattern;

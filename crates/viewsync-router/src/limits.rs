@@ -66,6 +66,12 @@ pub(crate) const UNFILED_NAMES: usize = 512;
 /// The servers whose passes are remembered.
 pub(crate) const PASSES: usize = 1 << 14;
 
+/// The latest scripts of one connection that stay known to it, and their size. An owner keeps as many compiled.
+pub(crate) const SCRIPTS: usize = 500;
+pub(crate) const SCRIPTS_BYTES: usize = 4 << 20;
+/// The texts of those, for all connections, each counted once.
+pub(crate) const ALL_SCRIPTS_BYTES: usize = 64 << 20;
+
 /// The longest channel, pattern or prefix that a client can subscribe to.
 pub(crate) const TOPIC_BYTES: usize = 1 << 10;
 /// All of them at one server, with 64 bytes more for each subscription.

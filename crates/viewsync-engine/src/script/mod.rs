@@ -14,7 +14,8 @@ use crate::commands::Words;
 use crate::data::{Digest, Keyspace};
 use crate::error::{Error, Result};
 
-const MAX_SOURCE_BYTES: usize = 256 << 10;
+/// The longest script.
+pub const MAX_SCRIPT_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
@@ -56,7 +57,7 @@ fn with_machine(call: &mut Call, work: impl FnOnce(&mut Machine, &mut Call) -> R
 }
 
 pub fn compile(call: &mut Call, digest: &Digest, source: &[u8]) -> Result {
-    if source.len() > MAX_SOURCE_BYTES {
+    if source.len() > MAX_SCRIPT_BYTES {
         return Err(call.budget.refuse(Error::new("ERR script is larger than 256 KiB")));
     }
     // The compiler walks the whole of a chain of jumps to add one.

@@ -16,6 +16,7 @@ pub mod own;
 mod permissions;
 mod rehoming;
 mod scatter;
+pub mod scripts;
 pub mod sentinel;
 mod stamps;
 mod topology;
@@ -41,6 +42,7 @@ use self::memory::Usage;
 use self::orders::Orders;
 use self::outbox::Outbox;
 use self::overload::Lag;
+use self::scripts::{Scripts, Texts};
 use self::transaction::Transaction;
 use self::turns::Place;
 use crate::feed::Feeds;
@@ -56,6 +58,7 @@ pub struct Context<'a> {
     pub net: &'a mut Net,
     pub feeds: &'a mut Feeds,
     pub stats: &'a mut Stats,
+    pub texts: &'a mut Texts,
     /// Connections that have begun to have requests for a group.
     pub ready: &'a mut Vec<(GroupId, ClientId)>,
     /// All but the present one.
@@ -127,6 +130,7 @@ pub struct Connection {
     pub written_groups: ByGroup<()>,
 
     pub transaction: Transaction,
+    pub scripts: Scripts,
     /// The present command or transaction must take its user's rules to the owner.
     sends_rules: bool,
     pub orders: Orders,
@@ -181,6 +185,7 @@ impl Connection {
             moves: 0,
             written_groups: ByGroup::default(),
             transaction,
+            scripts: Scripts::default(),
             sends_rules: false,
             orders: Orders::new(now),
             listening,

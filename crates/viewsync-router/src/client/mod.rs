@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use connection::memory::{Memory, Usage};
 pub use connection::own::specs;
+use connection::scripts::Texts;
 pub use connection::sentinel::switch_master;
 use connection::turns::Turns;
 use connection::{Connection, Connections, Context, Stage};
@@ -25,6 +26,7 @@ use crate::{Action, ClientId, Stats};
 pub struct Clients {
     connections: Connections,
     memory: Memory,
+    texts: Texts,
     pub turns: Turns,
     pub stats: Stats,
     /// Connections that have requests for a group, and that its lane does not know of.
@@ -63,6 +65,7 @@ impl Clients {
         if let Some(mut connection) = self.connections.remove(&id) {
             self.memory.recount(&mut connection.counted, Usage::default());
             self.turns.forget(&mut connection);
+            connection.scripts.forget(&mut self.texts);
             connection.outbox.release_redirects(u64::MAX);
             self.pass_on(id, connection.outbox.redirects);
         }
@@ -390,8 +393,8 @@ impl Clients {
 
     fn advance(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
-        let Clients { stats, ready, connections: others, .. } = self;
-        let mut cx = Context { net, feeds, stats, ready, others };
+        let Clients { stats, texts, ready, connections: others, .. } = self;
+        let mut cx = Context { net, feeds, stats, texts, ready, others };
         match self.memory.may_start_commands(&connection) && connection.advance(&mut cx) {
             true => self.blocked.remove(&id),
             false => self.blocked.insert(id),

@@ -37,7 +37,7 @@ fn claim(it: &mut Outsider, group: &str, count: u64, pieces: &[Piece]) {
 }
 
 /// One run's.
-fn replies(all: &[&str], has_turned_back: bool) -> Answer {
+pub fn replies(all: &[&str], has_turned_back: bool) -> Answer {
     let mut out = minicbor::Encoder::new(Vec::new());
     out.map(4).unwrap().u8(0).unwrap().encode([all.len()]).unwrap();
     out.u8(1).unwrap().encode(Vec::from_iter(all.iter().map(|it| it.len()))).unwrap();
@@ -158,3 +158,6 @@ fn a_waiter_whose_keys_are_parted_while_it_probes_is_answered_once() {
     let heard = it.heard();
     assert!(heard.starts_with("-CROSSSLOT") && heard.lines().skip(1).eq(["$-1"]), "{heard}");
 }
+
+#[path = "../scripts/mod.rs"]
+mod scripts;

@@ -245,6 +245,9 @@ impl Connection {
             self.orders.gaps.note_reply_to_write(&self.handshake, id, reply);
         }
         let stamp;
+        if matches!(request.kind, Kind::Command(it) if it.name == "script") {
+            self.scripts.note_reply(net, id, reply);
+        }
         match request.kind {
             Kind::Command(command) if request.part == 0 => {
                 stats.of(command).observe(net.clock.now - request.started)

@@ -66,6 +66,7 @@ impl Connection {
         if matches!(command.name, "ping" | "echo") && !self.transaction.is_open() {
             return self.ping(cx, words);
         }
+        self.scripts.note_command(cx.texts, command, words);
         self.check_permitted(cx, command, words)?;
         self.orders.check_not_barred(&self.handshake)?;
         // A request that still waits for a piece's last group could run after this one, once the piece is back.
@@ -83,6 +84,9 @@ impl Connection {
         }
         self.orders.has_written |= command.writes && self.handshake.is_operator();
         self.log_any_flush(command, words);
+        if command.name == "script" && command.flushes(words) {
+            self.scripts.forget(cx.texts);
+        }
         cx.stats.of(command).started += 1;
         cx.stats.hot_tags.note(cx.net.clock.now, || command.keys(words).next());
         Ok(())
@@ -153,13 +157,15 @@ impl Connection {
                 if wait.is_some() && command.writes {
                     self.await_presence(cx)?;
                 }
+                let spelling = self.spell_scripts(cx, id, [words].into_iter())?.pop();
+                let spelled = spelling.as_ref().map(|it| it.1.in_place_of(words));
                 if !self.refuses_unread(cx, id) {
                     let first = cx.net.groups.first_piece().filter(|_| span == Span::Any);
                     let piece = first
                         .and_then(|it| it.1.clone())
                         .filter(|_| command.name.starts_with("eval"));
                     self.send(cx, id, kind, command.writes, words, |out| {
-                        encode_for(out, piece, words)
+                        encode_for(out, piece, spelled.as_deref().unwrap_or(words))
                     });
                     wait.into_iter().for_each(|it| self.block(cx, command, it));
                 }

@@ -181,7 +181,21 @@ impl Connection {
 
     fn exec(&mut self, cx: &mut Context, exec: &'static Command, words: &Words) -> Outcome {
         let transaction = std::mem::take(&mut self.transaction);
-        let Some(queued) = transaction.queued.filter(|it| !it.is_doomed) else {
+        let outcome = self.send_transaction(cx, &transaction, exec, words);
+        if let Err(Halt::Later) = outcome {
+            self.transaction = transaction;
+        }
+        outcome
+    }
+
+    fn send_transaction(
+        &mut self,
+        cx: &mut Context,
+        transaction: &Transaction,
+        exec: &'static Command,
+        words: &Words,
+    ) -> Outcome {
+        let Some(queued) = transaction.queued.as_ref().filter(|it| !it.is_doomed) else {
             return fail("EXECABORT Transaction discarded because of previous errors.");
         };
         if transaction.has_watch_failed {
@@ -196,7 +210,11 @@ impl Connection {
             sent.extend_from_slice(&next);
             ends.push(sent.len());
         }
-        let commands = Vec::from_iter(ends.windows(2).map(|it| &sent[it[0]..it[1]]));
+        let mut commands = Vec::from_iter(ends.windows(2).map(|it| &sent[it[0]..it[1]]));
+        let spellings = self.spell_scripts(cx, id, commands.iter().copied())?;
+        let spelled =
+            Vec::from_iter(spellings.iter().map(|(at, it)| (*at, it.in_place_of(commands[*at]))));
+        spelled.iter().for_each(|(at, words)| commands[*at] = words);
         let encode =
             |out: &mut BytesMut| request::transaction(out, &transaction.watched, &commands);
         self.send(cx, id, Kind::Command(exec), queued.writes, &sent, encode);
