@@ -374,6 +374,7 @@ impl Connection {
     ) {
         self.last_slot = self.outbox.reserve(None);
         let request = self.request(cx, kind, writes, words);
+        self.listening.begin_reads(cx, self.id(), (request.slot, id), false);
         self.enqueue(cx, id, request, encode);
     }
 
@@ -405,7 +406,6 @@ impl Connection {
         encode: impl FnOnce(&mut BytesMut),
     ) {
         let client = self.id();
-        self.listening.begin_reads(cx, client, id, request.slot);
         let backlog = self.backlogs.get_or_insert_with(id, || {
             cx.ready.push((id, client));
             Backlog::placed_at(self.moves)

@@ -45,7 +45,7 @@ pub struct Listening {
     /// `CLIENT CACHING` has been sent for the next request.
     is_excepted: bool,
     /// The keys to track: for the next request, for those that are under way by their slots, and for those answered.
-    next_reads: BTreeMap<GroupId, Vec<Bytes>>,
+    next_reads: Vec<Bytes>,
     next_has_script: bool,
     reads: BTreeMap<(u64, GroupId), Reads>,
     answered_reads: Vec<(GroupId, Reads, Seen)>,
@@ -100,8 +100,18 @@ impl Listening {
         (self.next_reads, self.next_has_script) = Default::default();
     }
 
-    pub fn begin_reads(&mut self, cx: &mut Context, client: ClientId, id: GroupId, slot: u64) {
-        let named = self.next_reads.remove(&id).unwrap_or_default();
+    /// The next request is being sent to this group, which may not have had its keys when they were noted. If it
+    /// `is_part` of a command for several groups, it reads only this group's.
+    pub fn begin_reads(
+        &mut self,
+        cx: &mut Context,
+        client: ClientId,
+        (slot, id): (u64, GroupId),
+        is_part: bool,
+    ) {
+        let is_sent =
+            |key: &mut Bytes| !is_part || cx.net.groups.place(key).is_none_or(|it| it.group == id);
+        let named = Vec::from_iter(self.next_reads.extract_if(.., is_sent));
         let touched = std::mem::take(&mut self.next_has_script).then(Touched::default);
         if !named.is_empty() || touched.is_some() {
             cx.feeds.tracking.note_reads(client, &named);
@@ -509,12 +519,10 @@ impl Connection {
                     continue;
                 }
                 let id = self.group_of(cx, key)?;
-                reads.push(cx.feeds.covers(self.id(), id).then_some((id, key)).ok_or(Halt::Later)?);
+                reads.push(cx.feeds.covers(self.id(), id).then_some(key).ok_or(Halt::Later)?);
             }
         }
-        for (id, key) in reads {
-            self.listening.next_reads.entry(id).or_default().push(Bytes::copy_from_slice(key));
-        }
+        self.listening.next_reads.extend(reads.into_iter().map(Bytes::copy_from_slice));
         Ok(())
     }
 

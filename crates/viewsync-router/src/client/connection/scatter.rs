@@ -132,6 +132,7 @@ impl Connection {
         self.last_slot = self.outbox.reserve(Some(gather));
         let mut whole = self.request(cx, Kind::Command(command), command.writes, words);
         for (part, ((id, piece), words)) in (0..).zip(parts) {
+            self.listening.begin_reads(cx, self.id(), (whole.slot, id), true);
             self.enqueue(cx, id, Request { part, ..whole }, |out| encode_for(out, piece, words));
             whole.sent_bytes = 0;
         }
