@@ -9,6 +9,8 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = 24 << 20;
 
 /// The most that is read from a connection at once.
 pub(crate) const READ_BYTES: usize = 64 << 10;
+/// A full socket holds at least this much.
+pub(crate) const FULL_SOCKET_BYTES: usize = 32 << 10;
 /// A connection with less than this unanswered never waits for memory, and is never refused for a deadline.
 pub(crate) const MODEST_BYTES: usize = viewsync_resp::MODEST_BYTES;
 /// A connection with nothing unanswered can send a command of this size, whatever the others hold.

@@ -10,6 +10,10 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// How often whatever waits is looked at.
 pub const TICK: Duration = ms(100);
+/// What a full socket has kept out arrives with no gap this long, which is more than a round trip.
+pub const FLOOD_ENDS_AFTER: Duration = ms(200);
+/// Input that trickles on for longer than this after a full socket is new.
+pub const LONGEST_FLOOD: Duration = ms(2000);
 /// A longer gap between two looks is this server's own pause.
 const PAUSE: Duration = ms(300);
 

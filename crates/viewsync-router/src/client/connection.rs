@@ -14,6 +14,7 @@ mod outbox;
 mod overload;
 pub mod own;
 mod permissions;
+mod presence;
 mod rehoming;
 mod scatter;
 pub mod scripts;
@@ -42,6 +43,7 @@ use self::memory::Usage;
 use self::orders::Orders;
 use self::outbox::Outbox;
 use self::overload::Lag;
+use self::presence::Presence;
 use self::scripts::{Scripts, Texts};
 use self::transaction::Transaction;
 use self::turns::Place;
@@ -105,7 +107,9 @@ pub struct Connection {
     pub held_since: Option<Time>,
     /// A command that has started, and that waits for something to take. Nothing after it starts.
     pub waiting: Option<Box<Waiting>>,
-    presence: blocking::Presence,
+    presence: Presence,
+    /// Its driver has closed it, and it lasts only until it has put back what it took.
+    pub is_closed: bool,
     pub lag: Lag,
     pub place: Place,
     pub habits: Habits,
@@ -167,7 +171,8 @@ impl Connection {
             held,
             held_since,
             waiting: None,
-            presence: blocking::Presence::default(),
+            presence: Presence::default(),
+            is_closed: false,
             lag,
             place: Place::default(),
             habits: Habits::default(),
@@ -223,6 +228,7 @@ impl Connection {
             }
         }
         self.lag.note_read(now, is_behind);
+        self.presence.note_input(now, input.len(), is_behind);
         self.read_at = now;
         self.input.extend_from_slice(input);
     }
@@ -329,7 +335,8 @@ impl Connection {
                 return None;
             }
         }
-        (self.held_since, self.presence) = Default::default();
+        self.held_since = None;
+        self.presence.spend();
         (self.commands, self.active_at) = (self.commands + 1, cx.net.clock.running);
         cx.stats.all_commands += 1;
         self.end_command(words[0]);

@@ -62,6 +62,18 @@ impl Clients {
     }
 
     pub fn close(&mut self, id: ClientId) {
+        if let Some(connection) = self.connections.get_mut(&id)
+            && connection.outlast_client()
+        {
+            self.turns.leave(connection);
+            self.touched.push(id);
+            self.needs_poll = true;
+        } else {
+            self.remove(id);
+        }
+    }
+
+    fn remove(&mut self, id: ClientId) {
         if let Some(mut connection) = self.connections.remove(&id) {
             self.memory.recount(&mut connection.counted, Usage::default());
             self.turns.forget(&mut connection);
@@ -106,7 +118,7 @@ impl Clients {
     pub fn handle_unread(&mut self, now: Time, id: ClientId, bytes: usize, has_hung_up: bool) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.note_unread(now, bytes, has_hung_up);
-        if connection.note_presence(has_hung_up) {
+        if connection.note_presence(now, bytes, has_hung_up) {
             self.touched.push(id);
             self.needs_poll = true;
         }
@@ -155,7 +167,9 @@ impl Clients {
         let must_measure = connection.stage == Stage::Open && connection.take_need_of_measure();
         let flow = match connection.stage {
             _ if must_measure => Flow::Measure,
-            Stage::Open if self.blocked.contains(&id) || !self.memory.may_read(connection) => {
+            Stage::Open
+                if is_blocked(&self.blocked, connection) || !self.memory.may_read(connection) =>
+            {
                 self.turns.leave(connection);
                 self.paused.insert(id);
                 Flow::Wait
@@ -415,7 +429,9 @@ impl Clients {
             tracing::error!("closing a client whose command would get two replies, or none");
             connection.stage = Stage::Aborted;
         }
-        if connection.stage == Stage::Aborted {
+        if connection.stage == Stage::Aborted
+            || connection.is_closed && connection.waiting.is_none()
+        {
             return self.abort(net, id);
         }
         if !std::mem::replace(&mut connection.has_unread, connection.outbox.awaits_client()) {
@@ -453,7 +469,7 @@ impl Clients {
         let Clients { connections, memory, blocked, paused, parked, ready, .. } = self;
         paused.retain(|id| {
             let Some(connection) = connections.get_mut(id) else { return false };
-            let may_read = !blocked.contains(id) && memory.may_read(connection);
+            let may_read = !is_blocked(blocked, connection) && memory.may_read(connection);
             if may_read {
                 connection.read_at = net.clock.running;
                 wake(net, connection);
@@ -497,9 +513,13 @@ impl Clients {
     }
 
     fn abort(&mut self, net: &mut Net, id: ClientId) {
-        self.close(id);
+        self.remove(id);
         net.actions.push_back(Action::Wake(id));
     }
+}
+
+fn is_blocked(blocked: &BTreeSet<ClientId>, connection: &Connection) -> bool {
+    blocked.contains(&connection.id()) && !connection.reads_on()
 }
 
 fn wake(net: &mut Net, connection: &mut Connection) {

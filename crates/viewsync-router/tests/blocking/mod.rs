@@ -43,6 +43,10 @@ impl Outsider {
                     jobs.tries += 1;
                     "+WAIT\r\n".into()
                 }
+                b"LPU" => {
+                    jobs.len += 1;
+                    ":1\r\n".into()
+                }
                 b"EXI" => {
                     jobs.probes += 1;
                     format!(":{}\r\n", jobs.len.min(1))
@@ -64,7 +68,7 @@ impl Outsider {
         let asked = Vec::from_iter((1..=200).filter(|&it| self.router.flow(it) == Flow::Measure));
         asked.iter().for_each(|&it| self.router.handle_unread(it, 0, have_hung_up));
         self.poll();
-        self
+        if asked.is_empty() { self } else { self.measure_sockets(have_hung_up) }
     }
 
     fn tell_of_jobs(&mut self) {
@@ -185,4 +189,50 @@ fn a_long_wait_does_not_count_against_a_deadline() {
     it.tell_of_jobs();
     it.play(1);
     assert_eq!(it.heard(), ["+OK\r\n", JOB, "+OK\r\n+OK\r\n"].concat());
+}
+
+#[test]
+fn a_job_is_put_back_however_its_client_goes_while_the_try_is_under_way() {
+    let ways: [fn(&mut Outsider); 3] = [
+        |it| it.router.handle_end_of_input(1),
+        |it| it.router.close(1),
+        |it| {
+            it.end(Reply::Answer(crate::pieces::replies(&[JOB], false)));
+            it.measure_sockets(true);
+        },
+    ];
+    for (way, left) in ways.into_iter().zip([1, 1, 0]) {
+        let mut it = Outsider::waiting(1, "BLPOP jobs 0\nSET seat ann\n");
+        it.tell_of_jobs();
+        it.measure_sockets(false);
+        way(&mut it);
+        assert_eq!((it.play(left).len, it.heard()), (1, String::new()));
+        assert!(matches!(it.router.flow(1), Flow::Finish | Flow::Abort));
+    }
+}
+
+#[test]
+fn a_connection_that_has_been_closed_lasts_no_longer_than_its_try() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
+    it.tell_of_jobs();
+    it.measure_sockets(false);
+    it.router.close(1);
+    it.wait(15_000);
+    assert_eq!(it.router.flow(1), Flow::Abort);
+}
+
+#[test]
+fn after_a_flood_a_try_waits_until_the_rest_of_the_input_has_come() {
+    for has_hung_up in [true, false] {
+        let mut it = Outsider::new();
+        it.say(&format!("BLPOP jobs 0\n{}", "PING\n".repeat(10_000)));
+        for _ in 0..10 {
+            assert_eq!((it.play(1).len, it.router.flow(1)), (1, Flow::Read));
+            it.say("PING\n");
+            it.wait(100);
+        }
+        it.wait(200);
+        it.measure_sockets(has_hung_up);
+        assert_eq!(it.play(1).len, usize::from(has_hung_up));
+    }
 }

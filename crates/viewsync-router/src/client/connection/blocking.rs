@@ -5,6 +5,8 @@
 //! try happens once, like any write, and between tries a change of owner or a move has nothing to lose.
 //!
 //! Later commands do not start meanwhile. But the connection is still read from, so that it is seen to hang up.
+//! A [look at its socket](super::presence) comes before each try, and before a pop's reply. If the client has gone
+//! between the two, what was popped is put back.
 
 use std::time::Duration;
 
@@ -28,46 +30,21 @@ pub struct Waiting {
     state: State,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 enum State {
     /// A request is under way, with this slot.
     Trying(u64),
     Probing(u64),
     FoundNothing,
-    /// The probe has found something.
+    /// The probe has found something, or the cue says so.
     MustTry,
-    /// A try is due once its socket has been looked at, since the end of its input may be waiting there.
-    Unseen,
-    BeingSeen,
-    Present,
+    /// A pop has had this reply, which the client gets if it is still there.
+    Holding(Vec<u8>),
+    PuttingBack(u64),
     Answered,
 }
 
-/// Whether the client is still there, for a command's first try.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Presence {
-    #[default]
-    Unknown,
-    Unseen,
-    BeingSeen,
-    Seen,
-}
-
 impl Connection {
-    /// A first try waits for a look at the socket, as every later one does. Nobody knows how old the command is.
-    pub(super) fn await_presence(&mut self, cx: &mut Context) -> Outcome {
-        match self.presence {
-            _ if self.stage > Stage::Open => self.give_up(),
-            Presence::Seen => return Ok(()),
-            Presence::Unseen | Presence::BeingSeen => {}
-            Presence::Unknown => {
-                self.presence = Presence::Unseen;
-                crate::client::wake(cx.net, self);
-            }
-        }
-        Err(Halt::Later)
-    }
-
     /// The command's first try has just been sent.
     pub(super) fn block(&mut self, cx: &Context, command: &'static Command, wait: Wait) {
         let longest = Duration::from_secs(u32::MAX.into());
@@ -84,12 +61,22 @@ impl Connection {
     pub(super) fn handle_blocked_reply<'a>(&mut self, slot: u64, reply: &'a [u8]) -> &'a [u8] {
         let is_probe = self.is_probe(slot);
         let Some(waiting) = &mut self.waiting else { return reply };
-        if !is_probe && waiting.state != State::Trying(slot) {
+        let is_error = reply.starts_with(b"-");
+        if waiting.state == State::PuttingBack(slot) {
+            if is_error {
+                let why = reply.trim_ascii_end().escape_ascii();
+                tracing::warn!(%why, "may not have put back what a client popped as it hung up");
+            }
+            waiting.state = State::Answered;
+            return b"";
+        } else if !is_probe && waiting.state != State::Trying(slot) {
             return reply;
         }
         waiting.state = match waiting.wait.note_reply(reply) {
             true => State::FoundNothing,
-            false if is_probe && !reply.starts_with(b"-") => State::MustTry,
+            false if is_error => State::Answered,
+            false if is_probe => State::MustTry,
+            false if waiting.wait.pops() && !reply.is_empty() => State::Holding(reply.into()),
             false => State::Answered,
         };
         if waiting.state == State::Answered { reply } else { b"" }
@@ -106,13 +93,17 @@ impl Connection {
             return outcome.ok();
         }
         cx.feeds.waiters.remove(self.id());
+        self.presence.spend();
         self.forget_lateness(cx.net.clock.running);
         Some(())
     }
 
     fn wait(&mut self, cx: &mut Context, waiting: &mut Waiting) -> Outcome {
         let (client, now) = (self.id(), cx.net.clock.running);
-        if matches!(waiting.state, State::Trying(_) | State::Probing(_) | State::Answered) {
+        if let State::Holding(reply) = &waiting.state {
+            waiting.state = self.hand_over(cx, &waiting.wait, reply)?;
+            return Ok(());
+        } else if !matches!(waiting.state, State::FoundNothing | State::MustTry) {
             return Ok(());
         } else if self.stage > Stage::Open {
             // As in Redis, it gets no reply. Nor may a later command take anything for it.
@@ -132,15 +123,33 @@ impl Connection {
             _ => Cue::Try,
         };
         match cue {
-            Cue::Try if matches!(waiting.state, State::Unseen | State::BeingSeen) => {}
-            Cue::Try if waiting.state != State::Present => {
-                waiting.state = State::Unseen;
-                crate::client::wake(cx.net, self);
-            }
             Cue::Sleep => cx.feeds.waiters.sleep(client, now, waiting.ends_at),
+            Cue::Try => {
+                waiting.state = State::MustTry;
+                self.await_presence(cx)?;
+                waiting.state = self.look_again(cx, waiting, cue)?;
+                self.presence.spend();
+            }
             _ => waiting.state = self.look_again(cx, waiting, cue)?,
         }
         Ok(())
+    }
+
+    fn hand_over(&mut self, cx: &mut Context, wait: &Wait, reply: &[u8]) -> Outcome<State> {
+        if self.stage == Stage::Open {
+            self.await_presence(cx)?;
+            self.outbox.answer(reply);
+            return Ok(State::Answered);
+        }
+        self.give_up();
+        let Some(words) = wait.undoing(reply) else { return Ok(State::Answered) };
+        let command = Command::resolve(&words).or_else(|it| fail(it.text()))?;
+        let id = self.group_of(cx, words[1])?;
+        self.forget_lateness(cx.net.clock.running);
+        self.send(cx, id, Kind::Command(command), true, &words, |out| {
+            request::command(out, &words)
+        });
+        Ok(State::PuttingBack(self.last_slot))
     }
 
     fn look_again(&mut self, cx: &mut Context, waiting: &Waiting, cue: Cue) -> Outcome<State> {
@@ -168,37 +177,22 @@ impl Connection {
         })
     }
 
-    /// Whether its driver is to measure its socket now.
-    pub fn take_need_of_measure(&mut self) -> bool {
-        if self.presence == Presence::Unseen {
-            self.presence = Presence::BeingSeen;
-            return true;
-        }
-        let unseen = self.waiting.as_mut().filter(|it| it.state == State::Unseen);
-        unseen.map(|it| it.state = State::BeingSeen).is_some() | self.place.take_need_of_measure()
-    }
-
-    /// Its socket has been measured. Returns whether a try was waiting for that.
-    pub fn note_presence(&mut self, has_hung_up: bool) -> bool {
-        match self.waiting.as_mut().filter(|it| it.state == State::BeingSeen) {
-            Some(waiting) => waiting.state = State::Present,
-            None if self.presence == Presence::BeingSeen => self.presence = Presence::Seen,
-            None => return false,
-        }
-        if has_hung_up {
-            self.give_up();
-        }
-        true
-    }
-
     /// It has asked to wait, so its requests count as arriving now.
     fn forget_lateness(&mut self, now: Time) {
         self.lag.begin_again(now);
         self.read_at = now;
     }
 
-    fn give_up(&mut self) {
-        self.stage = if self.stage == Stage::Aborted { Stage::Aborted } else { Stage::Finishing };
+    /// Its driver has closed it. Returns whether it must last, since it may have something to put back.
+    pub fn outlast_client(&mut self) -> bool {
+        let may_hold = |it: &Waiting| {
+            it.wait.pops()
+                && matches!(it.state, State::Trying(_) | State::Holding(_) | State::PuttingBack(_))
+        };
+        self.is_closed = self.waiting.as_deref().is_some_and(may_hold);
+        (self.input, self.parser) = Default::default();
+        self.give_up();
+        self.is_closed
     }
 
     /// Whether a try is unanswered, and its client has hung up.
