@@ -17,9 +17,11 @@ mod script;
 mod slot;
 mod text;
 
-pub use commands::{COMMANDS, Command, Route, Wait, takes_the_time};
+pub use commands::{COMMANDS, Command, Route, Wait, parse_digest, takes_the_time};
 pub use copy::PieceCopy;
-pub use data::{Digest, digest, Block, CURSOR_BITS, PREFETCH_BATCH, Pages, SweepCursor, order_of_name};
+pub use data::{
+    Block, CURSOR_BITS, Digest, PREFETCH_BATCH, Pages, SweepCursor, digest, order_of_name,
+};
 pub use engine::{Engine, HeldPiece, Version};
 pub use error::{CROSS_SLOT, Error};
 pub use format::FormatError;

@@ -476,6 +476,7 @@ mod feed;
 mod limits;
 mod local;
 mod pieces;
+mod scripts;
 mod turns;
 
 fn writes(count: usize) -> String {

@@ -27,6 +27,7 @@ use std::sync::LazyLock;
 pub use self::blocking::Wait;
 pub use self::expiry::takes_the_time;
 pub use self::scan::prefix_of_keys;
+pub use self::scripts::parse_digest;
 use hashbrown::HashMap;
 pub use table::COMMANDS;
 

@@ -3,7 +3,7 @@
 use super::Words;
 use super::arguments::{are_flush_options, lower};
 use crate::call::Call;
-use crate::data::{Digest, digest, script_size};
+use crate::data::{Digest, script_size};
 use crate::error::{Error, Result, fail, quoted};
 use crate::format::edit::Edit;
 use crate::rules::{Category, Rules};
@@ -18,7 +18,8 @@ const SHARE_IS_FULL: Error = Error::new(
     "OOM loaded scripts may take only a sixteenth of a group's memory: send SCRIPT FLUSH",
 );
 
-fn parse_digest(word: &[u8]) -> Option<Digest> {
+/// As `EVALSHA` takes it.
+pub fn parse_digest(word: &[u8]) -> Option<Digest> {
     Digest::try_from(word).ok().map(|digest| digest.map(|it| it.to_ascii_lowercase()))
 }
 
@@ -54,7 +55,7 @@ pub fn evalsha(call: &mut Call, words: &Words, access: Access) -> Result {
 
 fn compile(call: &mut Call, source: &[u8]) -> Result<Digest> {
     call.budget.spend(source.len() / 4)?;
-    let digest = digest(source);
+    let digest = call.scripting.digest_of(source);
     if !call.scripting.has_compiled(&call.keys, &digest) {
         script::compile(call, &digest, source)?;
     }

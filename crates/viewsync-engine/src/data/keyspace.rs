@@ -13,6 +13,7 @@ const REMOVAL_BUCKETS: usize = 1 << 14;
 /// A script's SHA-1, in lower-case hexadecimal.
 pub type Digest = [u8; 40];
 
+/// That of this script.
 pub fn digest(source: &[u8]) -> Digest {
     let bytes = sha1_smol::Sha1::from(source).digest().bytes();
     std::array::from_fn(|at| {

@@ -29,13 +29,15 @@ pub struct Machine {
     compiler: Function,
     runner: Function,
     compiled: BTreeMap<Digest, Compiled>,
+    /// Those of their sources. To compare one is far quicker than to hash it, and many calls bring theirs.
+    digests: BTreeMap<Arc<[u8]>, Digest>,
     uses: u64,
 }
 
 struct Compiled {
     function: Function,
     access: Access,
-    source_bytes: usize,
+    source: Arc<[u8]>,
     last_use: u64,
 }
 
@@ -60,21 +62,33 @@ impl Machine {
             idle_bytes: lua.used_memory(),
             instructions_per_hook: 0,
         });
-        Ok(Machine { lua, compiler, runner, compiled: BTreeMap::new(), uses: 0 })
+        Ok(Machine {
+            lua,
+            compiler,
+            runner,
+            compiled: BTreeMap::new(),
+            digests: BTreeMap::new(),
+            uses: 0,
+        })
     }
 
     pub fn has_compiled(&self, digest: &Digest) -> bool {
         self.compiled.contains_key(digest)
     }
 
+    pub fn digest_of(&self, source: &[u8]) -> Option<Digest> {
+        self.digests.get(source).copied()
+    }
+
     pub fn forget(&mut self) {
         self.compiled.clear();
+        self.digests.clear();
     }
 
     pub fn compile(&mut self, call: &mut Call, digest: &Digest, source: &[u8]) -> Result {
-        let (access, source) = shebang::split(source)?;
+        let (access, body) = shebang::split(source)?;
         std::mem::swap(&mut running(&self.lua).call, call);
-        let loaded = self.compiler.call((mlua::LuaString::wrap(source), CHUNK_NAME));
+        let loaded = self.compiler.call((mlua::LuaString::wrap(body), CHUNK_NAME));
         std::mem::swap(&mut running(&self.lua).call, call);
         call.budget.refusal()?;
         let function = match loaded {
@@ -86,17 +100,17 @@ impl Machine {
         let function =
             function.map_err(|why| format!("ERR Error compiling script (new function): {why}"))?;
         while (self.compiled.len() >= MAX_COMPILED
-            || self.compiled.values().map(|it| it.source_bytes).sum::<usize>()
+            || self.compiled.values().map(|it| it.source.len()).sum::<usize>()
                 > MAX_COMPILED_SOURCE_BYTES)
-            && let Some((&oldest, _)) = self.compiled.iter().min_by_key(|(_, it)| it.last_use)
+            && let Some((&oldest, old)) = self.compiled.iter().min_by_key(|(_, it)| it.last_use)
         {
+            self.digests.remove(&old.source);
             self.compiled.remove(&oldest);
         }
         self.uses += 1;
-        self.compiled.insert(
-            *digest,
-            Compiled { function, access, source_bytes: source.len(), last_use: self.uses },
-        );
+        let source = Arc::<[u8]>::from(source);
+        self.digests.insert(source.clone(), *digest);
+        self.compiled.insert(*digest, Compiled { function, access, source, last_use: self.uses });
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use machine::Machine;
 
 use crate::call::Call;
 use crate::commands::Words;
-use crate::data::{Digest, Keyspace};
+use crate::data::{Digest, Keyspace, digest};
 use crate::error::{Error, Result};
 
 /// The longest script.
@@ -33,6 +33,10 @@ pub struct Scripting {
 }
 
 impl Scripting {
+    pub fn digest_of(&self, source: &[u8]) -> Digest {
+        self.machine.as_ref().and_then(|it| it.digest_of(source)).unwrap_or_else(|| digest(source))
+    }
+
     pub fn has_compiled(&self, keys: &Keyspace, digest: &Digest) -> bool {
         self.script_flushes == keys.script_flushes()
             && self.machine.as_ref().is_some_and(|it| it.has_compiled(digest))

@@ -158,6 +158,3 @@ fn a_waiter_whose_keys_are_parted_while_it_probes_is_answered_once() {
     let heard = it.heard();
     assert!(heard.starts_with("-CROSSSLOT") && heard.lines().skip(1).eq(["$-1"]), "{heard}");
 }
-
-#[path = "../scripts/mod.rs"]
-mod scripts;

@@ -246,7 +246,7 @@ impl Connection {
         }
         let stamp;
         if matches!(request.kind, Kind::Command(it) if it.name == "script") {
-            self.scripts.note_reply(net, id, reply);
+            self.note_script_reply(net, id, reply);
         }
         match request.kind {
             Kind::Command(command) if request.part == 0 => {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use viewsync_engine::{Command, Digest, MAX_SCRIPT_BYTES, digest};
+use viewsync_engine::{Category, Command, Digest, MAX_SCRIPT_BYTES, digest, parse_digest};
 use viewsync_proto::Epoch;
 
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
@@ -98,10 +98,6 @@ impl Texts {
     }
 }
 
-fn parse_digest(word: &[u8]) -> Option<Digest> {
-    Some(Digest::try_from(word).ok()?.map(|it| it.to_ascii_lowercase()))
-}
-
 fn epoch_of(net: &Net, id: GroupId) -> Option<Epoch> {
     Some(net.groups[id].placement()?.view().id.epoch)
 }
@@ -131,21 +127,23 @@ impl Scripts {
         }
     }
 
-    /// Takes a group's reply to `SCRIPT`. Only that to `LOAD` is a digest.
-    pub fn note_reply(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
-        let digest =
-            reply.strip_prefix(b"$40\r\n").and_then(|it| parse_digest(it.trim_ascii_end()));
-        if let Some(known) = digest.and_then(|it| self.known.get_mut(&it)) {
-            known.loaded_in.extend(epoch_of(net, id).map(|epoch| (id, epoch)));
-        }
-    }
-
     pub fn forget(&mut self, texts: &mut Texts) {
         std::mem::take(self).known.keys().for_each(|it| texts.release(it));
     }
 }
 
 impl Connection {
+    /// Takes a group's reply to `SCRIPT`. Only that to `LOAD` is a digest.
+    pub(super) fn note_script_reply(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
+        // A group that is short of room does not keep the script of a user who may not write.
+        let is_kept = self.rules().is_none_or(|it| it.allows(Category::Write));
+        let digest = reply.strip_prefix(b"$40\r\n").filter(|_| is_kept);
+        let digest = digest.and_then(|it| parse_digest(it.trim_ascii_end()));
+        if let Some(known) = digest.and_then(|it| self.scripts.known.get_mut(&it)) {
+            known.loaded_in.extend(epoch_of(net, id).map(|epoch| (id, epoch)));
+        }
+    }
+
     /// For each of a request's commands that must carry its script to this group, its place and what to send.
     pub(super) fn spell_scripts<'a>(
         &mut self,
