@@ -81,6 +81,8 @@ pub struct Handshake {
     pub connected_at: Option<Instant>,
     /// It came to a [port for Redis Cluster clients](crate::Listener::add_cluster).
     pub is_cluster: bool,
+    /// It has sent `CLIENT SETINFO LIB-NAME`, with a name that is not Redisson's.
+    pub names_another_library: bool,
     /// For a [`Conversation`](crate::Conversation) over TCP: the client's end.
     pub address: Option<SocketAddr>,
 }
@@ -114,6 +116,7 @@ impl Handshake {
             protocol: Protocol::Resp2,
             connected_at: None,
             is_cluster: false,
+            names_another_library: false,
             address: None,
         };
         // If there is no room, it may yet prove to be the operator. A client is told at its first command.
@@ -351,7 +354,13 @@ impl Handshake {
             (b"id", []) => Value::Integer(self.id as i64),
             (b"getname", []) => self.name.clone().map_or(Value::Null, Value::Bulk),
             (b"setname", [name]) => self.set_name(name).err().unwrap_or(Value::OK),
-            (b"setinfo", [_, _]) => Value::OK,
+            (b"setinfo", [what, name]) => {
+                if what.eq_ignore_ascii_case(b"lib-name") {
+                    self.names_another_library =
+                        !name.to_ascii_lowercase().starts_with(b"redisson");
+                }
+                Value::OK
+            }
             _ => unknown("subcommand", verb),
         }
     }

@@ -369,6 +369,7 @@ impl Clients {
     pub fn poll(&mut self, net: &mut Net, feeds: &mut Feeds) {
         let is_tick = net.clock.running >= self.next_tick;
         if std::mem::take(&mut net.has_news) || is_tick {
+            feeds.follow_masters(net, &mut self.sink());
             self.touched.extend(&self.blocked);
         }
         let mut touched = std::mem::take(&mut self.touched);

@@ -10,6 +10,7 @@
 //! group is invalidated as soon as it is answered.
 
 mod keyspace;
+mod mastered;
 mod patterns;
 mod recent_reads;
 mod source;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 pub use keyspace::EventFilter;
+use mastered::Mastered;
 pub use source::{Audience, Source};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
 use tracking::Tracking;
@@ -61,6 +63,7 @@ pub struct Feeds {
     pub topics: Topics,
     pub tracking: Tracking,
     pub waiters: Waiters,
+    pub mastered: Mastered,
     feeds: BTreeMap<GroupId, Feed>,
     /// A feed asks for no more while it has news here. So if clients want more than the server can do, it is lost.
     undelivered: VecDeque<Undelivered>,
@@ -150,6 +153,7 @@ impl Feeds {
     pub fn forget(&mut self, client: ClientId) {
         self.track(client, None);
         self.deaf.remove(&client);
+        self.mastered.subscribers.remove(&client);
         self.waiters.remove(client);
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
             for topic in self.topics.of(client, kind) {
@@ -284,7 +288,14 @@ impl Feeds {
                 self.waiters.note_change(&key);
                 self.tracking.note_change(id, &key, author, *decision, sink)
             }
-            Event::Keyspace(event, key) => return self.topics.publish_event(event, key, sink),
+            Event::Keyspace(event, key) => {
+                let is_elsewhere = self.mastered.is_elsewhere(&key);
+                return self.topics.publish_event(event, key, &mut |client, push| {
+                    let is_for_another =
+                        is_elsewhere && self.mastered.subscribers.contains(&client);
+                    if is_for_another { 0 } else { sink(client, push) }
+                });
+            }
             Event::Given => {}
             Event::Flushed => self.tracking.invalidate_group(id, sink),
             Event::Published { channel, message, is_sharded: true } => {
@@ -300,6 +311,7 @@ impl Feeds {
     pub fn poll(&mut self, net: &mut Net, sink: Sink) {
         if self.revision != net.groups.revision() {
             self.revise(net, sink);
+            self.follow_masters(net, sink);
         }
         if self.needs_every_group {
             net.watch_for_groups();
@@ -455,6 +467,22 @@ impl Feeds {
         self.waiters.uncover_all(self.version);
         self.close_subscribers(sink, |kind, topic| {
             has_gap && kind == Kind::Channel || needs(net, kind, topic, id)
+        });
+    }
+
+    /// Call it whenever an owner may have changed.
+    pub fn follow_masters(&mut self, net: &Net, sink: Sink) {
+        if !self.mastered.revise(net) {
+            return;
+        }
+        let only_those = &mut |client, push: Push| match self.mastered.subscribers.contains(&client)
+        {
+            true => sink(client, push),
+            false => 0,
+        };
+        self.close_subscribers(only_those, |kind, topic| match kind {
+            Kind::Pattern => self.topics.may_hear(topic, &Origin::Keyspace),
+            _ => Origin::of(kind, topic) == Origin::Keyspace,
         });
     }
 

@@ -7,8 +7,9 @@ use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 
 use viewsync_engine::SLOTS;
+use viewsync_proto::Name;
 
-use super::GroupId;
+use super::{GroupId, Net};
 
 /// Each range's first slot and its group, in order. Unless there is no group, every slot is in a range.
 #[derive(Default)]
@@ -34,5 +35,29 @@ impl SlotMap {
     pub fn ranges(&self) -> impl Iterator<Item = (RangeInclusive<u16>, GroupId)> {
         let ends = self.0.iter().skip(1).map(|(first, _)| *first).chain([SLOTS]);
         self.0.iter().zip(ends).map(|(&(first, id), end)| (first..=end - 1, id))
+    }
+}
+
+impl Net {
+    /// The host and the port that clients dial.
+    pub fn cluster_port_of(&self, server: &Name) -> Option<(String, u16)> {
+        let filed = self.servers.get(server)?;
+        let (host, port) = filed.dialled(filed.cluster?)?;
+        Some((host.into(), port.parse().ok()?))
+    }
+
+    /// The group's owner, as last heard. Failing that, a server that will forward, and that others would choose too.
+    pub fn master_of(&self, id: GroupId) -> Option<Name> {
+        let (group, has_port) = (&self.groups[id], |it: &&Name| self.cluster_port_of(it).is_some());
+        let owner = group.placement().map(|it| it.owner());
+        (owner.into_iter().chain(self.members_of(id)).find(has_port).cloned())
+            .or_else(|| group.likely_members().iter().find(has_port).cloned())
+            .or_else(|| self.servers.names().into_iter().find(has_port).cloned())
+    }
+
+    /// As last heard.
+    pub fn members_of(&self, id: GroupId) -> impl Iterator<Item = &Name> {
+        let placement = self.groups[id].placement();
+        placement.into_iter().flat_map(|it| it.view().members.iter()).map(|it| &it.server)
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use viewsync_engine::{CROSS_SLOT, Command, slot};
 use viewsync_resp::Value;
 
-use super::topology::{Node, Topology, node_id};
+use super::topology::{Node, Topology, UNMOVED_SLOTS, node_id};
 use super::{Connection, Context, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
 use crate::timing::OWNER_IS_STEADY_AFTER;
@@ -82,6 +82,7 @@ impl Connection {
                 // Not every client can follow `MOVED` from inside a transaction.
                 let is_plain = command.name != "watch" && !self.transaction.has_begun();
                 let is_moved = is_plain
+                    && !UNMOVED_SLOTS.contains(&slot)
                     && (command.writes || !redirects.reads_anywhere)
                     && has_steady_owner_elsewhere(cx.net, id)
                     && cx.net.groups.place(key).is_some_and(|it| it.group == id);
@@ -138,6 +139,8 @@ impl Connection {
 
     fn topology(&self, cx: &mut Context) -> Outcome<Topology> {
         let shown = Vec::from_iter(cx.net.groups.slots().ranges().map(|(_, id)| id));
-        self.confirm_owners(cx, &shown).map(|()| Topology::of(cx.net))
+        self.confirm_owners(cx, &shown)?;
+        let topology = Topology::of(cx.net);
+        Ok(if self.may_read_at_replicas() { topology } else { topology.without_replicas() })
     }
 }

@@ -106,6 +106,9 @@ impl Connection {
         let args = &words[1..];
         self.last_command = name;
         self.check_own_permitted(name, args)?;
+        if self.handshake.is_cluster && matches!(name, "subscribe" | "psubscribe") {
+            cx.feeds.mastered.add(cx.net, self.id());
+        }
         let reply = match name {
             "subscribe" => return self.subscribe(cx, name, Kind::Channel, args),
             "psubscribe" => return self.subscribe(cx, name, Kind::Pattern, args),

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use viewsync_proto::{Name, Time};
-use viewsync_resp::Value;
+use viewsync_resp::{Protocol, Value};
 
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
 use crate::net::{GroupId, Net};
@@ -50,6 +50,12 @@ impl Connection {
             && !self.listening.has_subscriptions()
     }
 
+    /// Redisson's near cache reads at any replica that it is shown, and hears of changes only to what it has read at
+    /// the master. That needs RESP3, and Redisson is the one such library that does not give its name.
+    pub(super) fn may_read_at_replicas(&self) -> bool {
+        self.handshake.protocol == Protocol::Resp2 || self.handshake.names_another_library
+    }
+
     pub(super) fn sentinel(
         &mut self,
         cx: &mut Context,
@@ -77,7 +83,8 @@ impl Connection {
             (b"get-master-addr-by-name", 1, None) => Value::Null,
             (b"replicas" | b"slaves", 1, Some(id)) => {
                 self.confirm_owners(cx, &[id])?;
-                let replicas = replicas(cx.net, id);
+                let mut replicas = replicas(cx.net, id);
+                replicas.retain(|_| self.may_read_at_replicas());
                 cx.net.refer_to_replicas(id, &replicas);
                 Value::array(replicas.iter().filter_map(|it| replica(cx.net, id, it)))
             }

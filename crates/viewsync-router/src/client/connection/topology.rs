@@ -5,13 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use viewsync_engine::SLOTS;
 use viewsync_proto::Name;
 use viewsync_resp::Value;
 
 use crate::net::{GroupId, Net};
+
+/// No server says a first `MOVED` of these, so any can be shown as their master.
+pub const UNMOVED_SLOTS: Range<u16> = SLOTS - 2..SLOTS;
 
 /// A server with a cluster port.
 #[derive(Clone)]
@@ -38,18 +41,12 @@ pub fn node_id(server: &Name) -> String {
 
 impl Node {
     pub fn of(net: &Net, server: &Name) -> Option<Node> {
-        let filed = net.servers.get(server)?;
-        let (host, port) = filed.dialled(filed.cluster?)?;
-        Some(Node { server: server.clone(), host: host.into(), port: port.parse().ok()? })
+        let (host, port) = net.cluster_port_of(server)?;
+        Some(Node { server: server.clone(), host, port })
     }
 
-    /// The group's owner, as last heard. Failing that, a server that will forward, and that others would choose too.
     pub fn master_of(net: &Net, id: GroupId) -> Option<Node> {
-        let (group, node) = (&net.groups[id], |it: &Name| Node::of(net, it));
-        (group.placement().and_then(|it| node(it.owner())))
-            .or_else(|| members(net, id).find_map(node))
-            .or_else(|| group.likely_members().iter().find_map(node))
-            .or_else(|| net.servers.names().into_iter().find_map(node))
+        Node::of(net, &net.master_of(id)?)
     }
 
     /// As Redis writes it, with no brackets for IPv6.
@@ -82,11 +79,6 @@ impl Node {
     }
 }
 
-fn members(net: &Net, id: GroupId) -> impl Iterator<Item = &Name> {
-    let placement = net.groups[id].placement();
-    placement.into_iter().flat_map(|it| it.view().members.iter()).map(|it| &it.server)
-}
-
 fn ends(range: &RangeInclusive<u16>) -> [Value; 2] {
     [range.start(), range.end()].map(|slot| Value::Integer((*slot).into()))
 }
@@ -105,13 +97,29 @@ impl Topology {
         }
         let mut listed = BTreeSet::from_iter(by_master.keys());
         for (id, index) in groups {
-            let unlisted = members(net, id).filter(|it| listed.insert(*it));
+            let unlisted = net.members_of(id).filter(|it| listed.insert(*it));
             shards[index].replicas.extend(unlisted.filter_map(|it| Node::of(net, it)));
         }
         // Clients look for the server that they asked.
         let me = Node::of(net, &net.config.server).filter(|it| !listed.contains(&it.server));
         shards.extend(me.map(|master| Shard { master, replicas: Vec::new(), ranges: Vec::new() }));
         Topology { shards }
+    }
+
+    /// Redisson asks for the map only where there are slots. So a sole master shares a few, in case it dies.
+    pub fn without_replicas(mut self) -> Topology {
+        let others = Vec::from_iter(self.shards.iter_mut().flat_map(|it| it.replicas.drain(..)));
+        let is_sole = self.shards.iter().filter(|it| !it.ranges.is_empty()).count() == 1;
+        let mut shared = UNMOVED_SLOTS.rev().filter(|_| is_sole);
+        for master in others {
+            let slot = shared.next();
+            if let Some(slot) = slot {
+                self.shards[0].ranges = vec![0..=slot - 1];
+            }
+            let ranges = Vec::from_iter(slot.map(|it| it..=it));
+            self.shards.push(Shard { master, replicas: Vec::new(), ranges });
+        }
+        self
     }
 
     pub fn slots(&self) -> Value {
