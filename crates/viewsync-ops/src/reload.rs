@@ -32,6 +32,8 @@ pub struct Reloaded {
     fingerprint: u32,
     /// The same, of the servers' `client` addresses.
     client_fingerprint: Option<u32>,
+    /// The same, of the users and their rights. Release 0.4.0 gives none.
+    rights_fingerprint: Option<u32>,
     /// The [checksums](Token::checksum) of the tokens that it now demands of clients and of operators.
     #[serde(default)]
     pub token_checksums: [Option<String>; 2],
@@ -54,6 +56,12 @@ impl Reloaded {
         let (ours, of_clients) = (fingerprint(fleet), client_fingerprint(fleet));
         move |it| it.fingerprint == ours && it.client_fingerprint.is_none_or(|it| it == of_clients)
     }
+
+    /// Whether that file has other users or rights than this fleet. No record has those, so they can differ in a
+    /// managed fleet too.
+    pub fn has_other_rights_than(&self, fleet: &Fleet) -> bool {
+        self.rights_fingerprint.is_some_and(|it| it != hash(rights(fleet)))
+    }
 }
 
 fn fingerprint(fleet: &Fleet) -> u32 {
@@ -68,11 +76,12 @@ fn fingerprint(fleet: &Fleet) -> u32 {
         [fleet.tls_dir(), auth.client_token_file.as_deref(), auth.operator_token_file.as_deref()];
     let switches = (paths.map(|it| it.is_some()), fleet.insecure(), fleet.auto_init());
     let rest = serde_json::json!([switches, fleet.allow_plaintext(), fleet.settings()]).to_string();
-    let users = fleet
-        .users()
-        .iter()
-        .map(|(name, it)| serde_json::json!([name, it.allow, it.keys, it.channels]).to_string());
-    hash(servers.chain(groups).chain(users).chain([fleet.app().to_string(), rest]))
+    hash(servers.chain(groups).chain(rights(fleet)).chain([fleet.app().to_string(), rest]))
+}
+
+fn rights(fleet: &Fleet) -> impl Iterator<Item = String> {
+    let users = fleet.users().iter();
+    users.map(|(name, it)| serde_json::json!([name, it.allow, it.keys, it.channels]).to_string())
 }
 
 fn client_fingerprint(fleet: &Fleet) -> u32 {
@@ -215,6 +224,7 @@ impl Reloader {
             server: self.server.name().clone(),
             fingerprint: fingerprint(&file),
             client_fingerprint: Some(client_fingerprint(&file)),
+            rights_fingerprint: Some(hash(rights(&file))),
             token_checksums,
             user_checksums,
             authorities: self.server.credentials().map(|it| it.authorities_digest()),

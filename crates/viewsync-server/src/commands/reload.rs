@@ -39,7 +39,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let servers = target::servers(client.fleet(), &args.servers)?;
     let authorities =
         client.fleet().tls_dir().map(viewsync::tls::authorities_digest).transpose()?;
-    // A managed fleet's servers take only their certificates, tokens and listeners from their files.
+    // A managed fleet's servers take only their certificates, tokens, users and listeners from their files.
     let plan = if managed.is_some() { Plan::default() } else { Plan::make(&client).await };
     plan.say();
     anyhow::ensure!(!plan.is_refused_whole(), "no server was told to reload");
@@ -53,6 +53,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     for (server, reply) in &replies {
         match reply {
             Ok(reloaded) if managed.is_none() && !agrees(reloaded) => differing.push(server),
+            Ok(reloaded) if reloaded.has_other_rights_than(client.fleet()) => {
+                differing.push(server)
+            }
             Ok(reloaded) if reloaded.token_checksums != tokens => other_tokens.push(server),
             Ok(reloaded) if Some(&reloaded.user_checksums) != users.as_ref() => {
                 other_tokens.push(server)
@@ -112,7 +115,7 @@ fn unapplied(target: &RunningFleet, fleet: &ManagedFleet) -> anyhow::Result<Opti
     };
     Ok((!keys.is_empty()).then(|| {
         format!(
-            "This fleet is managed, so only certificates and tokens were read. The file differs from its record in \
+            "This fleet is managed, so only certificates, tokens and users were read. The file differs from its record in \
              {keys}: use `viewsync apply` or, if the file is out of date, `viewsync show --save`."
         )
     }))
