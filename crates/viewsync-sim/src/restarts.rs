@@ -4,7 +4,7 @@
 
 use viewsync_proto::{Epoch, Origin};
 
-use crate::agenda::MS;
+use crate::agenda::{MS, SECOND};
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::expectations::{await_plan, come_to_rest};
@@ -43,7 +43,16 @@ pub(crate) fn calm_restart(world: &mut World, operators: &[Operator], dice: &mut
         }
     }
     (0..dice.between(1, 3)).try_for_each(|_| restart_some(world, dice, end, bad_disk.take()))?;
+    await_return(world, operators, &epochs, overwhelmed)
+}
 
+/// `epochs` are the groups' from before, and `overwhelmed` is the count of that mark.
+fn await_return(
+    world: &mut World,
+    operators: &[Operator],
+    epochs: &[Epoch],
+    overwhelmed: Option<u64>,
+) -> Checked {
     world.set_load(Some(Load::LIGHT));
     match await_plan(world, "restarts", operators) {
         Err(it)
@@ -54,12 +63,49 @@ pub(crate) fn calm_restart(world: &mut World, operators: &[Operator], dice: &mut
         }
         outcome => outcome?,
     }
-    for (group, epoch) in epochs.into_iter().enumerate() {
+    for (group, &epoch) in epochs.iter().enumerate() {
         let mut since = world.history(group).skip_while(|it| it.id.epoch != epoch);
         let harmful = since.find(|it| it.id.epoch != epoch && it.origin != Origin::NothingLost);
         require!(harmful.is_none(), "restarts", "clean stops alone led to {harmful:?}");
     }
     Ok(())
+}
+
+/// A durable group moves on disks that lag unevenly. The power is cut as the first log is deleted, or at any moment
+/// before, and one disk may come back empty.
+pub(crate) fn cut_in_a_move(
+    world: &mut World,
+    operators: &mut [Operator],
+    dice: &mut Dice,
+) -> Checked {
+    let (before, servers) = (operators[0].roster(world), Vec::from_iter(world.servers()));
+    let after = Vec::from_iter(servers.iter().copied().filter(|_| !dice.one_in(3)));
+    let epochs = Vec::from_iter(
+        world.groups().map(|it| world.latest_view(it).expect("it is at rest").id.epoch),
+    );
+    scrap_foreign_notes(world, &epochs);
+    world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
+    world.run_for(500 * MS)?;
+    let has_slack = operators.iter().all(|it| it.plan().roster.len() > 1) && after.len() > 1;
+    if !has_slack || !world.is_all_on_disk() {
+        return Ok(());
+    }
+    let overwhelmed = world.reached().get(OVERWHELMED).copied();
+    servers.iter().for_each(|&it| world.set_sync_time(it, dice.pick(&[0, 30 * MS, 100 * MS])));
+    operators[0].move_to(world, &after);
+    let cut_at = world.now() + dice.spread(100 * MS, 5 * SECOND);
+    while world.now() < cut_at && before.iter().all(|&it| world.has_log(it, 0)) {
+        world.run_for(2 * MS)?;
+    }
+    servers.iter().for_each(|&it| world.vanish(it));
+    // An empty server joins only what its file gives it, and a group of two cannot move without both.
+    let may_empty = |it: &usize| before.len() > 2 || after.contains(it);
+    let emptied = Some(dice.below(2 * servers.len())).filter(may_empty);
+    for &server in &servers {
+        world.set_sync_time(server, 0);
+        world.start(server, if Some(server) == emptied { Disk::Empty } else { Disk::Kept });
+    }
+    await_return(world, operators, &epochs, overwhelmed)
 }
 
 fn restart_some(

@@ -19,7 +19,7 @@ use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::ordeal::Ordeal;
 use crate::recovery::{Recovery, heal};
-use crate::restarts::calm_restart;
+use crate::restarts::{calm_restart, cut_in_a_move};
 use crate::surge::surge;
 use crate::violation::{Checked, Violation, require};
 use crate::world::World;
@@ -146,6 +146,9 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         world.end_moves()?;
     }
     world.await_buyers()?;
+    if world.layout().durable && world.layout().cache.is_none() && dice.one_in(3) {
+        cut_in_a_move(world, operators, dice)?;
+    }
     let named = world.reached().keys().any(|mark| mark.starts_with("two processes are running"));
     require!(!named, "no-crash", "a restart was taken for two processes under one name");
     Ok(longest)

@@ -96,4 +96,8 @@ pub enum Mistake {
     AnyPromiseUnsynced,
     /// Rule 11: a resumed member takes part in the first rounds.
     ResumedVotesFirst,
+    /// Rule 12: a server deletes its log once a majority has the next view in memory.
+    RetiresUnsynced,
+    /// Rule 12: a founder that is still alone is enough for that.
+    RetiresForLoneFounder,
 }

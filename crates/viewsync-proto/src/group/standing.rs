@@ -169,12 +169,13 @@ impl Group {
         let state = held.as_ref().map(|it| it.mark);
         let bare = cx.bare_standing(self.records());
         let known = view.map(|it| it.id).into_iter().chain(state.map(|it| it.view));
+        let primary = self.has_primary() && self.membership().is_some();
         let standing = Standing {
             place: Place {
                 view: view.cloned(),
                 hearsay: self.history.is_hearsay(),
                 me: me.cloned(),
-                primary: self.has_primary() && self.membership().is_some(),
+                primary,
                 testimony: self.testimony(),
                 newcomers: (self.membership())
                     .map_or_else(|| self.history.newcomers().to_vec(), Membership::newcomers),
@@ -191,6 +192,7 @@ impl Group {
             missed_order: self.clearances().find_map(Clearance::missed_order),
             is_behind: Some(!self.has_primary() && !self.app.inbox.has_caught_up()),
             has_met_a_gap: self.clearances().any(Clearance::has_met_a_gap).then_some(true),
+            is_synced: primary.then(|| !self.is_view_unsynced()),
             ..bare
         };
         self.recovery.complete(cx.now, standing, matches!(self.role, Role::Seeker(_)))

@@ -90,6 +90,10 @@ pub struct Standing {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[n(18)]
     pub(crate) has_run_for_ms: Option<u64>,
+    /// If it is in a primary: whether its disk has all that it keeps of that view, and of the state that leads there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[n(19)]
+    pub(crate) is_synced: Option<bool>,
 }
 
 impl Standing {
@@ -151,6 +155,18 @@ impl Standing {
 
     pub(crate) fn is_at(&self, stage: Stage) -> bool {
         self.saved().is_some_and(|it| it.stage == stage)
+    }
+
+    /// Whether it is in this primary view, and a restart would find it there.
+    ///
+    /// Where it does not say, its application shows it, which is handed a view only once the disk has that.
+    /// An epoch's first view is the exception, since the checkpoint needs the application.
+    pub(crate) fn has_synced(&self, view: ViewId) -> bool {
+        let has_taken =
+            view.number > 1 && self.state() == Some(StateMark { view, as_member: true });
+        self.place.primary
+            && self.place.view.as_ref().is_some_and(|it| it.id == view)
+            && self.is_synced.unwrap_or(has_taken)
     }
 
     /// Whether it has a state, and has been running ever since that was current.

@@ -1,5 +1,6 @@
 //! A disk that a view change needs may make it late, and never prevents it.
 
+use viewsync_proto::Origin;
 use viewsync_sim::{Disk, MS, Micros, SECOND};
 
 use crate::durable::{after_a_sale, cut_power};
@@ -150,5 +151,29 @@ fn a_group_is_founded_anew_beside_a_slow_disk_and_an_empty_one() {
             stage.start_all(&all);
             assert_next_view_within(&mut stage, sync, limit);
         }
+    }
+}
+
+#[test]
+fn a_cut_as_the_leavers_delete_their_logs_loses_nothing_with_one_empty_disk() {
+    for emptied in 0..=3 {
+        let (mut stage, all @ [a, b, c, d, e], _) = after_a_sale::<5>();
+        [d, e].into_iter().for_each(|it| stage.set_sync_time(it, 100 * MS));
+        stage.edit(&[c, d, e]);
+        let mut sales = Vec::new();
+        while stage.has_log(a, 0) || stage.has_log(b, 0) {
+            sales.extend(stage.try_send(c, false));
+            stage.wait(2 * MS);
+        }
+        sales.retain(|it| stage.is_stable(*it));
+        cut_power(&mut stage, &all);
+        for server in all {
+            let is_emptied = [c, d, e].get(emptied) == Some(&server);
+            stage.start(server, if is_emptied { Disk::Empty } else { Disk::Kept });
+        }
+        stage.until_view_of(&[c, d, e]);
+        stage.send_until_stable(d);
+        assert!(sales.iter().all(|it| stage.has(d, *it)));
+        assert!(stage.history(0).all(|view| view.origin != Origin::MayHaveLost));
     }
 }

@@ -48,6 +48,7 @@ fn blank(server: &str, file: &str) -> Standing {
         is_behind: Some(false),
         has_met_a_gap: None,
         has_run_for_ms: None,
+        is_synced: None,
     }
 }
 
