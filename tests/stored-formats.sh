@@ -127,28 +127,30 @@ start "$cache" d
 eventually client 7004 PING
 stop d
 
-for sample in format-7 0.3.0-stopped 0.3.0-crashed; do
+for sample in format-7 0.3.0-stopped 0.3.0-crashed 0.4.0-crashed; do
   unpack $sample "it opens as it is"
   start "$cache"
   accept_loss 2
-  [ $sample = 0.3.0-crashed ] || has_keys saved:{early,late}
+  [[ $sample == *-crashed ]] || has_keys saved:{early,late}
   is_whole logged:{early,late}
 done
 
-unpack format-8-managed "its record has a group and moves that its file lacks, and each key is where it had moved to"
-start "$cache"
-eventually offers_force 3
-refuses 'Not every group is serving' "$bin/viewsync" recover --yes
-eventually halts 3
-while read -r _ group epoch; do eventually resumes "$group" "$epoch"; done <halts.txt
-eventually "$bin/viewsync" status
-[ "$("$bin/viewsync" moves | awk '/"logged:"/ { print $1, $5, $6 }' | xargs)" = "logged 4096-12287 7 moved 0-4095 2 moved 12288-16383 7" ]
-has_keys {logged,saved}:{early,late}
-has_stream logged:early
-has_stream logged:late
-stop a b c d
+for sample in format-8-managed 0.4.0-stopped; do
+  unpack $sample "its record has a group and moves that its file lacks, and each key is where it had moved to"
+  start "$cache"
+  eventually offers_force 3
+  refuses 'Not every group is serving' "$bin/viewsync" recover --yes
+  eventually halts 3
+  while read -r _ group epoch; do eventually resumes "$group" "$epoch"; done <halts.txt
+  eventually "$bin/viewsync" status
+  [ "$("$bin/viewsync" moves | awk '/"logged:"/ { print $1, $5, $6 }' | xargs)" = "logged 4096-12287 7 moved 0-4095 2 moved 12288-16383 7" ]
+  has_keys {logged,saved}:{early,late}
+  has_stream logged:early
+  has_stream logged:late
+  stop a b c d
+done
 
-for sample in 0.2.0-crashed 0.3.0-format-6 0.3.0-stopped format-8-managed; do
+for sample in 0.2.0-crashed 0.3.0-format-6 0.3.0-stopped format-8-managed 0.4.0-stopped; do
   unpack $sample "its backup fills a new fleet"
   rm -r a b c d
   start "$cache"
