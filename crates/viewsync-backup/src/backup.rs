@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufWriter, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -14,16 +14,14 @@ use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Client, GroupOverview, Health, Overview, Survey, few, print_line, size};
 use viewsync_plan::pieces;
 
-use crate::coverage::Entries;
 use crate::draft::{self, Draft};
 use crate::fetch::Fetch;
-use crate::file::{Copies, Header, Held, Lineage, Reader, Record, Writer};
-use crate::layout::{are_within, overlap};
+use crate::file::{Header, Held, Lineage, Reader, Record, Writer};
+use crate::layout::are_within;
+use crate::replacing::check_no_key_is_lost;
 use crate::source::LastLoss;
 use crate::target::Target;
 
-/// How far this machine's clock may be ahead of a server's.
-const CLOCKS_DIFFER_MS: u64 = 3_600_000;
 /// It begins again so often if keys move meanwhile, each time after a rest that is longer by this much.
 const MOST_ATTEMPTS: u32 = 20;
 const REST: Duration = Duration::from_millis(50);
@@ -130,7 +128,7 @@ impl Backup {
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
         ensure!(has_each_key_once(&header, &held, &recorded), KeysMoved);
         if let Some(earlier) = &earlier {
-            self.check_lineages(earlier, &held, &epochs, draft.path())
+            check_no_key_is_lost((&self.file, earlier), (draft.path(), &held), &epochs)
                 .with_context(will_not_replace)?;
         }
         let earlier = earlier.map(|it| it.0);
@@ -190,58 +188,6 @@ impl Backup {
             "it has {dropped}, which the new backup would lack: give another name"
         );
         Ok(Some((header, held)))
-    }
-
-    /// Only where no loss has come between is a missing key known to have been deleted.
-    fn check_lineages(
-        &self,
-        (earlier, before): &(Header, BTreeMap<Name, Held>),
-        now: &BTreeMap<Name, Held>,
-        epochs: &BTreeMap<&Name, Epoch>,
-        draft: &Path,
-    ) -> anyhow::Result<()> {
-        let may_have_lost = |name: &Name| {
-            let Some(now) = now.get(name) else { return false };
-            match (before.get(name).map(|it| it.lineage), now.lineage) {
-                (None, lineage) => {
-                    lineage.is_none_or(|it| it.last_loss.0.is_some() || it.inherited_loss.is_some())
-                }
-                (Some(Some(before)), Some(now)) => before != now,
-                // A file of release 0.2.0 does not say. An epoch's round is no lower than the time at which it began.
-                _ => {
-                    now.keys == 0
-                        || earlier.taken_at_ms < epochs[name].round.saturating_add(CLOCKS_DIFFER_MS)
-                }
-            }
-        };
-        let mut files = None;
-        for ((giver, old), (name, new)) in
-            before.iter().flat_map(|it| now.iter().map(move |new| (it, new)))
-        {
-            let has_same_keys =
-                giver == name || new.share.is_none() && overlap(&old.pieces, &new.pieces);
-            let Some(lost) =
-                [name, giver].into_iter().find(|it| has_same_keys && may_have_lost(it))
-            else {
-                continue;
-            };
-            let (draft, file) = match &mut files {
-                Some(files) => files,
-                none => none.insert((Copies::open(draft)?, Copies::open(&self.file)?)),
-            };
-            // Keys with a deadline are meant to go.
-            let pieces = if new.share.is_none() { &new.pieces } else { &old.pieces };
-            let missed =
-                Entries::in_file(draft, name)?.keys_missed(file, giver, pieces, u64::MAX)?;
-            let inherited = now[lost].lineage.and_then(|it| it.inherited_loss);
-            let givers = inherited.map_or("", |_| ", or a group that gave it keys,");
-            ensure!(
-                missed == 0,
-                "{lost}{givers} may have lost data since, and {missed} keys of that file are missing \
-                 or changed: restore from it, move it away, or give another name"
-            );
-        }
-        Ok(())
     }
 
     /// The groups to copy, and the names of the fleet's others.

@@ -36,9 +36,20 @@ impl Entries {
         pieces: &[Piece],
         at_ms: u64,
     ) -> anyhow::Result<u64> {
+        self.count_missed(backup, group, |key| contains(pieces, key), at_ms)
+    }
+
+    /// The same, for any choice of keys.
+    pub fn count_missed(
+        &self,
+        backup: &mut Copies,
+        group: &Name,
+        counts: impl Fn(&[u8]) -> bool,
+        at_ms: u64,
+    ) -> anyhow::Result<u64> {
         let (mut missed, mut last_missed) = (0, None);
         backup.scan(group, |edit| {
-            let Some(key) = edit.key().filter(|it| contains(pieces, it)) else { return };
+            let Some(key) = edit.key().filter(|it| counts(it)) else { return };
             let is_counted = last_missed.as_deref() == Some(key);
             match edit {
                 Edit::Set { deadline_ms: Some(ms), .. } if ms <= at_ms => {}

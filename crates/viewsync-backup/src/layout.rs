@@ -94,6 +94,8 @@ pub fn fillings(
             ),
         }
     }
+    let has_keys = |name: &Name| groups.get(name).is_some_and(|it| !it.pieces.is_empty());
+    let are_the_rest_apart = file.header().lacks.iter().flatten().all(has_keys);
     groups.retain(|name, _| named.is_empty() || named.contains(name));
     for (name, copy) in held {
         // Where no key can have moved, the group that has the rest of these is probably as empty.
@@ -125,10 +127,11 @@ pub fn fillings(
     for (name, keys) in groups {
         let copies = held.iter().filter(|(_, it)| overlap(&it.pieces, &keys.pieces));
         let Some(format) = copies.clone().map(|it| it.1.format).min() else { continue };
-        // Its namesake may have left out the prefix of a group that has since been removed.
+        // Its namesake may have left out the prefix of a group that had been removed. But if a group that the
+        // file lacks has gone since, the prefix may be that one's.
         let then = held.get(&name).and_then(|it| it.share.as_ref());
-        let is_as_then =
-            keys.share.as_ref().zip(then).is_some_and(|(now, then)| now.includes(then));
+        let is_as_then = are_the_rest_apart
+            && keys.share.as_ref().zip(then).is_some_and(|(now, then)| now.includes(then));
         ensure!(
             file.header().is_whole()
                 || is_as_then

@@ -15,6 +15,7 @@ mod filler;
 mod inventory;
 mod layout;
 mod progress;
+mod replacing;
 mod restore;
 mod source;
 mod target;

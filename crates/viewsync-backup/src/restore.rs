@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, bail, ensure};
 use viewsync::{Name, directory};
 use viewsync_engine::{Edit, Loader};
-use viewsync_ops::{Client, GroupOverview, Health, Overview, duration, few, print_line};
+use viewsync_ops::{Client, GroupOverview, Health, Overview, few, print_line};
 
 use crate::coverage::Entries;
 use crate::destination::{self, Destination, Destinations};
@@ -68,13 +68,15 @@ impl Restore {
             it.order("RESUME").await.with_context(|| format!("cannot open {group}"))?;
         }
         let age_ms = (UNIX_EPOCH.elapsed()?.as_millis() as u64).saturating_sub(header.taken_at_ms);
-        let (names, age) = (few(groups.keys(), 8), duration(age_ms));
+        // Later sales are chosen by this, so it is never rounded down.
+        let (names, age) = (few(groups.keys(), 8), format!("{}s", age_ms.div_ceil(1000)));
         match self.resume {
             _ if groups.is_empty() => {}
             true => print_line(format!("open to clients: {names}. The backup was {age} old.")),
             false => print_line(format!(
-                "still halted: {names}. The backup is {age} old, so refill any later sales and send \
-                 RESUME, as `viewsync status` says. If a group is forced before then, restore it again."
+                "still halted: {names}. The backup is {age} old, so refill any sales from Unix time {} \
+                 on, and send RESUME, as `viewsync status` says. If a group is forced before then, restore it again.",
+                header.taken_at_ms / 1000
             )),
         }
         self.warn(&mixed, &doubtful)
