@@ -173,7 +173,7 @@ impl Client {
     ) -> Survey {
         let (own, report) = own.unzip();
         let me = own.map(|it| it.server);
-        let mut survey = self.statuses(report).await;
+        let mut survey = self.statuses(report, |_| true).await;
         survey.conflicts = self.conflicts(&survey).await;
         let mut groups = survey.groups();
         groups.extend(self.fleet.groups().iter().map(|spec| &spec.name).chain(also));
@@ -328,8 +328,17 @@ impl Client {
         }
     }
 
-    async fn statuses(&self, own: Option<Report>) -> Survey {
-        let servers = self.fleet.servers().iter().map(|spec| &spec.name);
+    /// Only a managed fleet's record can rule that out.
+    pub(crate) fn may_have_had(&self, server: &Name, group: &Name) -> bool {
+        self.record.as_ref().is_none_or(|it| it.site(group, server).is_some())
+    }
+
+    pub(crate) async fn statuses(
+        &self,
+        own: Option<Report>,
+        is_asked: impl Fn(&Name) -> bool,
+    ) -> Survey {
+        let servers = self.fleet.servers().iter().map(|spec| &spec.name).filter(|it| is_asked(it));
         let others = servers.filter(|it| own.as_ref().is_none_or(|own| own.status.server != **it));
         let missed =
             std::mem::take(&mut *self.missed.lock().unwrap_or_else(PoisonError::into_inner));

@@ -19,6 +19,7 @@
 mod application;
 mod census;
 mod client;
+mod completion;
 mod dev;
 mod error;
 mod explain;
@@ -58,6 +59,7 @@ pub use client::start_vetoes::{
     SECOND_LOOK_AFTER, start_vetoes, veto_for_silence, vetoes_of_plans,
 };
 pub use client::{Client, RequestError, Stream};
+pub use completion::{Completion, Goal};
 pub use dev::DevArgs;
 pub use error::Error;
 pub use explain::{explain_disks, explain_loss, explain_obstacle};

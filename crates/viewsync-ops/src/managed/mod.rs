@@ -5,6 +5,7 @@
 mod admin;
 mod adopting;
 mod beside;
+mod completion;
 mod custodian;
 mod follower;
 mod frames;

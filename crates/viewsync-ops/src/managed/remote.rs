@@ -302,7 +302,7 @@ impl ManagedFleet {
             problems if !problems.is_empty() => return Err(Error::Directory(problems)),
             _ => self.wait_until(SPREADS_WITHIN, |_, it| it.have_followed(version)).await,
         };
-        Ok(())
+        self.await_creation(&names, within).await
     }
 
     /// What to say of a group that has been created, and has not been seen running.

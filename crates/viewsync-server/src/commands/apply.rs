@@ -2,17 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, bail};
-use viewsync::directory::{Edit, Item, Key, Record, Summary, Version};
+use viewsync::directory::{Edit, Item, Key, Record, Summary, Version, is_directory_group};
 use viewsync::{Fleet, Name};
-use viewsync_ops::differences;
 use viewsync_ops::managed::{Command, ManagedFleet, edit_of, fleet_of, local_settings, to_text};
+use viewsync_ops::{Goal, differences};
 
 use super::status::say_waiting_items;
 use super::target::{RunningFleet, TROUBLE};
-use super::text::{count, few, say};
+use super::text::{count, few, say, say_problems};
 
 /// The rest of a plan is only counted.
 const MOST_SHOWN: usize = 20;
@@ -102,6 +102,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.overwrite {
         edit.based_on = Some(record.version());
     }
+    // The edit has only what differs from the record, which an earlier run may have changed already.
+    let file = viewsync::app_table(read(&args.file)?.as_bytes())?;
+    let is_named = |group: &Name| file.get("groups").is_some_and(|it| it.get(&**group).is_some());
     let keys = Vec::from_iter(edit.changes_to(record.description()).iter().map(Item::key));
     say_plan(&Fleet::load_local(&args.target.file.fleet)?, &record, &edit)?;
     let version = fleet.change(Command::Apply(edit)).await?;
@@ -113,13 +116,39 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     // A repeat waits for whatever an earlier run left moving.
+    let changes_no_group = keys.iter().all(|it| !matches!(it, Key::Group(_)));
     let concerns = |group: &Name| {
-        keys.iter().all(|it| !matches!(it, Key::Group(_)))
-            || keys.contains(&Key::Group(group.clone()))
+        changes_no_group || is_named(group) || keys.contains(&Key::Group(group.clone()))
     };
-    let is_finished =
-        follow(&mut fleet, version, concerns, Duration::from_secs(args.wait.into())).await;
-    Ok(if is_finished { ExitCode::SUCCESS } else { TROUBLE.into() })
+    let (began, wait) = (Instant::now(), Duration::from_secs(args.wait.into()));
+    if !follow(&mut fleet, version, concerns, wait).await {
+        return Ok(TROUBLE.into());
+    }
+    let (record, summary) = (fleet.record(), fleet.summary().with_context(|| fleet.why_down())?);
+    let groups = record.description().groups.keys().filter(|it| {
+        !record.is_starting(it) && (is_named(it) || concerns(it) && !summary.stopped.contains(it))
+    });
+    let wait = wait.saturating_sub(began.elapsed());
+    let mut unfinished = fleet.complete(groups, Goal::Wanted, wait).await?.unfinished;
+    // The controller does not call a group moving while a hold, or a lack of servers, keeps it as it is.
+    for (name, group) in record.description().groups.iter().filter(|it| is_named(it.0)) {
+        if let Some(replicas) = group
+            .replicas
+            .filter(|it| group.roster.len() != usize::from(*it) && !is_directory_group(name))
+        {
+            let why =
+                if record.is_held() { "moves are on hold" } else { "no other server can take it" };
+            unfinished.insert(
+                name.clone(),
+                format!(
+                    "it is on {}, and not {replicas}, since {why}",
+                    count(group.roster.len(), "server")
+                ),
+            );
+        }
+    }
+    say_problems("not finished", &unfinished);
+    Ok(if unfinished.is_empty() { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 
 /// Returns whether every running server has put the version into effect, and these groups have moved.

@@ -12,13 +12,16 @@ use viewsync::directory::{Adoption, is_directory_group};
 use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
 use viewsync_ops::managed::Proposal;
 use viewsync_ops::{
-    Client, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
+    Client, Goal, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
     veto_for_silence,
 };
 
 use super::order::{check_names, say_plan};
-use super::target::{self, LOOK_EVERY, RunningFleet};
+use super::target::{self, LOOK_EVERY, RunningFleet, TROUBLE};
 use super::text::{few, say, say_problems};
+
+/// How long groups that have started get to write their first checkpoints.
+const ON_DISK_WITHIN: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -90,12 +93,22 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     if !failed.is_empty() {
         return Ok(ExitCode::FAILURE);
-    } else if client.fleet().is_managed() {
+    }
+    let code = await_disks(&client, running.into_iter().chain(started)).await;
+    if client.fleet().is_managed() {
         start_the_directory(client, &args)
             .await
             .context("the fleet is not managed yet: repeat `init` once that is put right")?;
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(code)
+}
+
+/// A group that ran already is waited for too, since an earlier `init` may only just have started it.
+async fn await_disks(client: &Client, groups: impl IntoIterator<Item = Name>) -> ExitCode {
+    let goals = groups.into_iter().map(|it| (it, Goal::Running));
+    let unfinished = client.complete(goals, ON_DISK_WITHIN).await.unfinished;
+    say_problems("not finished", &unfinished);
+    if unfinished.is_empty() { ExitCode::SUCCESS } else { TROUBLE.into() }
 }
 
 /// What would keep the directory from starting, or a group from having its replicas, is refused before anything starts.
@@ -129,13 +142,13 @@ async fn in_a_managed_fleet(client: &Client, named: &[Name]) -> anyhow::Result<E
         groups.retain(|it| !is_directory_group(it));
     }
     match few(groups.iter().filter(|it| survey.primaries(it).is_empty()), 8) {
-        idle if idle.is_empty() => say(format_args!("already running: {}", few(groups, 8))),
+        idle if idle.is_empty() => say(format_args!("already running: {}", few(&groups, 8))),
         idle => bail!(
             "this fleet is managed, so nothing was started. Not running: {idle}. A new group takes \
              `viewsync create`. For any other, see `viewsync status`"
         ),
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(await_disks(client, groups).await)
 }
 
 /// Looks until every group is running, has failed, or has had the same plan for long enough. No order

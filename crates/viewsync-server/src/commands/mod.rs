@@ -44,7 +44,7 @@ pub enum Command {
     Revoke(revoke::Args),
     /// Start groups that have never run. Once the fleet has run any, the new ones must be named
     ///
-    /// Exits with 1 unless every group asked for is running afterwards.
+    /// Exits with 1 unless every group asked for is running afterwards, and with 3 if one is not on disk.
     Init(init::Args),
     /// Tell servers to read their fleet file, certificates and tokens again, and wait for the groups to move
     ///

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use viewsync::Name;
 use viewsync::directory::{Placement, Record, Summary, Swap};
+use viewsync_ops::Goal;
 use viewsync_ops::managed::{Command, ManagedFleet};
 
 use super::target::{RunningFleet, TROUBLE};
@@ -61,7 +62,7 @@ impl Patience {
 pub async fn drain(DrainArgs { named, patience }: DrainArgs) -> anyhow::Result<ExitCode> {
     let (mut fleet, servers) = (named.target.directory().await?, &named.servers);
     let version = fleet.change(Command::Drain(servers.clone(), true)).await?;
-    let mut moved_at = Instant::now();
+    let (began, mut moved_at) = (Instant::now(), Instant::now());
     let has_ended = |it: &ManagedFleet, summary: &Summary| {
         let is_stuck = |group: &Name| obstacle(it.record(), summary, group).is_some();
         let left = groups_at(it.record(), servers);
@@ -73,8 +74,16 @@ pub async fn drain(DrainArgs { named, patience }: DrainArgs) -> anyhow::Result<E
     fleet.wait_until(patience.duration(), has_ended).await;
     let left = groups_at(fleet.record(), servers);
     if left.is_empty() {
-        say(format_args!("drained {}", few(servers, 8)));
-        return Ok(ExitCode::SUCCESS);
+        let has_left =
+            |group: &Name| servers.iter().any(|it| fleet.record().site(group, it).is_some());
+        let done = format!("drained {}", few(servers, 8));
+        return finish(
+            &fleet,
+            has_left,
+            patience.duration().saturating_sub(began.elapsed()),
+            &done,
+        )
+        .await;
     }
     let why = |group| {
         let found = fleet.summary().and_then(|it| obstacle(fleet.record(), it, group));
@@ -82,6 +91,23 @@ pub async fn drain(DrainArgs { named, patience }: DrainArgs) -> anyhow::Result<E
     };
     say_problems("not drained of", left.into_iter().map(why));
     say("The drain goes on until it ends, or you run `viewsync undrain`.");
+    Ok(TROUBLE.into())
+}
+
+/// Succeeds once these groups' moves are on disk. One that has stopped since may have done so before they were.
+async fn finish(
+    fleet: &ManagedFleet,
+    has_moved: impl Fn(&Name) -> bool,
+    within: Duration,
+    done: &str,
+) -> anyhow::Result<ExitCode> {
+    let groups = fleet.record().description().groups.keys().filter(|it| has_moved(it));
+    let unfinished = fleet.complete(groups, Goal::Running, within).await?.unfinished;
+    if unfinished.is_empty() {
+        say(done);
+        return Ok(ExitCode::SUCCESS);
+    }
+    say_problems("not finished", &unfinished);
     Ok(TROUBLE.into())
 }
 
@@ -134,8 +160,8 @@ pub async fn rebalance(
     let mut fleet = target.directory().await?;
     let swaps = plan(&fleet);
     if swaps.is_empty() {
-        say("no move would spread the groups better");
-        return Ok(ExitCode::SUCCESS);
+        let done = "no move would spread the groups better";
+        return finish(&fleet, |it| is_placed(&fleet, it), patience.duration(), done).await;
     }
     for Swap { group, from, to } in swaps.iter().take(MOST_SHOWN) {
         say(format_args!("{group}: from {from} to {to}"));
@@ -148,6 +174,7 @@ pub async fn rebalance(
         confirm_by("`rebalance`", "rebalance")?;
     }
     fleet.change(Command::Rebalance).await?;
+    let began = Instant::now();
     fleet.wait_until(patience.duration(), |it, _| !it.record().is_rebalancing()).await;
     match few(BTreeSet::from_iter(plan(&fleet).into_iter().map(|it| it.group)), 8) {
         _ if fleet.record().is_rebalancing() => say("still rebalancing: see `viewsync status`"),
@@ -155,11 +182,19 @@ pub async fn rebalance(
             say(format_args!("not rebalanced: {left}. See `viewsync status`"))
         }
         _ => {
-            say("rebalanced");
-            return Ok(ExitCode::SUCCESS);
+            let within = patience.duration().saturating_sub(began.elapsed());
+            return finish(&fleet, |it| is_placed(&fleet, it), within, "rebalanced").await;
         }
     }
     Ok(TROUBLE.into())
+}
+
+/// Whether a rebalancing may have moved this group, which takes one that runs and has `replicas`.
+fn is_placed(fleet: &ManagedFleet, group: &Name) -> bool {
+    let record = fleet.record();
+    record.description().groups.get(group).is_some_and(|it| it.replicas.is_some())
+        && !record.is_starting(group)
+        && fleet.summary().is_none_or(|it| !it.stopped.contains(group))
 }
 
 fn plan(fleet: &ManagedFleet) -> Vec<Swap> {

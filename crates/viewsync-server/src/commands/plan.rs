@@ -24,6 +24,7 @@ pub struct Plan {
     changes: BTreeMap<Name, String>,
 }
 
+#[derive(Clone)]
 pub struct Target {
     /// As the servers would want it, with whatever their application adds.
     pub configuration: Configuration,

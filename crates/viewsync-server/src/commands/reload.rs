@@ -2,19 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use viewsync::{Fleet, Name, Phase};
+use viewsync::{Fleet, Name};
 use viewsync_ops::managed::{ManagedFleet, edit_of};
-use viewsync_ops::{Client, GroupOverview, Health, Reloaded, RequestError, Survey};
+use viewsync_ops::{Client, Completion, Goal, Reloaded, RequestError};
 
 use super::plan::{Plan, Target};
-use super::target::{self, LOOK_EVERY, RunningFleet, TROUBLE};
+use super::target::{self, RunningFleet, TROUBLE};
 use super::text::{count, few, say, say_problems};
-
-/// How long a move may wait for something that only an operator can do before the command says so.
-/// Applications need a moment to join a group that a reload has given them.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -164,246 +160,31 @@ fn commonest<T: Ord + Clone>(
     counts.into_iter().max_by_key(|(_, servers)| *servers).map(|(it, _)| it.clone())
 }
 
-enum Progress {
-    Done,
-    /// No server has been seen to remember it, and it does not start by itself.
-    NotStarted,
-    /// These servers have yet to catch up, if any.
-    Moving(Vec<Name>),
-    /// It will get no further by itself, for this reason.
-    Blocked(String),
-}
-
 /// Returns whether every group has reached its target. That includes those that the dry run found
 /// there already, since the files that the servers had until now may have moved them since.
-async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Duration) -> bool {
-    let (began, mut done) = (Instant::now(), Vec::new());
-    let (mut last_moved, mut unfinished) = (began, BTreeMap::new());
-    while !targets.is_empty() {
-        let survey = client.survey().await;
-        unfinished.clear();
-        let mut settled = Vec::new();
-        targets.retain(|name, target| {
-            target.note_keepers.extend(survey.remembering(name).into_iter().cloned());
-            let why = match progress(client, &survey, name, target) {
-                Progress::Done => {
-                    done.extend(target.is_change.then(|| name.clone()));
-                    settled.push(name.clone());
-                    return false;
-                }
-                Progress::NotStarted => return false,
-                Progress::Moving(awaited) => {
-                    last_moved = Instant::now();
-                    match few(awaited, 8) {
-                        servers if servers.is_empty() => "it is still moving".into(),
-                        servers => format!("it is still moving, and waits for {servers}"),
-                    }
-                }
-                Progress::Blocked(why) => why,
-            };
-            unfinished.insert(name.clone(), why);
-            true
-        });
-        client.settle(&survey, &settled).await;
-        if targets.is_empty() || began.elapsed() >= wait || last_moved.elapsed() >= GIVE_UP_AFTER {
-            break;
-        }
-        tokio::time::sleep(LOOK_EVERY).await;
-    }
-    if !done.is_empty() {
-        say(format_args!("now running as the file says: {}", few(done, 8)));
+async fn follow(client: &Client, targets: BTreeMap<Name, Target>, wait: Duration) -> bool {
+    let changed = BTreeSet::from_iter(targets.iter().filter(|it| it.1.is_change).map(|it| it.0));
+    let goals = targets.iter().map(|(group, target)| {
+        let Target { configuration, note_keepers, is_change, .. } = target.clone();
+        (group.clone(), Goal::File { configuration, note_keepers, is_change })
+    });
+    let Completion { done, unfinished } = client.complete(goals, wait).await;
+    match few(done.keys().filter(|it| changed.contains(it)), 8) {
+        moved if moved.is_empty() => {}
+        moved => say(format_args!("now running as the file says: {moved}")),
     }
     say_problems("not finished", &unfinished);
     unfinished.is_empty()
 }
 
-fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> Progress {
-    let group = GroupOverview::merge(name, client.fleet(), survey);
-    let keepers = &target.note_keepers;
-    let (is_change, target) =
-        (target.is_change, &target.configuration.with_at_least(group.format()));
-    if group.health == Health::TwoPrimaries {
-        return Progress::Blocked("it has had two primaries: see `viewsync status`".into());
-    }
-    let is_agreed = group.agreed.as_deref() == Some(target);
-    let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
-        let is_noted =
-            have_saved(keepers, name, survey) && outdated_majorities(&group, survey).is_empty();
-        if is_agreed && !is_change && is_noted {
-            return Progress::Done;
-        }
-        if keepers.is_empty() && !client.fleet().auto_init() {
-            return Progress::NotStarted;
-        }
-        let why = "it has no primary: `viewsync status` says what it waits for";
-        return Progress::Blocked(why.into());
-    };
-    if is_agreed {
-        // A view change that began before the reloads may yet install what the old files asked for.
-        let mut members = view.members.iter().filter_map(|server| survey.status(server, name));
-        let is_flushing = members.any(|it| it.phase == Phase::Flushing);
-        return if is_flushing {
-            Progress::Moving(Vec::new())
-        } else {
-            saving(&group, keepers, survey)
-        };
-    }
-    let adds_servers = target.roster.iter().any(|it| !group.roster.contains(it));
-    let members = group.servers.iter().filter(|it| it.in_view && adds_servers);
-    let failing =
-        members.filter_map(|it| Some(format!("{} ({})", it.server, it.disk_problem.as_ref()?)));
-    let failing = few(failing, 8);
-    if !failing.is_empty() {
-        return Progress::Blocked(format!("its move cannot be written to disk at {failing}"));
-    }
-    let wanting = |server: &Name| {
-        let status = survey.status(server, name)?;
-        (status.wanted.as_ref()?.with_at_least(group.format()) == *target).then_some(status)
-    };
-    // The members know whose consent they need. Whether it is on its way shows only from here.
-    let awaited: Vec<_> = match view.members.iter().find_map(wanting) {
-        Some(member) => member.move_waits_for.iter().map(|wait| &wait.server).collect(),
-        None => view.members.iter().collect(),
-    };
-    // One may be waiting its turn for a donor, but not all.
-    let is_seeking = |server: &&Name| wanting(server).is_some_and(|it| it.phase == Phase::Seeking);
-    let all_seek = awaited.iter().all(is_seeking);
-    let obstacles = awaited.iter().filter_map(|server| {
-        let why = match (survey.answers.get(*server), survey.status(server, name)) {
-            (None, _) => "not started, or not answering",
-            (_, None) => "no application has joined the group there",
-            _ if wanting(server).is_none() => "it has another file",
-            _ if all_seek => "it has not reached the members",
-            _ => return None,
-        };
-        Some(format!("{server} ({why})"))
-    });
-    match few(obstacles, 8) {
-        servers if servers.is_empty() => Progress::Moving(awaited.into_iter().cloned().collect()),
-        servers => {
-            Progress::Blocked(format!("it goes on working, and its move waits for {servers}"))
-        }
-    }
-}
-
-fn have_saved(keepers: &BTreeSet<Name>, group: &Name, survey: &Survey) -> bool {
-    let has_saved =
-        |it| survey.answers.get(it).is_some_and(|it| !it.unwritten_notes.contains(group));
-    keepers.iter().all(has_saved)
-}
-
-/// A power loss now would bring back whatever the disks say, so a move is done only when they say it.
-/// That goes for the servers that have left too: their notes are what keeps them from recovering the group.
-fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> Progress {
-    let failing = survey.answers.about(&group.group);
-    let failing =
-        failing.filter_map(|(server, it)| Some((server, it.disk_problems.get(&group.group)?)));
-    let failing = few(failing.map(|(server, problem)| format!("{server} ({problem})")), 8);
-    if !failing.is_empty() {
-        return Progress::Blocked(format!("its note cannot be written to disk at {failing}"));
-    }
-    let has_heard = |server: &Name| {
-        survey.status(server, &group.group).is_some_and(|it| it.configuration == group.agreed)
-    };
-    let members = group.servers.iter().filter(|it| it.in_view).map(|it| &it.server);
-    let (asked, mut silent): (BTreeSet<_>, BTreeSet<_>) =
-        members.partition(|it| survey.answers.contains_key(*it));
-    silent.extend(keepers.iter().filter(|it| !survey.answers.contains_key(*it)));
-    let unwritten = survey
-        .answers
-        .about(&group.group)
-        .filter(|(_, it)| it.unwritten_notes.contains(&group.group));
-    let unaware = asked.into_iter().filter(|it| !has_heard(it));
-    let unsaved = BTreeSet::from_iter(unwritten.map(|(server, _)| server).chain(unaware));
-    let unsaved: Vec<Name> = unsaved.into_iter().cloned().collect();
-    let outdated = outdated_majorities(group, survey);
-    let has_view =
-        |it: &&&Name| survey.status(it, &group.group).is_some_and(|it| it.view.is_some());
-    let in_old_view = few(outdated.iter().filter(has_view), 8);
-    let (silent, outdated) = (few(silent, 8), few(outdated, 8));
-    if !unsaved.is_empty() {
-        Progress::Moving(unsaved)
-    } else if !silent.is_empty() {
-        Progress::Blocked(format!("there is no word that {silent} has saved its note"))
-    } else if !in_old_view.is_empty() {
-        // Their state may be the only record of some sends, so nothing is to be deleted yet.
-        Progress::Blocked(format!(
-            "the views at {in_old_view} are from before the move, so it could go on there too: \
-             let them reach the members, and see `viewsync status`"
-        ))
-    } else if !outdated.is_empty() {
-        Progress::Blocked(format!(
-            "the notes at {outdated} are from before the move, so they could form it anew: \
-             stop each in turn, and delete its {}.note",
-            group.group
-        ))
-    } else {
-        Progress::Done
-    }
-}
-
-/// The servers whose notes or views still have an earlier roster, where they are a majority of it.
-/// One that lost power before its disk had the move comes back with nothing left to write.
-fn outdated_majorities<'a>(group: &GroupOverview, survey: &'a Survey) -> Vec<&'a Name> {
-    let mut believers = BTreeMap::<&[Name], Vec<&Name>>::new();
-    for (server, answer) in survey.answers.about(&group.group) {
-        let note = answer.notes.get(&group.group).and_then(|it| it.legible());
-        // A server that has a view shows no note.
-        let joined = || survey.status(server, &group.group)?.configuration.as_ref();
-        let Some(noted) = note.map(|it| &it.configuration).or_else(joined) else { continue };
-        if noted.lists(server) && noted.roster != group.roster {
-            believers.entry(&noted.roster).or_default().push(server);
-        }
-    }
-    believers.retain(|roster, servers| 2 * servers.len() > roster.len());
-    believers.into_values().flatten().collect()
-}
-
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-    use viewsync::{Configuration, GroupStatus, ServerStatus};
+    use viewsync::Configuration;
 
     use super::*;
 
     fn name(text: impl ToString) -> Name {
         text.to_string().parse().unwrap()
-    }
-
-    /// What each server of a primary with its whole roster says. Servers have one-letter names.
-    fn primary(round: u64, roster: &str) -> impl Iterator<Item = (Name, ServerStatus)> {
-        let member = |server| json!({ "server": server, "process": 1, "stay": 1 });
-        let id = json!({ "epoch": { "round": round, "nonce": 7 }, "number": 2 });
-        let configuration = Configuration::new(roster.chars().map(name));
-        let view = json!({
-            "id": id, "members": roster.chars().map(member).collect::<Vec<_>>(),
-            "origin": "first_start", "window_bytes": 1, "identity": round,
-            "configuration": configuration, "app_settings_in_doubt": false,
-        });
-        let status = GroupStatus {
-            group: name("g"),
-            identity: serde_json::from_value(json!(round)).unwrap(),
-            configuration: Some(configuration.into()),
-            wanted: None,
-            needs: None,
-            is_missed: false,
-            saved_at_ms: None,
-            move_waits_for: Vec::new(),
-            phase: Phase::Primary,
-            me: None,
-            view: serde_json::from_value(view).unwrap(),
-            state_as_of: serde_json::from_value(id).unwrap(),
-            waiting_for: Vec::new(),
-            lag_ms: 0,
-            oldest_unstable_ms: 0,
-            memory_bytes: 0,
-            counters: Default::default(),
-            recent_views: Vec::new(),
-        };
-        roster.chars().map(move |at| {
-            let answer = json!({ "cluster": "c", "server": at, "groups": [status], "peers": [] });
-            (name(at), serde_json::from_value(answer).unwrap())
-        })
     }
 
     fn target(note_keepers: &str) -> Target {
@@ -421,75 +202,5 @@ mod tests {
         assert!(unseen(&plan, reloaded.iter()).is_empty());
         plan.targets.insert(name("h"), target(""));
         assert_eq!(unseen(&plan, reloaded.iter()), [&name("a")]);
-    }
-
-    #[tokio::test]
-    async fn a_group_that_has_moved_and_stopped_is_done_only_once_its_notes_are_saved() {
-        let fleet = ["a", "b", "c"]
-            .iter()
-            .fold(Fleet::builder("c"), |it, at| it.server(at, format!("{at}:1")));
-        let fleet = fleet.group("g", ["a", "b", "c"]).insecure(true).build().unwrap();
-        let client = Client::new(fleet, Duration::from_secs(1)).unwrap();
-        let mut survey =
-            Survey { answers: primary(1, "abc").take(1).collect(), ..Survey::default() };
-        survey.answers.get_mut("a").unwrap().groups[0].phase = Phase::Minority;
-        let as_of = json!({ "epoch": { "round": 1, "nonce": 7 }, "number": 2 });
-        let note =
-            json!({ "identity": 1, "as_of": as_of, "configuration": target("").configuration });
-        let standing = json!({
-            "server": "a", "process": 1, "has_joined": true, "note": { "legible": note },
-            "place": { "hearsay": false, "primary": false }, "is_moving": false,
-            "starts_by_itself": false, "turned_away": [], "highest_round": 1, "window_bytes": 1,
-        });
-        survey.standings.insert(name("g"), vec![serde_json::from_value(standing).unwrap()]);
-        let is_done = |survey: &Survey, keepers| {
-            matches!(progress(&client, survey, &name("g"), &target(keepers)), Progress::Done)
-        };
-        assert!(is_done(&survey, "a") && !is_done(&survey, "ab"));
-
-        // The only server of an earlier roster has not heard of the move.
-        let mut with_old_note = survey.clone();
-        let note = json!({ "legible": {
-            "identity": 1, "configuration": Configuration::new([name("x")]),
-            "as_of": { "epoch": { "round": 1, "nonce": 7 }, "number": 1 },
-        }});
-        let x = json!({ "cluster": "c", "server": "x", "groups": [], "peers": [], "notes": { "g": note } });
-        with_old_note.answers.insert(name("x"), serde_json::from_value(x).unwrap());
-        assert!(!is_done(&with_old_note, "ax"));
-
-        survey.answers.get_mut("a").unwrap().unwritten_notes = [name("g")].into();
-        assert!(!is_done(&survey, "a"));
-    }
-
-    #[test]
-    fn reload_fails_while_the_old_roster_is_still_serving() {
-        let answers = primary(1, "abc").chain(primary(2, "xyz")).collect();
-        let survey = Survey { answers, ..Survey::default() };
-        let keepers: BTreeSet<_> = survey.answers.keys().cloned().collect();
-        let fleet =
-            keepers.iter().fold(Fleet::builder("c"), |it, at| it.server(at, format!("{at}:1")));
-        let fleet = fleet.group("g", ["x", "y", "z"]).build().unwrap();
-        let group = GroupOverview::merge(&name("g"), &fleet, &survey);
-        assert_eq!(survey.primaries(&group.group).len(), 2);
-        assert_eq!(group.roster.concat(), "xyz");
-
-        let is_done = matches!(saving(&group, &keepers, &survey), Progress::Done);
-        assert!(!is_done, "the move counts as done");
-    }
-
-    /// The view of x and y has shrunk from a roster of five.
-    #[tokio::test]
-    async fn reload_fails_beside_a_second_primary_that_is_no_majority_of_its_roster() {
-        let mut old: Vec<_> = primary(1, "xy").collect();
-        let wide = Configuration::new("vwxyz".chars().map(name));
-        old.iter_mut().for_each(|(_, it)| it.groups[0].configuration = Some(wide.clone().into()));
-        let survey =
-            Survey { answers: primary(2, "abc").chain(old).collect(), ..Survey::default() };
-        let servers = survey.answers.keys();
-        let fleet = servers.fold(Fleet::builder("c"), |it, at| it.server(at, format!("{at}:1")));
-        let fleet = fleet.group("g", ["a", "b", "c"]).insecure(true).build().unwrap();
-        let client = Client::new(fleet, Duration::from_secs(1)).unwrap();
-        let progress = progress(&client, &survey, &name("g"), &target("abc"));
-        assert!(matches!(progress, Progress::Blocked(why) if why.contains("two primaries")));
     }
 }

@@ -9,7 +9,7 @@ use viewsync::toml::{Table, Value};
 use viewsync::{Name, app_table};
 use viewsync_moves::{Ledger, Plan};
 use viewsync_ops::managed::{Command, ManagedFleet, PATIENCE};
-use viewsync_ops::{Client, size};
+use viewsync_ops::{Client, Completion, Goal, size};
 use viewsync_plan::{pieces, settings};
 use viewsync_replica::{OnLoss, Piece, Report, Role, Stage};
 
@@ -145,9 +145,11 @@ impl Transfer {
             None => Err(anyhow!("it is no cache group, or has not started")),
         };
         let target = target.with_context(|| format!("in group {to}"))?;
-        let room_bytes = match new {
-            Some(_) => target.max_memory_bytes,
-            None => serving(fleet, to).await?.room_bytes,
+        let (room_bytes, in_effect) = match new {
+            Some(_) => (target.max_memory_bytes, None),
+            None => {
+                (serving(fleet, to).await?.room_bytes, Some(Promises::on_disk(fleet, to).await?))
+            }
         };
         let (mut all_bytes, mut count) = (0, held.remove(to).unwrap_or_default().len());
         for (from, pieces) in &self.selection {
@@ -164,8 +166,12 @@ impl Transfer {
                 ));
                 all_bytes += size_of(&report, piece).1;
             }
-            if let Some(setting) = Promises::in_record(fleet, from)?.stronger_than(&target) {
+            let source = Promises::in_record(fleet, from)?;
+            if let Some(setting) = source.stronger_than(&target) {
                 bail!("{to} has a weaker `{setting}` than {from}: change one of them first");
+            } else if let Some(setting) = in_effect.as_ref().and_then(|it| source.stronger_than(it))
+            {
+                bail!("{to} has yet to take up its new `{setting}`: see `viewsync status {to}`");
             }
             count += pieces.len();
             if pieces.iter().any(is_cut) {
@@ -225,12 +231,26 @@ impl Promises {
         Promises::of(app_table(entry.map_or("", |it| &it.settings).as_bytes())?)
     }
 
+    /// The record says only what the group has been asked for.
+    async fn on_disk(fleet: &ManagedFleet, group: &Name) -> anyhow::Result<Promises> {
+        let Completion { done, unfinished } =
+            fleet.complete([group], Goal::Running, PATIENCE).await?;
+        let why =
+            || format!("{group} is not ready for keys, since {}", few(unfinished.values(), 1));
+        let agreed = done.get(group).with_context(why)?;
+        Promises::new(agreed.durable, &agreed.app)
+    }
+
     fn of(table: Table) -> anyhow::Result<Promises> {
         let app =
             table.get("app").and_then(Value::as_table).map(Table::to_string).unwrap_or_default();
-        let app = settings::from_agreed(app.as_bytes())?;
+        Promises::new(table.get("durable") != Some(&false.into()), app.as_bytes())
+    }
+
+    fn new(is_durable: bool, app: &[u8]) -> anyhow::Result<Promises> {
+        let app = settings::from_agreed(app)?;
         let strengths = [
-            ("durable", table.get("durable") != Some(&false.into())),
+            ("durable", is_durable),
             ("app.when_full", !app.evicts()),
             ("app.on_loss", app.on_loss == OnLoss::Halt),
             ("app.answer_at", app.answer_at == Stage::Stable),
