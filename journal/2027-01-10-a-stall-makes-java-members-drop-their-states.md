@@ -6,6 +6,8 @@ Found by a model tester of the clients, on 73ef9f96. Lost data.
 
 **Cause.** A sidecar closes a connection whose sends have waited 30 s behind a full socket, since it cannot see whether the client is there. The library ended the whole session when any of its connections failed, and a member whose joined connection closes saves nothing.
 
-**Fix.** Only the joined connection is the membership. A broken pipeline answers its sends as in doubt, and is replaced. If it cannot be, the session ends as before. To leave gracefully instead was no cure, since a stalled program cannot give a snapshot.
+**Fix.** The library sends `CLIENT NO-EVICT ON` on its pipelines, and the sidecar does not close such a connection for waiting. It need not: the library closes with a reset, which no full socket holds back, and a member that has gone has its sends refused. A sidecar of 0.4.0 still closes it.
+
+The first fix replaced a broken pipeline and kept the member. [That reordered its sends](2027-01-10-a-broken-pipeline-reorders-a-java-members-sends.md), and was undone. To leave gracefully is no cure where the sidecars have no data directory.
 
 **Test.** `a-stall-makes-java-members-drop-their-states`.

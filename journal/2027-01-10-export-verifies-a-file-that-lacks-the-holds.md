@@ -8,6 +8,6 @@ Found by a model tester of the clients, on 73ef9f96.
 
 **Fix.** The command reads no time of day. If one store had a key and the other lacks it, the store that had it is asked for `PTTL`, and the key is forgiven only if it has a second or less to live there. `TIME` was the first idea, but a Redis user with only `@read` may not send it.
 
-**Left.** Deadlines are copied as they are. So if the two stores' clocks differ by less than a hold's life, the hold is copied and ends that much sooner or later.
+That left [holds that are copied and end early](2027-01-10-import-from-a-redis-with-a-slow-clock-ends-holds-early.md).
 
 **Test.** `export-verifies-a-file-that-lacks-the-holds`, in both cases.

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -81,6 +82,8 @@ pub struct Handshake {
     pub connected_at: Option<Instant>,
     /// It came to a [port for Redis Cluster clients](crate::Listener::add_cluster).
     pub is_cluster: bool,
+    /// It has sent `CLIENT NO-EVICT ON`, so it is not taken for dead while its commands wait behind a full socket.
+    pub(crate) is_patient: Arc<AtomicBool>,
     /// It has sent `CLIENT SETINFO LIB-NAME`, with a name that is not Redisson's.
     pub names_another_library: bool,
     /// For a [`Conversation`](crate::Conversation) over TCP: the client's end.
@@ -116,6 +119,7 @@ impl Handshake {
             protocol: Protocol::Resp2,
             connected_at: None,
             is_cluster: false,
+            is_patient: Arc::default(),
             names_another_library: false,
             address: None,
         };
@@ -354,6 +358,10 @@ impl Handshake {
             (b"id", []) => Value::Integer(self.id as i64),
             (b"getname", []) => self.name.clone().map_or(Value::Null, Value::Bulk),
             (b"setname", [name]) => self.set_name(name).err().unwrap_or(Value::OK),
+            (b"no-evict", [switch]) => {
+                self.is_patient.store(switch.eq_ignore_ascii_case(b"on"), Ordering::Relaxed);
+                Value::OK
+            }
             (b"setinfo", [what, name]) => {
                 if what.eq_ignore_ascii_case(b"lib-name") {
                     self.names_another_library =

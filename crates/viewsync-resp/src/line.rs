@@ -207,8 +207,8 @@ impl Line {
     /// sets no timer.
     ///
     /// A dead client that is out of sight behind a full socket looks just like one that is being
-    /// pushed back on. So this fails once such a connection has not moved for all of `stall`.
-    pub async fn hung_up(&self, stall: Duration) -> io::Result<()> {
+    /// pushed back on. So this fails once such a connection has not moved for all of `stall`, if there is one.
+    pub async fn hung_up(&self, stall: impl Fn() -> Option<Duration>) -> io::Result<()> {
         let mut moved_at = Instant::now();
         while !self.state().socket.has_hung_up() {
             poll_fn(|cx| self.state().socket.poll_input(cx)).await;
@@ -220,7 +220,7 @@ impl Line {
             } else if is_still && state.socket.may_be_full() {
                 match state.socket.far_end() {
                     FarEnd::Closed => break,
-                    FarEnd::Hidden if moved_at.elapsed() >= stall => {
+                    FarEnd::Hidden if stall().is_some_and(|it| moved_at.elapsed() >= it) => {
                         return Err(io::Error::other("its socket is full, and nothing moves"));
                     }
                     FarEnd::Hidden | FarEnd::Open => {}
@@ -398,7 +398,7 @@ mod tests {
                 (&line).write_all(b"+OK\r\n").await.unwrap();
             }
         };
-        let (ended, ()) = tokio::join!(timeout(100 * STALL, line.hung_up(STALL)), reply);
+        let (ended, ()) = tokio::join!(timeout(100 * STALL, line.hung_up(|| Some(STALL))), reply);
         ended.ok().map(|_| began.elapsed().as_secs())
     }
 

@@ -174,18 +174,27 @@ impl Store {
         Ok((next, keys))
     }
 
-    /// Whether each key will still be there after this long, by the store's own clock.
-    pub fn outlast(&mut self, keys: &[Vec<u8>], span_ms: u64) -> anyhow::Result<Vec<bool>> {
+    /// How long each key has left by the store's own clock: 0 if it is gone, and `u64::MAX` if it has no deadline.
+    pub fn lives_ms(&mut self, keys: &[impl AsRef<[u8]>]) -> anyhow::Result<Vec<u64>> {
         let mut pipeline = Pipeline::default();
         for key in keys {
-            pipeline.add(&[b"PTTL", &key[..]]);
+            pipeline.add(&[b"PTTL", key.as_ref()]);
         }
-        let replies = self.succeed(&pipeline)?;
-        let outlasts = |reply| {
-            let left_ms: i64 = self.connection.parse(reply)?;
-            Ok(left_ms == -1 || left_ms > span_ms as i64)
-        };
-        replies.into_iter().map(outlasts).collect()
+        let replies = Value::Array(self.connection.exchange(&pipeline)?);
+        let life = |it: i64| if it == -1 { u64::MAX } else { it.max(0) as u64 };
+        Ok(self.connection.parse::<Vec<i64>>(replies)?.into_iter().map(life).collect())
+    }
+
+    /// Fails for a cache's server that could not guard a write against arriving late.
+    pub fn check_guards_writes(&mut self) -> anyhow::Result<()> {
+        if self.is_cache() {
+            let known: Vec<Value> = self.connection.call(&["COMMAND", "INFO", "keystamp"])?;
+            ensure!(
+                known != [Value::Nil],
+                "that server is of an older release: give one that is upgraded"
+            );
+        }
+        Ok(())
     }
 
     pub fn read(&mut self, keys: &[&[u8]]) -> anyhow::Result<Vec<Found>> {

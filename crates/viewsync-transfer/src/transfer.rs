@@ -129,10 +129,40 @@ fn tally_lasting(
     wrong: &mut Tally,
 ) -> anyhow::Result<()> {
     for keys in keys.chunks(BATCH_KEYS) {
-        let lasting = keys.iter().zip(holder.outlast(keys, CLOCKS_DIFFER_MS)?).filter(|it| it.1);
+        let lasting = keys.iter().zip(holder.lives_ms(keys)?).filter(|it| it.1 > CLOCKS_DIFFER_MS);
         lasting.for_each(|(key, _)| wrong.add(key, why));
     }
     Ok(())
+}
+
+/// Of the keys that both stores have with one deadline, that which lasts longest. It shows how their clocks differ.
+#[derive(Default)]
+struct Witness(Option<(u64, Vec<u8>)>);
+
+impl Witness {
+    fn consider(&mut self, key: &[u8], held: &Held, standing: Standing) {
+        if let Some(deadline_ms) = held.deadline_ms.filter(|_| standing == Standing::Same)
+            && self.0.as_ref().is_none_or(|it| it.0 < deadline_ms)
+        {
+            self.0 = Some((deadline_ms, key.into()));
+        }
+    }
+
+    fn check_clocks(self, source: &mut Store, destination: &mut Store) -> anyhow::Result<()> {
+        let Some((_, key)) = self.0 else { return Ok(()) };
+        // In this order, a delay can only hide a difference. The deadlines may themselves differ a little.
+        let there_ms = destination.lives_ms(&[&key])?[0];
+        let early_ms = source.lives_ms(&[&key])?[0].saturating_sub(there_ms);
+        ensure!(
+            early_ms <= 2 * CLOCKS_DIFFER_MS,
+            "keys such as {} expire {} s sooner in {} than in {}: set the clock that is wrong",
+            quoted(&key),
+            early_ms / 1000,
+            destination.name(),
+            source.name()
+        );
+        Ok(())
+    }
 }
 
 impl Choices {
@@ -246,6 +276,7 @@ impl Transfer {
 
     /// Leaves the destination as it is. Returns whether to go on and copy.
     pub fn check(&mut self, source: &mut Store, destination: &mut Store) -> anyhow::Result<bool> {
+        destination.check_guards_writes().context("nothing was written")?;
         let checked = self.survey(source, destination).and_then(|samples| {
             self.check_findings(destination)?;
             let goes_on = !self.choices.dry_run && self.to_write() > 0;
@@ -277,6 +308,7 @@ impl Transfer {
             ..
         } = self;
         let (mut samples, is_from_cache) = (BTreeMap::new(), source.is_cache());
+        let mut witness = Witness::default();
         choices.pass("checking", source, |mut batch| {
             batch.retain(|it| !notes.contains_key(&it.0));
             let pairs = beside(batch, destination, |key, why| {
@@ -285,6 +317,7 @@ impl Transfer {
             })?;
             for (key, held, found) in pairs {
                 let standing = Standing::of(&held, &found, is_from_cache);
+                witness.consider(&key, &held, standing);
                 match standing {
                     Standing::Different => different.add(&key, ""),
                     Standing::Later if choices.writes(standing) => different.add(&key, ""),
@@ -305,6 +338,7 @@ impl Transfer {
             }
             Ok(())
         })?;
+        witness.check_clocks(source, destination)?;
         Ok(samples)
     }
 
@@ -355,7 +389,7 @@ impl Transfer {
         let Transfer { choices, notes, later, .. } = self;
         let (mut wrong, from, to) = (Tally::default(), source.name(), destination.name());
         let is_from_cache = source.is_cache();
-        let mut missing = Vec::new();
+        let (mut missing, mut witness) = (Vec::new(), Witness::default());
         *later = 0;
         let verified = choices.pass("verifying", source, |mut batch| {
             let is_left_out = |it: &Note| {
@@ -365,7 +399,9 @@ impl Transfer {
             };
             batch.retain(|it| !notes.get(&it.0).is_some_and(is_left_out));
             for (key, held, found) in beside(batch, destination, |key, why| wrong.add(&key, why))? {
-                match Standing::of(&held, &found, is_from_cache) {
+                let standing = Standing::of(&held, &found, is_from_cache);
+                witness.consider(&key, &held, standing);
+                match standing {
                     Standing::Missing if held.deadline_ms.is_some() => missing.push(key.clone()),
                     Standing::Missing => wrong.add(&key, "missing"),
                     Standing::Different => wrong.add(&key, "different"),
@@ -389,7 +425,7 @@ impl Transfer {
             "after the copy, {to} and {from} differ in {}. Does a program still write to either?{examples}",
             keys(count)
         );
-        Ok(())
+        witness.check_clocks(source, destination)
     }
 
     pub fn report(&self, destination: &Store) {

@@ -5,11 +5,10 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes, BytesMut};
 use viewsync_engine::Command;
 use viewsync_proto::Time;
-use viewsync_replica::{Caller, Run, RunReplies};
+use viewsync_replica::{Caller, Run, RunReplies, Watch};
 use viewsync_resp::Protocol;
 
 use super::Connection;
-use super::stamps::stamp_reply;
 use crate::Stats;
 use crate::net::{GroupId, Net};
 
@@ -114,6 +113,12 @@ impl Backlog {
         self.encoded.advance(request.encoded_bytes as usize);
         Some(request)
     }
+}
+
+/// What the client is told of an owner's reply to `KEYSTAMP`, unless that is an error.
+fn stamp_reply(reply: &[u8]) -> Option<Vec<u8>> {
+    Watch::from_reply(reply)
+        .map(|_| [format!("${}\r\n", reply.len()).as_bytes(), reply, b"\r\n"].concat())
 }
 
 impl Connection {

@@ -1,7 +1,7 @@
 //! `WATCH` in two steps, so that one pipeline can guard many transactions, each by its own key and in any group.
 //!
 //! `viewsync-cache import` writes so. A stopped server or a cut link can deliver its pipeline long after it has gone,
-//! but the stamps travel in that pipeline, and no write then passes a later change to its key.
+//! but the stamps travel in that pipeline, and no write then passes a later edit of its key.
 
 use viewsync_engine::Command;
 use viewsync_replica::{Watch, request};
@@ -9,12 +9,6 @@ use viewsync_resp::Value;
 
 use super::backlog::Kind;
 use super::{Connection, Context, Outcome, fail};
-
-/// What the client is told of an owner's reply to `KEYSTAMP`, unless that is an error.
-pub fn stamp_reply(reply: &[u8]) -> Option<Vec<u8>> {
-    Watch::from_reply(reply)
-        .map(|_| [format!("${}\r\n", reply.len()).as_bytes(), reply, b"\r\n"].concat())
-}
 
 impl Connection {
     pub(super) fn stamp(&mut self, cx: &mut Context, key: &[u8]) -> Outcome {

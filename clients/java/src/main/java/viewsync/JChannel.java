@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import redis.clients.jedis.CommandArguments;
@@ -32,7 +31,7 @@ public final class JChannel implements Closeable {
   private static final long REJOIN_AFTER_MS = 100;
   private static final Duration LEAVE_WITHIN = Duration.ofSeconds(30);
 
-  private record Pipelines(Supplier<Pipeline> sends, Supplier<Pipeline> barriers) {}
+  private record Pipelines(Pipeline sends, Pipeline barriers) {}
 
   private final Sidecar sidecar;
   private final Standing standing = new Standing();
@@ -154,7 +153,7 @@ public final class JChannel implements Closeable {
     Pipelines open = pipelines;
     return open == null
         ? Pipeline.refused("not-member")
-        : open.barriers.get().call(Connection.command("BARRIER", group, view.id()), 0);
+        : open.barriers.call(Connection.command("BARRIER", group, view.id()), 0);
   }
 
   private CompletableFuture<Void> broadcast(byte[] payload, String... options) {
@@ -167,7 +166,7 @@ public final class JChannel implements Closeable {
       return Pipeline.refused("not-member");
     }
     CommandArguments command = Connection.command("SEND", group, payload.clone());
-    return open.sends.get().call(command.addObjects((Object[]) options), payload.length);
+    return open.sends.call(command.addObjects((Object[]) options), payload.length);
   }
 
   /** Like {@link #close(Duration)}, with 30 seconds. */
@@ -257,9 +256,9 @@ public final class JChannel implements Closeable {
 
   private void takePart(byte[] initialState) throws IOException {
     final Connection joined = session.connect();
-    final var sends = session.openPipeline("sends", InDoubtException::new);
+    final Pipeline sends = session.openPipeline("sends", InDoubtException::new);
     // A send that waits for room holds up all that follows it on its connection.
-    final var barriers = session.openPipeline("barriers", RefusedException::new);
+    final Pipeline barriers = session.openPipeline("barriers", RefusedException::new);
     session.prepareForSnapshots();
     if (quickReturn) {
       joined.call("JOIN", group, "WITHORDER", "QUICKRETURN");
@@ -270,7 +269,7 @@ public final class JChannel implements Closeable {
     standing.lose("it is in no view yet: see `viewsync status`");
     try {
       var member = new Member(group, receiver, initialState, standing, session, joined);
-      member.run(() -> isClosing() && sends.get().isIdle());
+      member.run(() -> isClosing() && sends.isIdle());
       if (member.hasBeenInView()) {
         unsaved = null;
       }

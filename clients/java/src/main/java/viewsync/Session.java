@@ -8,18 +8,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
 
-/** The connections and threads of one JOIN. They end together, so none outlives its member. */
+/** The connections and threads of one JOIN. If any fails, all end, so none outlives its member. */
 final class Session {
   private interface Job {
     void run() throws IOException, InterruptedException;
   }
-
-  private static final long REOPEN_AFTER_MS = 100;
 
   private final Sidecar sidecar;
   private final SSLSocketFactory tls;
@@ -39,38 +35,19 @@ final class Session {
     return sidecar.connect(tls, this::own);
   }
 
-  /** Gives the present pipeline. One that breaks is replaced, and the member keeps its state. */
-  Supplier<Pipeline> openPipeline(String name, Function<String, Exception> unknown)
-      throws IOException {
-    var present = new AtomicReference<Pipeline>();
-    open(name, unknown, present);
-    return present::get;
-  }
-
-  private void open(
-      String name, Function<String, Exception> unknown, AtomicReference<Pipeline> present)
-      throws IOException {
-    var own = new ArrayList<Closeable>();
-    Sidecar.Owner owner =
-        part -> {
-          own(part);
-          own.add(part);
-        };
-    var pipeline = new Pipeline(sidecar.connect(tls, owner), unknown);
-    owner.own(pipeline::end);
-    present.set(pipeline);
-    start(name, pipeline::writeCommands, () -> close(own));
-    Runnable replace =
-        () -> {
-          close(own);
-          try {
-            Thread.sleep(REOPEN_AFTER_MS);
-            open(name, unknown, present);
-          } catch (IOException | InterruptedException gone) {
-            end();
-          }
-        };
-    start(name + " replies", pipeline::readReplies, replace);
+  Pipeline openPipeline(String name, Function<String, Exception> unknown) throws IOException {
+    Connection connection = connect();
+    try {
+      // Or the sidecar would close it while the group stalls, and the member would lose its state.
+      connection.call("CLIENT", "NO-EVICT", "ON");
+    } catch (Connection.ErrorReply older) {
+      JChannel.LOG.log(Level.DEBUG, "the sidecar is of release 0.4.0 or earlier", older);
+    }
+    var pipeline = new Pipeline(connection, unknown);
+    own(pipeline::end);
+    start(name, pipeline::writeCommands);
+    start(name + " replies", pipeline::readReplies);
+    return pipeline;
   }
 
   void prepareForSnapshots() throws IOException {
@@ -109,7 +86,7 @@ final class Session {
     }
   }
 
-  private void start(String name, Job job, Runnable afterwards) {
+  private void start(String name, Job job) {
     Runnable work =
         () -> {
           try {
@@ -117,7 +94,7 @@ final class Session {
           } catch (IOException | InterruptedException broken) {
             JChannel.LOG.log(Level.DEBUG, "a connection to the sidecar has ended", broken);
           } finally {
-            afterwards.run();
+            end();
           }
         };
     new Worker(group, name, work).start();
@@ -138,19 +115,12 @@ final class Session {
       isEnded = true;
       open = List.copyOf(parts);
     }
-    close(open);
-  }
-
-  private void close(List<Closeable> open) {
     for (Closeable part : open) {
       try {
         part.close();
       } catch (IOException failure) {
         JChannel.LOG.log(Level.DEBUG, "cannot close a socket", failure);
       }
-    }
-    synchronized (this) {
-      parts.removeAll(open);
     }
   }
 }
