@@ -74,12 +74,31 @@ pub struct Layout {
     pub moves: bool,
     /// Whether the seats then have a prefix of their own, whose piece gets cut.
     pub has_seats_apart: bool,
+    /// If workers wait for jobs beside the buyers, how much room they have.
+    pub work: Option<Work>,
     /// Whether groups begin as durable. Edits may then turn that off and on.
     pub durable: bool,
     /// How long a log may grow.
     pub records_between_checkpoints: usize,
     /// The format that groups run in.
     pub format: Format,
+}
+
+/// What a cache's workers do to their group.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Work {
+    /// They leave it plenty of room.
+    Roomy,
+    /// They fill it, and it refuses writes.
+    Refusing,
+    /// They fill it, and it evicts.
+    Evicting,
+}
+
+impl Work {
+    pub(crate) fn fills(self) -> bool {
+        self != Work::Roomy
+    }
 }
 
 impl Layout {
@@ -108,6 +127,7 @@ impl Layout {
             cache: None,
             moves: false,
             has_seats_apart: false,
+            work: None,
             durable: false,
             records_between_checkpoints: 200,
             format: Format::NEWEST,
@@ -174,6 +194,17 @@ impl Layout {
         self.groups.truncate(1);
         self.groups.push((roster, self.groups[0].1));
         Layout { moves: true, has_seats_apart: dice.one_in(2), format: Format::NEWEST, ..self }
+    }
+
+    /// A full group could take no keys from another.
+    pub(crate) fn with_workers(mut self, dice: &mut Dice) -> Layout {
+        let work =
+            if self.moves { Work::Roomy } else { dice.pick(&[Work::Refusing, Work::Evicting]) };
+        // A mebibyte cannot pass through a window of 2 KiB within a recovery's deadline.
+        for server in self.servers.iter_mut().filter(|_| work.fills()) {
+            server.group_budget_bytes = server.group_budget_bytes.max(8 << 20);
+        }
+        Layout { work: Some(work), has_seats_apart: self.moves, format: Format::NEWEST, ..self }
     }
 
     pub(crate) fn with_logs(self, dice: &mut Dice) -> Layout {

@@ -38,7 +38,7 @@ pub use campaign::Campaign;
 pub use disk::Disk;
 pub use drive::Health;
 pub use hunt::hunted_marks;
-pub use layout::{Layout, Load};
+pub use layout::{Layout, Load, Work};
 pub use marks::{Mark, Verbosity};
 pub use network::{Path, TcpCounts, Wiring};
 pub use run::{Options, Report, run};

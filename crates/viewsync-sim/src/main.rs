@@ -46,6 +46,9 @@ struct Arguments {
     /// Run it in two groups, and move the buyers' keys back and forth.
     #[arg(long)]
     moves: bool,
+    /// Run it with workers, which wait for jobs and, unless keys move, fill the group.
+    #[arg(long)]
+    workers: bool,
     /// Print what happens. Given twice, print every message and frame as well.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -69,7 +72,8 @@ fn main() -> ExitCode {
     let options = Options {
         members: arguments.members.map(usize::from),
         verbosity,
-        cache: arguments.cache || arguments.moves,
+        cache: arguments.cache || arguments.moves || arguments.workers,
+        workers: arguments.workers,
         moves: arguments.moves,
         without_stops: arguments.without_stops,
         durable: arguments.durable,
@@ -85,9 +89,10 @@ fn main() -> ExitCode {
     let order = if arguments.total_order { " --total-order" } else { "" };
     let cache = if arguments.cache { " --cache" } else { "" };
     let moves = if arguments.moves { " --moves" } else { "" };
+    let workers = if arguments.workers { " --workers" } else { "" };
     let lossy = if arguments.lossy { " --lossy" } else { "" };
     eprintln!(
-        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{order}{cache}{moves}{lossy} --trace"
+        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{order}{cache}{moves}{workers}{lossy} --trace"
     );
     ExitCode::FAILURE
 }

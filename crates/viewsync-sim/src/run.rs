@@ -58,6 +58,8 @@ pub struct Options {
     pub cache: bool,
     /// Has a second group hold that cache too, and the buyers' keys move back and forth.
     pub moves: bool,
+    /// Has workers wait for jobs beside the buyers and, unless keys move, fill the group.
+    pub workers: bool,
     /// How much to print. It changes nothing else.
     pub verbosity: Verbosity,
 }
@@ -86,6 +88,9 @@ pub fn run(seed: u64, options: Options) -> Report {
     layout.cache = options.cache.then(|| dice.pick(&[Stage::Stable, Stage::Committed]));
     if options.moves {
         layout = layout.with_moves(&mut dice);
+    }
+    if options.workers {
+        layout = layout.with_workers(&mut dice);
     }
     let mut world = World::new(layout, dice.any(), options.verbosity);
     world.keep_moving(options.moves);

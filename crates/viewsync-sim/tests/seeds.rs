@@ -90,6 +90,17 @@ fn the_cache_keeps_those_promises_while_its_keys_move() {
 }
 
 #[test]
+fn the_cache_keeps_them_beside_workers_in_a_full_group_and_while_keys_move() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    for (moves, durable) in [(false, false), (false, true), (true, false)] {
+        let options = Options { cache: true, workers: true, moves, durable, ..Options::default() };
+        let campaign = Campaign::run(0..60, threads, 3, options);
+        assert!(campaign.failures.is_empty(), "with {options:?}:\n{campaign}");
+        assert!(campaign.reached.contains_key("a worker has taken a job"), "{campaign}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..50 {
         let elsewhere = std::thread::spawn(move || run(seed, Options::default()));

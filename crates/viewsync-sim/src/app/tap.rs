@@ -28,6 +28,8 @@ pub(crate) enum Tapped {
 
 #[derive(Default)]
 pub(crate) struct Tap {
+    /// It writes one part in a turn, so a large state in small parts would take it seconds.
+    pub has_large_parts: bool,
     pub events: VecDeque<Tapped>,
     sends: Vec<(MessageId, Receipt)>,
     barriers: BTreeMap<BarrierId, Receipt>,

@@ -6,10 +6,11 @@
 //!
 //! A loss begins a new era, in which the replies need fit only each other, and what is known of the keys that it spared.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync_proto::ViewId;
 
+use crate::layout::Work;
 use crate::violation::{Checked, broken, require};
 
 /// Numbers the requests of a run, from 0. It is also the value that a request writes.
@@ -64,6 +65,8 @@ struct Era {
     /// Each seat's holder, with the number of the reply that first showed it.
     holders: BTreeMap<u64, (RequestId, usize)>,
     holds: BTreeMap<u64, Vec<Holder>>,
+    /// Those that workers have been given.
+    jobs: BTreeSet<usize>,
     /// Places count from 1.
     order_at: BTreeMap<usize, RequestId>,
     /// By connection and request.
@@ -87,6 +90,7 @@ struct Holder {
 pub struct History {
     /// How often the buyers' keys may have been lost.
     pub era: usize,
+    pub work: Option<Work>,
     requests: Vec<Made>,
     replies: usize,
     connections: u64,
@@ -131,6 +135,13 @@ impl History {
         self.eras.insert(self.era, Era { may_be_open: true, holders, ..spared });
     }
 
+    pub fn took(&mut self, job: usize) -> Checked {
+        tracing::debug!("a worker has taken a job");
+        let is_new = self.eras.entry(self.era).or_default().jobs.insert(job);
+        require!(is_new, "cache-exactly-once", "job {job} is given out twice");
+        Ok(())
+    }
+
     pub fn entered(&mut self, group: usize, view: ViewId, digest: u64) -> Checked {
         let first = *self.views.entry((group, view)).or_insert(digest);
         require!(first == digest, "cache-same-data", "replicas enter {view} with different data");
@@ -145,8 +156,9 @@ impl History {
             let is_expected = ["CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "MISCONF"].contains(&code)
 // These come from a server whose file has lost the group.
 || code == "EXECABORT" || error.starts_with("ERR no group");
+            let is_full = code == "OOM" && self.work.is_some_and(Work::fills);
             require!(
-                is_expected || made.request == Request::Other,
+                is_expected || is_full || made.request == Request::Other,
                 "cache-errors",
                 "r{id} gets {error}"
             );
@@ -157,7 +169,9 @@ impl History {
         if made.era != era || made.request == Request::Other {
             return Ok(());
         }
-        let is_open = self.eras.entry(era).or_default().may_be_open || era == 0;
+        let is_open = self.eras.entry(era).or_default().may_be_open
+            || era == 0
+            || self.work == Some(Work::Evicting);
         require!(is_open, "cache-halts", "r{id} is served after a loss, with no RESUME");
         match (made.request, reply) {
             (Request::Claim { seat }, Reply::Nil) => self.see_holder(id, seat, Some(id)),

@@ -13,6 +13,7 @@ use viewsync_router::Router;
 use super::direct;
 use super::history::History;
 use crate::app::{App, Surroundings, Tapped};
+use crate::layout::Work;
 use crate::oracle::Oracle;
 use crate::violation::{Checked, require};
 
@@ -130,6 +131,7 @@ impl Outlet<'_, '_> {
     /// Gives the replica all that its application has been told.
     fn feed(&mut self, replica: &mut Replica, history: &mut History, now: Moment) -> Checked {
         let tap = self.app.tap.get_or_insert_default();
+        tap.has_large_parts = history.work.is_some_and(Work::fills);
         tap.update_receipts(self.at.oracle);
         for event in std::mem::take(&mut tap.events) {
             let input = match &event {

@@ -11,6 +11,7 @@ mod history;
 mod member;
 mod near_cache;
 mod server;
+mod worker;
 
 pub(crate) use directory::Directory;
 pub(crate) use history::History;

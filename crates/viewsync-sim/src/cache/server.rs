@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use viewsync_owners::Stage;
 use viewsync_proto::{Configuration, Epoch, Name, Time};
-use viewsync_replica::{GroupSettings, Instruction, Moment, Report, Route, Share, Trouble};
+use viewsync_replica::{
+    GroupSettings, Instruction, Moment, OnLoss, Report, Route, Share, Trouble, WhenFull,
+};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::{Action, FiledGroup, Router};
 
@@ -16,11 +18,14 @@ use super::flood::Flood;
 use super::history::{History, RequestId};
 use super::member::Member;
 use super::near_cache::NearCache;
+use super::worker::Worker;
 use crate::app::{App, Surroundings};
+use crate::layout::Work;
 use crate::oracle::Oracle;
 use crate::violation::{Checked, require};
 
 const BUYERS: usize = 3;
+const WORKERS: usize = 4;
 /// Enough for a decision to span three messages.
 const LARGE_BYTES: u64 = 600_000;
 
@@ -40,6 +45,7 @@ pub struct CacheServer {
     buyers: Vec<Buyer>,
     pub flood: Flood,
     near_cache: Option<NearCache>,
+    workers: Vec<Worker>,
     /// For stories.
     consoles: BTreeMap<usize, Console>,
 }
@@ -49,16 +55,34 @@ fn settings(answer_at: Stage, is_movable: bool) -> Result<GroupSettings, String>
     Ok(GroupSettings { answer_at, is_movable, share, ..GroupSettings::default() })
 }
 
+fn small(answer_at: Stage, when_full: WhenFull) -> Result<GroupSettings, String> {
+    let on_loss = if when_full == WhenFull::Refuse { OnLoss::Halt } else { OnLoss::CarryOn };
+    Ok(GroupSettings { max_memory_mib: 1, when_full, on_loss, ..settings(answer_at, false)? })
+}
+
 impl CacheServer {
     /// With several groups, keys move between them.
     pub fn new(
         (server, groups): (Name, Vec<Name>),
-        answer_at: Stage,
+        (answer_at, work): (Stage, Option<Work>),
         budget_bytes: usize,
         wall_offset_us: i64,
         seed: u64,
     ) -> CacheServer {
+        let (refuses, evicts) = (work == Some(Work::Refusing), work == Some(Work::Evicting));
         let read_settings = match (answer_at, groups.len() > 1) {
+            (Stage::Stable, _) if refuses => {
+                |_: &Configuration| small(Stage::Stable, WhenFull::Refuse)
+            }
+            (Stage::Stable, _) if evicts => {
+                |_: &Configuration| small(Stage::Stable, WhenFull::EvictExpiring)
+            }
+            (Stage::Committed, _) if refuses => {
+                |_: &Configuration| small(Stage::Committed, WhenFull::Refuse)
+            }
+            (Stage::Committed, _) if evicts => {
+                |_: &Configuration| small(Stage::Committed, WhenFull::EvictExpiring)
+            }
             (Stage::Stable, false) => |_: &Configuration| settings(Stage::Stable, false),
             (Stage::Stable, true) => |_: &Configuration| settings(Stage::Stable, true),
             (Stage::Committed, false) => |_: &Configuration| settings(Stage::Committed, false),
@@ -88,6 +112,7 @@ impl CacheServer {
             buyers,
             flood: Flood::default(),
             near_cache: None,
+            workers: Vec::new(),
             consoles: BTreeMap::new(),
         }
     }
@@ -138,6 +163,9 @@ impl CacheServer {
             let near_cache = self.near_cache.take().unwrap_or_else(|| NearCache::new(open()));
             self.near_cache.insert(near_cache).read(seat_on_sale(history) + at.dice.between(0, 2));
         }
+        if let Some(work) = history.work.filter(|_| !self.only_reads) {
+            self.work(at, history, work);
+        }
         let (kind, buyer) = ((self.only_reads, self.is_late), self.some_buyer(at, history));
         for _ in 0..requests {
             match kind {
@@ -146,6 +174,20 @@ impl CacheServer {
                 _ => buyer.shop(history, history.era, at.dice, most_bytes),
             }
         }
+    }
+
+    fn work(&mut self, at: &mut Surroundings<'_>, history: &mut History, work: Work) {
+        if at.dice.one_in(50) && !self.workers.is_empty() {
+            self.router.close(self.workers.remove(0).console.client);
+        }
+        while self.workers.len() < WORKERS {
+            self.workers.push(Worker::new(Console::open(
+                &mut self.router,
+                at.clock,
+                history.connect(),
+            )));
+        }
+        self.workers.iter_mut().for_each(|it| it.work(history, at.dice, work.fills()));
     }
 
     /// It is connected when it is first asked for.
@@ -171,7 +213,8 @@ impl CacheServer {
         history: &mut History,
         from: RequestId,
     ) -> bool {
-        if self.buyers.iter().any(Buyer::is_waiting) {
+        if self.buyers.iter().any(Buyer::is_waiting) || self.workers.iter().any(Worker::is_waiting)
+        {
             return false;
         }
         let has_served =
@@ -289,6 +332,9 @@ impl CacheServer {
         }
         for buyer in &mut self.buyers {
             buyer.take_output(&mut self.router, history, history.era)?;
+        }
+        for worker in &mut self.workers {
+            has_acted |= worker.tend(&mut self.router, at.clock, history)?;
         }
         Ok(self.questions.poll(at.node, at.clock, &mut self.router) || has_acted)
     }

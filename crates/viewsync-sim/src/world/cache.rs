@@ -22,7 +22,14 @@ impl World {
             (self.servers[server].name.clone(), self.cache_groups().map(group_name).collect());
         let (budget_bytes, offset_us) =
             (self.layout.servers[server].group_budget_bytes, wall_us - self.now() as i64);
-        let cache = CacheServer::new(names, answer_at, budget_bytes, offset_us, self.dice.any());
+        self.cache_history.work = self.layout.work;
+        let cache = CacheServer::new(
+            names,
+            (answer_at, self.layout.work),
+            budget_bytes,
+            offset_us,
+            self.dice.any(),
+        );
         self.process(server).cache = Some(Box::new(cache));
         self.reload_cache(server);
     }
