@@ -9,6 +9,7 @@ set -euo pipefail
 . tests/lib/go.sh target/rig/go
 if git cat-file -e acb43d2d; then
   OLD_BIN=$(tests/upgrade/build-released)
-  export OLD_BIN
+  LAST_BIN=$(tests/upgrade/build-released 73ef9f96)
+  export OLD_BIN LAST_BIN
 fi
 exec tests/bugs/run "${3:---no-soaks}" --part "${1:-1}/${2:-1}"

@@ -41,10 +41,11 @@ def show(title: str, lines: str | list[str], most: int = 6) -> None:
     print(f"{title}:", *(f"    {it[:260]}" for it in lines[:most]), sep="\n")
 
 
-def released_programs() -> Path:
-    if "OLD_BIN" not in os.environ:
-        raise Unequipped("OLD_BIN must be the folder of the last release's programs")
-    return Path(os.environ["OLD_BIN"])
+def released_programs(release: str = "0.3.0") -> Path:
+    variable = {"0.3.0": "OLD_BIN", "0.4.0": "LAST_BIN"}[release]
+    if variable not in os.environ:
+        raise Unequipped(f"{variable} must be the folder of {release}'s programs")
+    return Path(os.environ[variable])
 
 
 def need_device(path: str) -> None:

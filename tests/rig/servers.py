@@ -59,7 +59,8 @@ class Servers:
         self.racks = dict(racks or {})
         self.procs: dict[Name, subprocess.Popen[bytes]] = {}
         self.dirs: dict[Name, str] = {}  # A script may change these before a start.
-        self.released: Names = ""  # The servers that start on the last release.
+        self.release = "0.3.0"
+        self.released: Names = ""  # The servers that start on that release.
         self._known: list[Name] = []
         self._faults: dict[Name, Faults] = {}
         if apart:
@@ -144,7 +145,7 @@ class Servers:
             if self.is_apart:
                 self.net.add(machine)
             preload = ["env", *map("=".join, self._faults[name].env.items())] if name in self._faults else []
-            program = (released_programs() if name in each(self.released) else BIN) / self.program
+            program = (released_programs(self.release) if name in each(self.released) else BIN) / self.program
             command = [*(self.net.enter(machine) if self.is_apart else []), *before, *preload, str(program), "serve"]
             command += ["--fleet", file or (own if (self.home / own).exists() else f"{label(name)}.toml")]
             command += ["--name", label(name), "--data-dir", self.dirs[name], *self._options(name)]

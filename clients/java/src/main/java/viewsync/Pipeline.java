@@ -11,6 +11,8 @@ import redis.clients.jedis.CommandArguments;
 final class Pipeline {
   private static final int MAX_UNANSWERED_BYTES = 8 << 20;
   private static final int BYTES_PER_CALL = 256;
+  // A proxy may close an idle connection, and the member would go with it.
+  private static final long PING_EVERY_MS = 1000;
 
   private record Call(CommandArguments command, int bytes, CompletableFuture<Void> answer) {}
 
@@ -70,7 +72,10 @@ final class Pipeline {
 
   private synchronized Call[] takeUnwritten() throws InterruptedException {
     while (unwritten.isEmpty() && !isEnded) {
-      wait();
+      wait(PING_EVERY_MS);
+      if (isIdle()) {
+        call(Connection.command("PING"), 0);
+      }
     }
     Call[] calls = unwritten.toArray(Call[]::new);
     written.addAll(unwritten);

@@ -71,19 +71,26 @@ final class Session {
   }
 
   private void write(long id, Receiver.Snapshot state) throws IOException {
-    Connection idle = spare.poll();
-    Connection connection = idle == null ? connect() : idle;
+    Connection connection = takeSpare();
     try {
       long count = Parts.cut(state, part -> connection.call("SNAPSHOT", group, id, "PART", part));
       connection.call("SNAPSHOT", group, id, "END", count);
     } finally {
+      spare.add(connection);
+    }
+  }
+
+  /** One that has been idle may have been closed, and a last snapshot is asked for only once. */
+  private Connection takeSpare() throws IOException {
+    for (Connection idle = spare.poll(); idle != null; idle = spare.poll()) {
       try {
-        connection.call("PING"); // Else one that is broken would fail every later snapshot.
-        spare.add(connection);
+        idle.call("PING");
+        return idle;
       } catch (IOException broken) {
         JChannel.LOG.log(Level.DEBUG, "a connection for snapshots has ended", broken);
       }
     }
+    return connect();
   }
 
   private void start(String name, Job job) {
