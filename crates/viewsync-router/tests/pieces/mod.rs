@@ -14,11 +14,15 @@ fn movable() -> GroupSettings {
 
 /// It has heard that `g` has both pieces, and nothing of `h`.
 fn managed() -> Outsider {
+    with_groups(&["g", "h"])
+}
+
+fn with_groups(filed: &[&str]) -> Outsider {
     let group = FiledGroup { roster: vec!["a".parse().unwrap()], settings: movable() };
     let read_settings = |_: &_| Ok(movable());
     let config = Config { server: "x".parse().unwrap(), seed: 1, process_id: 1, read_settings };
     let mut it = Outsider { router: Router::new(config), ..Outsider::new() };
-    let groups = ["g", "h"].map(|name| (name.parse().unwrap(), group.clone())).into();
+    let groups = filed.iter().map(|name| (name.parse().unwrap(), group.clone())).collect();
     it.router.set_layout(Layout { groups, ..Layout::default() });
     it.router.open(Time::default(), Handshake::unguarded(1, Router::commands()));
     claim(&mut it, "g", 1, &pieces());
@@ -157,4 +161,29 @@ fn a_waiter_whose_keys_are_parted_while_it_probes_is_answered_once() {
     it.wait(2000);
     let heard = it.heard();
     assert!(heard.starts_with("-CROSSSLOT") && heard.lines().skip(1).eq(["$-1"]), "{heard}");
+}
+
+/// Its file lacks `h`, and no record has told it that a piece has moved there.
+#[test]
+fn a_router_that_lacks_a_group_and_the_record_refuses_a_listing() {
+    let page = "*2\r\n$1\r\n0\r\n*0\r\n";
+    for (line, of_g) in [("SCAN 0\n", page), ("KEYS *\n", "*0\r\n"), ("DBSIZE\n", ":0\r\n")] {
+        let mut it = with_groups(&["g"]);
+        it.say(line);
+        it.wait(600);
+        let moved = claims("h", 2, &pieces()[1..]);
+        it.end(Reply::TurnedBack(replies(&[], true), None, moved));
+        // The second time, it knows of the move beforehand.
+        for _ in 0..2 {
+            for _ in 0..60 {
+                while !it.batches.is_empty() {
+                    it.end(Reply::Answer(replies(&[of_g], false)));
+                }
+                it.wait(200);
+            }
+            let heard = it.heard();
+            assert!(heard.starts_with("-CLUSTERDOWN"), "{line} got {heard:?}");
+            it.say(line);
+        }
+    }
 }
