@@ -6,8 +6,10 @@
 
 **Cause.** The parser refuses such a command at its count of words, before its name has come. So the connection did not know that a `WATCH` had failed.
 
-**Fix.** A command that is refused with no name counts as a `WATCH`. To wait for the name would need another state in the parser.
+**Fix.** The parser reads a command's name before it refuses it.
 
-**Cost.** After any other command of over 262,143 words, the connection's next `EXEC` answers nil once.
+**What failed first.** Every nameless refusal was taken for a `WATCH`. Another model tester showed that a refused `DEL` then voided the next transaction, which 0.4.0 had run.
 
-**Test.** `tests/bugs/answers/exec-runs-after-a-watch-of-too-many-keys`.
+**Cost.** None.
+
+**Tests.** `tests/bugs/answers/exec-runs-after-a-watch-of-too-many-keys` and `a-refused-delete-voids-the-next-transaction`.

@@ -27,7 +27,7 @@ pub enum Request {
     /// A command's name and then its arguments. Each has its own allocation, so keeping one does
     /// not keep a read buffer alive.
     Command(Vec<Bytes>),
-    /// A command beyond the limit. It is reported as soon as that is known; its rest is skipped.
+    /// A command beyond the limit. It is reported as soon as that and its name are known; its rest is skipped.
     TooLarge,
 }
 
@@ -122,7 +122,7 @@ impl RequestParser {
         }
     }
 
-    /// The name of the latest array that was [too large](Request::TooLarge), if it had one by then.
+    /// The name of the latest array that was [too large](Request::TooLarge), unless that is too long itself.
     pub fn refused_name(&self) -> Bytes {
         self.refused_name.clone()
     }
@@ -148,7 +148,8 @@ impl RequestParser {
         if self.words_left > 0 {
             self.state = State::Length;
         }
-        Ok(self.grow(self.words_left * ARGUMENT_OVERHEAD, max_bytes))
+        self.size = (self.words_left * ARGUMENT_OVERHEAD).min(max_bytes.saturating_add(1));
+        Ok(None)
     }
 
     fn start_word(&mut self, line: &[u8], max: usize) -> Result<Option<Request>, ProtocolError> {
@@ -162,7 +163,8 @@ impl RequestParser {
 
     fn grow(&mut self, bytes: usize, max_bytes: usize) -> Option<Request> {
         self.size = self.size.saturating_add(bytes);
-        if self.skipping || self.size <= max_bytes {
+        let is_name = self.words.is_empty() && self.words_left > 1 && bytes <= LONGEST_NAME;
+        if self.skipping || self.size <= max_bytes || is_name {
             return None;
         }
         self.skipping = true;
