@@ -46,7 +46,9 @@ At `answer_at = "committed"` a follower confirms a decision before it applies it
 confirmed. They are in its log, which it no longer replaces with a checkpoint.
 
 **Not cured.** If 0.4.0's owner is restarted before its halted members, they form a later view without it, and it takes their state.
-The upgrade's steps therefore put it last.
+The upgrade's steps therefore put it last. The same holds during the roll: a model tester showed that a new owner's delivery still halts
+two members of 0.4.0, and that its restart then loses its later sales. No format tells the builds apart, so the steps say to leave room.
+A notice by which members allow the reserve would close that, and was not built.
 
 **Tests.** `tests/bugs/durability/draining-a-full-stream-*`, `tests/bugs/operations/an-upgrade-keeps-the-sales-of-an-owner-with-halted-followers`,
 the replica's `tests/nonsense.rs` (three planted reasons), and `nothing_is_stable_in_a_view_with_a_member_that_has_stopped_acknowledging` over sockets.

@@ -56,6 +56,10 @@ pub struct Batch {
     /// later one it is turned back. Or else a write that was given up on could land once its piece had been away.
     #[n(9)]
     pub gained: Option<Serial>,
+    /// Its router has been paused since it made the batch. The keys may meanwhile have moved to a group that lost them,
+    /// so only a group that has kept them repeats its replies.
+    #[n(10)]
+    pub spans_a_pause: Option<bool>,
     /// How long the owner's own router kept it back for a round, after the last of its requests had come.
     #[cbor(skip)]
     pub kept_back: Duration,
@@ -127,6 +131,7 @@ impl Batch {
             follows: None,
             process: None,
             gained: None,
+            spans_a_pause: None,
             kept_back,
             local_replies,
         }

@@ -396,6 +396,11 @@ impl Owner {
         }
         let outcome = match turn.state.reply_cache.fate(batch) {
             Fate::Forgotten => return answer(token, Answer::Forgotten),
+            Fate::Happened(_)
+                if batch.spans_a_pause == Some(true) && !has_kept_keys(turn.state, batch) =>
+            {
+                return answer(token, Answer::Forgotten);
+            }
             // A connection that keeps breaking may never outlast a round.
             Fate::Happened(outcome) if self.has_settled_a_round => {
                 return answer(token, outcome.into_answer(turn.state.era.age(turn.now.steady())));
@@ -563,6 +568,18 @@ impl Owner {
             turn.ownership.decide(turn.network, now, self.term, encoded, last.apply).ok();
         last.decision.is_some()
     }
+}
+
+/// Whether the batch's keys have been here ever since it was made. It errs only towards no.
+fn has_kept_keys(state: &mut State, batch: &Batch) -> bool {
+    let serves = |request: Request| {
+        !matches!(request, Request::InPiece(..))
+            && request.keys().iter().all(|key| state.engine.served_piece(key).is_some())
+    };
+    state.engine.note().is_none()
+        || !batch.runs.is_empty()
+            && batch.runs.iter().flat_map(|it| Request::all(&it.requests)).all(serves)
+            && !predates_a_gain(state, batch)
 }
 
 /// An instruction is safe however late it is.

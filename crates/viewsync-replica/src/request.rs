@@ -228,7 +228,7 @@ impl<'a> Request<'a> {
     }
 
     /// Those that it names.
-    fn keys(&self) -> Vec<&[u8]> {
+    pub fn keys(&self) -> Vec<&[u8]> {
         fn keys_of<'a>(words: &'a Words) -> Vec<&'a [u8]> {
             Command::resolve(words).map_or(Vec::new(), |it| it.keys(words).collect())
         }

@@ -77,6 +77,8 @@ struct Trip {
     /// Or a batch that follows it has. Either way, it must not be taken for undone.
     has_writes: bool,
     began: Time,
+    /// The same, by the clock that counts this server's pauses.
+    made_at: Time,
     /// For the attempt that is under way.
     ticket: Option<u64>,
     stale_confirmations: u8,
@@ -236,6 +238,7 @@ impl Lane {
             }
             trip.batch.retry_in(term);
             trip.batch.follows = None;
+            trip.batch.spans_a_pause = net.clock.has_paused_since(trip.made_at).then_some(true);
             trip.send(self.id, net);
             let id = trip.batch.id();
             self.recall_followers(id);
@@ -277,6 +280,7 @@ impl Lane {
             bytes: 0,
             has_writes: false,
             began: net.clock.running,
+            made_at: net.clock.now,
             ticket: None,
             stale_confirmations: 0,
         };

@@ -335,3 +335,17 @@ fn a_group_that_has_heeded_a_later_directory_begins_no_move_for_an_earlier_one()
     send(&mut source, 2);
     assert_eq!(source.instruct(&Instruction::Report(later)).record.under_way, None);
 }
+
+#[test]
+fn a_router_that_was_paused_has_a_write_confirmed_again_only_by_a_group_that_has_kept_its_key() {
+    let (mut source, mut target) = about_to_move("SET b 1; SET c 1");
+    let mut batches = ["INCR b", "INCR c"].map(|line| {
+        let batch = source.batch([run(line)]);
+        assert_eq!(source.send(&batch), ":2");
+        batch
+    });
+    finish(&mut source, &mut target);
+    assert_eq!(batches.each_mut().map(|it| source.send_again(it)), [":2", ":2"]);
+    batches.iter_mut().for_each(|it| it.spans_a_pause = Some(true));
+    assert_eq!(batches.each_mut().map(|it| source.send_again(it)), ["Forgotten", ":2"]);
+}
