@@ -8,4 +8,6 @@
 
 **Cost.** A connection that is older than a renewal is made again once, when the old certificate expires or its authority is removed. A fleet whose certificates all expire now stops at once, where it used to run until its connections broke.
 
+**A regression.** A model tester found that the first fix failed sales 120 ms apart, since every connection of a fleet that had renewed in time was closed in the same second. Such a connection now stays for up to five seconds, while the node dials its replacement. To stagger the closes would still have cut each path for three round trips. A revocation waits for nothing. The test is `renewed-certificates-fail-sales-when-the-old-ones-expire`.
+
 **Tests.** `a-removed-authority-keeps-its-open-connections`, and `a_certificate_that_expires_loses_its_connections_unless_it_has_been_renewed`.

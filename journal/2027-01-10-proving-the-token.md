@@ -19,8 +19,11 @@ After the handshake the caller sends an HMAC of a value exported from the TLS se
 
 A server of 0.4.0 cannot, and a rolling upgrade must reach it. A thief can pose as one. So for such a key the fourth option applies: it and the servers that answer must be a majority of those asked, and two at least if they are seeds. The caller is no witness for itself, or a server that was away would vouch for the thief.
 
+A model tester found that one crash during an upgrade then kept a new server of three from its old controller. So a server keeps the answers for as long as its token is the same: a key that is revoked later was stolen with that token. The test is `one-crash-in-an-upgrade-locks-a-managed-fleet-of-three`.
+
 ## What remains
 
-- While 0.4.0 is supported, a thief who poses as it gets the token from a caller with no list, if a majority answers and none of those has heard of the revocation. The fallback can go with the next release.
+- A server of three that starts on this release while another is down cannot call the third, until that is upgraded too. It serves its groups meanwhile.
+- While 0.4.0 is supported, a thief who poses as it gets the token from a caller with no list, if a majority answers and none of those gives it the list. Servers of 0.4.0 give none, so a fleet that is wholly on that release is as exposed as it was. The fallback can go with the next release.
 - A new command cannot reach a lone survivor of a 0.4.0 fleet with TLS, or such a fleet by one seed. It says so.
 - Applications' Redis libraries prove nothing. The manual has the operator take the address from them first, and no server names a revoked one to them. Writing the test of the whole procedure showed that `SENTINEL SENTINELS` did, for as long as it was on a roster. The test is `sentinel-sends-clients-to-a-revoked-key`.

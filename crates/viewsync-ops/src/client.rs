@@ -118,7 +118,11 @@ impl Client {
     /// For a server that calls the others, with the secrets that it has in force.
     pub(crate) fn of_server(server: &Server, reloader: &Reloader, timeout: Duration) -> Client {
         let keys = reloader.authority().zip(server.credentials()).map(|(authority, ours)| {
-            Keys::new(authority, ours.revocations().clone(), Some(server.name().clone()))
+            Keys::new(
+                authority,
+                ours.revocations().clone(),
+                Some((server.name().clone(), reloader.witnesses.clone())),
+            )
         });
         let mut client = Client::with_secrets(server.fleet(), reloader.token(), keys, timeout);
         client.is_by_record = reloader.follows_a_record();

@@ -18,6 +18,7 @@ use viewsync::{BUILD, Configuration, Fleet, Name, Permission, Server, ServerStat
 use self::following::Following;
 use crate::application::Application;
 use crate::census::Census;
+use crate::client::trust::Witnesses;
 use crate::error::Error;
 use crate::files::{self, Secrets};
 use crate::record_files::fleet_of;
@@ -111,6 +112,7 @@ pub(crate) struct Reloader {
     http_at_start: Option<Option<String>>,
     /// Where the program serves clients, if anybody but its own machine can reach that.
     exposed_client_port: OnceLock<SocketAddr>,
+    pub(crate) witnesses: Witnesses,
     secrets: watch::Sender<Secrets>,
     refused: AtomicBool,
     /// Held throughout a reload, so that older files never replace newer ones.
@@ -141,6 +143,7 @@ impl Reloader {
             port,
             http_at_start: port_is_from_fleet.then_some(http),
             exposed_client_port: OnceLock::new(),
+            witnesses: Witnesses::default(),
             secrets: watch::Sender::new(secrets),
             refused: AtomicBool::new(false),
             reloading: tokio::sync::Mutex::default(),

@@ -43,7 +43,12 @@ impl Work {
 
     /// For one check against a user's rules, which fails if it takes too long.
     pub fn paying(&mut self) -> impl Pay {
-        let most = self.most.max(self.steps + SPARE_STEPS);
+        self.paying_at_least(SPARE_STEPS)
+    }
+
+    /// The same, with so many steps even if the task has none left.
+    pub fn paying_at_least(&mut self, spare: usize) -> impl Pay {
+        let most = self.most.max(self.steps + spare);
         move |steps| {
             self.steps += steps;
             if self.steps <= most { Ok(()) } else { Err(TOO_MUCH_WORK) }
@@ -62,7 +67,11 @@ pub struct Ration {
 impl Ration {
     /// If not, the router is polled when it is.
     pub fn is_open(&self, clock: &mut Clock) -> bool {
-        clock.has_reached(self.paid_at - BURST)
+        clock.has_reached(self.opens_at())
+    }
+
+    pub fn opens_at(&self) -> Time {
+        self.paid_at - BURST
     }
 
     pub fn pay(&mut self, clock: &Clock, steps: usize) {

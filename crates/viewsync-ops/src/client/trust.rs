@@ -19,7 +19,7 @@ use viewsync::tls::tokio_rustls::client::TlsStream;
 use viewsync::tls::{
     HOW_TO_TURN_ON, Revocations, answered_in_plaintext, explain_handshake, met_plaintext,
 };
-use viewsync::{Name, Plaintext};
+use viewsync::{Name, Plaintext, Token};
 
 use super::greeting::{self, Shown};
 use super::{Client, RequestError, Stream, unreachable};
@@ -43,20 +43,33 @@ pub(super) struct Keys {
     me: Option<Name>,
     /// Whom to ask for revocations, in place of the fleet's servers.
     seeds: Arc<[String]>,
-    poll: Arc<Mutex<Option<Poll>>>,
+    witnesses: Witnesses,
 }
 
+/// What a caller has learnt from asking the fleet. It holds for as long as the caller has the same token, since the
+/// thief of a key that is revoked later has that token anyway. So a server that dies afterwards shuts out no other.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Witnesses(Arc<Mutex<Option<Poll>>>);
+
 /// The servers that have been asked for their revocations.
+#[derive(Debug)]
 struct Poll {
+    token: Option<Token>,
     answered: BTreeSet<Name>,
     needed: usize,
     ended: Instant,
 }
 
 impl Keys {
-    pub fn new(authority: Arc<ClientConfig>, revocations: Revocations, me: Option<Name>) -> Keys {
-        let (greeting, seeds, poll) = (greeting::connector(&authority), [].into(), Arc::default());
-        Keys { plain: authority.into(), greeting, revocations, me, seeds, poll }
+    pub fn new(
+        authority: Arc<ClientConfig>,
+        revocations: Revocations,
+        server: Option<(Name, Witnesses)>,
+    ) -> Keys {
+        let (greeting, seeds) = (greeting::connector(&authority), [].into());
+        let (me, witnesses) =
+            (server.as_ref().map(|it| it.0.clone()), server.map(|it| it.1).unwrap_or_default());
+        Keys { plain: authority.into(), greeting, revocations, me, seeds, witnesses }
     }
 
     fn check(&self, leaf: &CertificateDer<'_>) -> Result<(), RequestError> {
@@ -153,7 +166,10 @@ impl Client {
             let all = BTreeSet::from_iter(poll.answered.iter().chain(&server));
             all.iter().filter(|it| !keys.revocations.covers_name(it)).count() >= poll.needed
         };
-        let mut poll = keys.poll.lock().await;
+        let mut poll = keys.witnesses.0.lock().await;
+        poll.take_if(|it| {
+            it.token.as_ref().map(Token::reveal) != self.token.as_ref().map(Token::reveal)
+        });
         if poll.as_ref().is_none_or(|it| !is_enough(it) && it.ended.elapsed() > POLL_AGAIN_AFTER) {
             *poll = Some(self.poll(keys, LONGEST_POLL.min(self.timeout / 2)).await);
         }
@@ -186,7 +202,7 @@ impl Client {
         let needed = least.max(asking.len() / 2 + 1);
         let answered = asking.join_all().await.into_iter().flatten().flatten();
         let answered = answered.filter(|it| Some(it) != keys.me.as_ref()).collect();
-        Poll { answered, needed, ended: Instant::now() }
+        Poll { token: self.token.clone(), answered, needed, ended: Instant::now() }
     }
 
     /// Returns whose key has answered.

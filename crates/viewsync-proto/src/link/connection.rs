@@ -26,6 +26,8 @@ pub(super) struct Connection {
     /// The peer's process: from its hello or, before that, the last one known when we dialled.
     pub process: Option<u64>,
     pub dialled: bool,
+    /// It is to be replaced, however well it works.
+    pub is_outdated: bool,
     /// The server that relays it.
     pub via: Option<Name>,
     pub generation: u64,

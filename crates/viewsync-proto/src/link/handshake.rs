@@ -123,6 +123,7 @@ impl Links {
             peer,
             process: None,
             dialled: stage == Stage::Dialling,
+            is_outdated: false,
             via: None,
             generation: 0,
             format: Default::default(),
@@ -222,11 +223,22 @@ impl Links {
         (connection.stage, connection.hello) = (Stage::Unproven, Some(hello));
     }
 
+    pub fn replace(&mut self, now: Uptime, id: ConnectionId) -> bool {
+        let server = self.connections.get(&id).and_then(|it| it.peer.clone());
+        let Some(server) = server.filter(|it| self.current(it) == Some(id)) else { return false };
+        self.connections.entry(id).and_modify(|it| it.is_outdated = true);
+        if self.peers[&server].dial.is_none() {
+            self.dial(now, &server, CONNECT_TIMEOUT, None);
+        }
+        true
+    }
+
     /// The open connection has answered after all, and to replace it would lose its requests and replies.
     /// But a server whose own dial has crossed this one lets go of it.
     pub(super) fn withdraw_dials(&mut self, now: Uptime, server: &Name) {
         if let Some(peer) = self.peers.get_mut(server).filter(|it| it.is_direct())
             && peer.dialled_at > peer.opened_at
+            && peer.current.is_none_or(|it| !self.connections[&it].is_outdated)
         {
             let dials = [peer.dial.take(), peer.side_dial.take()];
             dials.into_iter().flatten().for_each(|id| self.close(now, id));

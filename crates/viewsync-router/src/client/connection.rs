@@ -137,6 +137,8 @@ pub struct Connection {
     pub scripts: Scripts,
     /// The present command or transaction must take its user's rules to the owner.
     sends_rules: bool,
+    /// When its last costly check against those has been paid for.
+    may_check_at: Time,
     pub orders: Orders,
     pub listening: Listening,
     refusals: Option<sentinel::Refusals>,
@@ -192,6 +194,7 @@ impl Connection {
             transaction,
             scripts: Scripts::default(),
             sends_rules: false,
+            may_check_at: Time::default(),
             orders: Orders::new(now),
             listening,
             refusals: None,

@@ -83,8 +83,10 @@ pub struct Net {
     pub passes: Passes,
     /// For choosing which changes each follower is sent.
     pub filtering: Ration,
-    /// For costly checks of commands against their users' rules.
-    pub checking: Ration,
+    /// For costly checks of commands against their user's rules, by user.
+    pub checking: BTreeMap<String, Ration>,
+    /// The latest moment with any of those, and their steps in it.
+    pub checked: (Time, usize),
     allowance: Allowance,
     searches: BTreeMap<Goal, Search>,
     /// When each lookup last ended, and whether for lack of time.
@@ -118,7 +120,8 @@ impl Net {
             paths,
             passes: Passes::default(),
             filtering: Ration::default(),
-            checking: Ration::default(),
+            checking: BTreeMap::new(),
+            checked: Default::default(),
             allowance: Allowance::default(),
             searches,
             looked_up,

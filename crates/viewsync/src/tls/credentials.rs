@@ -37,6 +37,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 });
 
 const IS_REVOKED: &str = "its certificate has been revoked";
+/// Room for a whole fleet to shake hands again, across the world.
+const REPLACED_WITHIN: Duration = Duration::from_secs(5);
 /// Timers do not follow the wall clock when that is set.
 const READ_CLOCK_EVERY: Duration = Duration::from_secs(60);
 
@@ -217,12 +219,13 @@ pub(crate) struct TrustWatch<'a> {
 }
 
 impl<'a> TrustWatch<'a> {
-    /// Ends once the peer's certificate has been revoked, has expired, or has lost its authority. A peer that has
-    /// a newer one then connects again.
-    pub fn until_lost<S>(
+    /// Ends once the peer's certificate has been revoked, has expired, or has lost its authority. But for a revocation,
+    /// the peer may have a newer one, and all connections lapse together. So it first has a moment to `replace` this one.
+    pub fn until_lost<S, F: FnOnce() -> bool>(
         mut self,
         stream: &TlsStream<S>,
-    ) -> impl Future<Output = io::Error> + use<'a, S> {
+        replace: F,
+    ) -> impl Future<Output = io::Error> + use<'a, S, F> {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         async move {
             let (leaf, intermediates) =
@@ -245,11 +248,21 @@ impl<'a> TrustWatch<'a> {
                     }
                 }
             };
+            let has_lapsed = async {
+                let error = tokio::select! {
+                    Some(error) = has_expired => error,
+                    Some(error) = is_orphaned => error,
+                    else => std::future::pending().await,
+                };
+                if replace() {
+                    tokio::time::sleep(REPLACED_WITHIN).await;
+                }
+                error
+            };
             tokio::select! {
                 biased;
                 () = self.ours.revocations.until(|it| it.covers(leaf)) => io::Error::other(IS_REVOKED),
-                Some(error) = has_expired => error,
-                Some(error) = is_orphaned => error,
+                error = has_lapsed => error,
             }
         }
     }

@@ -327,7 +327,8 @@ async fn a_certificate_that_expires_loses_its_connections_unless_it_has_been_ren
     }
     issue("b", end + HOUR);
     cluster.reload("b").unwrap();
-    tokio::time::sleep(end.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    tokio::time::sleep(end.duration_since(SystemTime::now()).unwrap_or_default() + HOUR / 720)
+        .await;
     a.view_of(&["a", "b"]).await;
 }
 

@@ -1,9 +1,7 @@
 //! Holds a named user to its [`Rules`]. Other connections have none, and may do anything.
 
 use bytes::{Bytes, BytesMut};
-use viewsync_engine::{
-    Category, Command, NO_CHANNEL, Pay, Route, Rules, TOO_MUCH_WORK, key_of_event,
-};
+use viewsync_engine::{Category, Command, NO_CHANNEL, Pay, Route, Rules, key_of_event};
 use viewsync_proto::Format;
 use viewsync_replica::request;
 use viewsync_resp::{Handshake, Value};
@@ -12,14 +10,20 @@ use super::dispatch::Span;
 use super::{Connection, Context, Outcome, Stage, Words, fail};
 use crate::feed::{Kind, Origin};
 use crate::net::{GroupId, Net};
+use crate::timing::TICK;
 use crate::work::{MOST_STEPS, Work};
 
-/// A command's check needs no turn if it takes so many steps, and so many more for each word. That is about what parsing took.
-const FREE_STEPS: (usize, usize) = (1024, 16);
+/// A command's check needs no turn if it takes only so many steps, beyond the [plain](plain_steps) ones of each word.
+const FREE_STEPS: usize = 1024;
 /// The most for one command. It takes about as long as a request may run.
 const MOST_CHECKING_STEPS: usize = 3 * MOST_STEPS;
 
 type Checked<T> = Result<T, viewsync_engine::Error>;
+
+/// The most that one name takes, if the patterns are plain prefixes. No other client's check can take that away.
+fn plain_steps(rules: Rules) -> usize {
+    rules.0.len() + 64
+}
 
 fn passes_on<T>(checked: Checked<T>) -> Outcome<T> {
     checked.or_else(|error| fail(error.text()))
@@ -65,33 +69,43 @@ impl Connection {
         words: &Words,
     ) -> Outcome {
         self.sends_rules &= self.transaction.is_open();
-        let Some(rules) = self.rules() else { return Ok(()) };
-        self.check_in_turn(cx, words, |work| rules.check(command, words, &mut work.paying()))?;
-        if rules.are_needed_for(command, words) {
+        self.check_in_turn(cx, words, |_, rules, work| {
+            rules.check(command, words, &mut work.paying())
+        })?;
+        if self.rules().is_some_and(|it| it.are_needed_for(command, words)) {
             self.check_owners_take_rules(cx, command, words)?;
             self.sends_rules = true;
         }
         Ok(())
     }
 
-    /// The costly checks of all clients share a part of the server's time.
+    /// Each user's costly checks have a part of the server's time. A connection waits after one, and not before, so
+    /// its next comes after those of the user's other connections.
     fn check_in_turn(
-        &self,
+        &mut self,
         cx: &mut Context,
         words: &Words,
-        check: impl Fn(&mut Work) -> Checked<()>,
+        check: impl Fn(&Connection, Rules, &mut Work) -> Checked<()>,
     ) -> Outcome {
-        let free = (FREE_STEPS.0 + FREE_STEPS.1 * words.len()).min(MOST_STEPS / 8);
-        match check(&mut Work::up_to(free)) {
-            Err(error) if error.text() == TOO_MUCH_WORK.text() => {}
-            checked => return passes_on(checked),
+        let Some(rules) = self.rules() else { return Ok(()) };
+        let free = (FREE_STEPS + plain_steps(rules) * words.len()).min(MOST_STEPS);
+        let now = cx.net.clock.running;
+        // Many connections can be ready at once, and the server must speak between them.
+        let so_far = if cx.net.checked.0 == now { cx.net.checked.1 } else { 0 };
+        // The oldest come first, so some room is kept for those that have been passed over.
+        let is_overdue =
+            self.held_since.is_some_and(|it| now - it.max(self.may_check_at) >= 2 * TICK);
+        let has_turn = now >= self.may_check_at && so_far < MOST_STEPS << u8::from(is_overdue);
+        let mut work = Work::up_to(if has_turn { MOST_CHECKING_STEPS } else { free });
+        let checked = check(self, rules, &mut work);
+        if work.steps > free {
+            if !has_turn {
+                return self.await_turn(cx);
+            }
+            let ration = cx.net.checking.entry(self.handshake.user_name().into()).or_default();
+            ration.pay(&cx.net.clock, work.steps);
+            (self.may_check_at, cx.net.checked) = (ration.opens_at(), (now, so_far + work.steps));
         }
-        if !cx.net.checking.is_open(&mut cx.net.clock) {
-            return self.await_turn(cx);
-        }
-        let mut work = Work::up_to(MOST_CHECKING_STEPS);
-        let checked = check(&mut work);
-        cx.net.checking.pay(&cx.net.clock, work.steps);
         passes_on(checked)
     }
 
@@ -151,18 +165,17 @@ impl Connection {
 
     /// Anybody may hear what Sentinel and tracking say. Keyspace events are filtered by their keys as they come.
     pub(super) fn check_may_subscribe(
-        &self,
+        &mut self,
         cx: &mut Context,
         kind: Kind,
         topics: &Words,
     ) -> Outcome {
-        let Some(rules) = self.rules() else { return Ok(()) };
         let name = match kind {
             Kind::Channel => "subscribe",
             Kind::Pattern => "psubscribe",
             Kind::Shard => "ssubscribe",
         };
-        self.check_in_turn(cx, topics, |work| {
+        self.check_in_turn(cx, topics, |me, rules, work| {
             let pay = &mut work.paying();
             topics.iter().try_for_each(|topic| {
                 let origin = Origin::of(kind, topic);
@@ -171,7 +184,7 @@ impl Connection {
                 }
                 rules.require(Category::PubSub, name)?;
                 let is_allowed = match (origin, kind) {
-                    (Origin::Keyspace, Kind::Channel) => self.may_know_of_channel(topic, pay)?,
+                    (Origin::Keyspace, Kind::Channel) => me.may_know_of_channel(topic, pay)?,
                     (Origin::Keyspace, _) => rules.allows(Category::Read),
                     (_, Kind::Pattern) => rules.has_channel_pattern(topic),
                     _ => rules.has_channel(topic, pay)?,
@@ -199,9 +212,9 @@ impl Connection {
     pub(super) fn may_hear(&self, words: &Words, message: &[u8], work: &mut Work) -> Checked<bool> {
         let (Some(rules), [verb, .., channel]) = (self.rules(), words) else { return Ok(true) };
         match key_of_event(channel, message).filter(|_| *verb != b"smessage") {
-            Some(key) => self.may_read(key, &mut work.paying()),
+            Some(key) => self.may_read(key, &mut work.paying_at_least(plain_steps(rules))),
             None if Origin::of(Kind::Channel, channel) == Origin::ThisServer => Ok(true),
-            None => rules.has_channel(channel, &mut work.paying()),
+            None => rules.has_channel(channel, &mut work.paying_at_least(plain_steps(rules))),
         }
     }
 
@@ -211,12 +224,13 @@ impl Connection {
         keys: &[Bytes],
         work: &mut Work,
     ) -> Checked<Option<Vec<Bytes>>> {
-        if self.rules().is_none() || keys.is_empty() {
-            return Ok(None);
-        }
+        let Some(rules) = self.rules().filter(|_| !keys.is_empty()) else { return Ok(None) };
         let mut part = Vec::new();
         for key in keys {
-            part.extend(self.may_read(key, &mut work.paying())?.then(|| key.clone()));
+            part.extend(
+                self.may_read(key, &mut work.paying_at_least(plain_steps(rules)))?
+                    .then(|| key.clone()),
+            );
         }
         Ok(Some(part))
     }
