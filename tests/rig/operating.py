@@ -47,8 +47,8 @@ class Operated(Managed):
     def refill_as_printed(self, words: str) -> list[str]:
         """Sends every sale to each group that `recover` has printed steps for, and resumes it. Returns those that were resumed."""
         resumed: list[str] = []
-        for group, epoch, port in re.findall(r"REFILL (\S+) (\S+).*? -p (\d+)", words, re.DOTALL):
-            name = next(it for it in self.names if self.port(it) == int(port))
+        for group, epoch, host, port in re.findall(r"REFILL (\S+) (\S+).*? -h (\S+) -p (\d+)", words, re.DOTALL):
+            name = next(it for it in self.names if self.address(it) == (host, int(port)))
             replies = self.client(name, operator=True).pipe([("REFILL", group, epoch), *(("SET", *it) for it in self.sales.items())])
             errors = {it for it in replies if isinstance(it, Err) and not it.startswith("NOTHALTED") and (group in it.split() or " " not in it)}
             reply = errors or self.client(name, operator=True)("RESUME", group, "EPOCH", epoch)
@@ -75,6 +75,17 @@ class Operated(Managed):
             return sum(isinstance(reply, Err) or reply != self.sales.get(key, reply) for key, reply in zip(keys, replies, strict=True))
 
         return len(keys) if not is_recovered else 0 if until(lambda: count() == 0, 20, 1) else count()
+
+    def ending(self, names: str, keys: list[str], *words: str) -> tuple[bool, str]:
+        """A script's last step. After the printed steps, each of these seats must have been sold just once, and a backup must work."""
+        unserved = self.unserved(names[0], keys, *words)
+        for name in names:
+            self.buy(name, f"last buyer at {name}", keys)
+        # A claim that got no answer may have taken a seat.
+        unsold = sum(it is None or isinstance(it, Err) for it in self.many(names[0], [("GET", it) for it in keys]))
+        verdicts = self.verdicts()
+        said = f"{len(self.twice)} seats were sold twice. After the printed steps {unserved} are not served, and {unsold} unsold. {verdicts}"
+        return bool(self.twice or unserved or unsold) or not verdicts.endswith(" 0"), said
 
     def verdicts(self) -> str:
         self.tool("moves")

@@ -84,12 +84,11 @@ impl Backup {
             few(missed, 8)
         );
         lacks.extend(missed);
-        if let Some(why) = record.map(pieces::orphans).transpose()?.flatten() {
-            ensure!(
-                !self.groups.is_empty(),
-                "nothing was written, since {why}: name the groups to copy"
-            );
-        }
+        ensure!(
+            !self.groups.is_empty()
+                || !record.map(pieces::ledger).transpose()?.is_some_and(|it| it.has_orphans()),
+            "nothing was written, since some keys have no group until the roll call ends: name the groups to copy"
+        );
         let mut recorded = record.map(pieces::of_record).transpose()?.unwrap_or_default();
         recorded.retain(|name, _| !lacks.contains(name));
         let recorded = Vec::from_iter(recorded.into_values().flatten());

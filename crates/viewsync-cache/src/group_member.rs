@@ -92,13 +92,15 @@ impl Surroundings for Process {
     }
 
     fn may_have_moved_keys(&self) -> bool {
-        // A record that has gone back may lack the move, until the audit finds it.
+        // A record that has gone back may lack the move, until the roll call finds it.
         let record = self.common.custodian.get().and_then(Custodian::record);
         let fleet = self.fleet.borrow().clone();
         let settings = fleet.group(&self.group).and_then(|it| layout::wanted(&fleet, it).ok());
         settings.is_some_and(|it| it.is_movable)
             || record.is_some_and(|it| {
-                it.custody_needs_audit() || it.custody().contains_key(&self.group)
+                it.is_in_doubt()
+                    || it.custody_is_unchecked()
+                    || it.custody().contains_key(&self.group)
             })
     }
 }

@@ -1,13 +1,14 @@
 //! In a managed fleet: tells the router where the record has each piece, and runs the [`Mover`] beside the controller.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use viewsync::directory::Record;
+use viewsync::directory::{Record, Version};
 use viewsync_moves::{Facts, Mover, Step};
-use viewsync_ops::managed::{Command, Custodian, Mandate};
+use viewsync_ops::managed::{Command, Custodian};
 use viewsync_plan::pieces;
 
 use crate::clients::{Exchange, SharedRouter};
@@ -24,17 +25,20 @@ pub async fn run(custodian: Custodian, router: SharedRouter) {
 }
 
 async fn tell_router(custodian: &Custodian, router: &SharedRouter) {
-    let (mut known, mut told) = (None, Default::default());
+    let (mut known, mut told) = (None, (BTreeMap::new(), false));
     loop {
         let record = custodian.record_after(known).await;
         known = Some(record.version());
-        if *record.custody() == told {
+        if (record.custody(), record.is_in_doubt()) == (&told.0, told.1) {
             continue;
         }
-        told = record.custody().clone();
+        told = (record.custody().clone(), record.is_in_doubt());
+        // A record in doubt may be older than any group's word, whatever its generation.
+        let version = if record.is_in_doubt() { Version::default() } else { record.version() };
         match pieces::ledger(&record) {
-            Ok(it) => router
-                .tell(|router| router.hear_of_record(clock::now(), record.version(), &it.claims())),
+            Ok(it) => {
+                router.tell(|router| router.hear_of_record(clock::now(), version, &it.claims()))
+            }
             Err(error) => tracing::error!("{error:#}"),
         }
     }
@@ -50,9 +54,9 @@ async fn move_keys(
         if !custodian.is_controller() {
             mover = Mover::default();
         }
-        let Mandate { record, strays } = custodian.mandate_after(None).await;
+        let record = custodian.mandate_after(None).await;
         let read = record.clone();
-        let facts = match spawn_blocking(move || pieces::facts(&read, &strays)).await {
+        let facts = match spawn_blocking(move || pieces::facts(&read)).await {
             Ok(Ok(facts)) => facts,
             failure => {
                 tracing::error!(?failure, "no keys can move");
@@ -86,13 +90,21 @@ async fn step(
     record: &Record,
     facts: &Facts,
 ) -> Duration {
-    // An adoption may have lost the setting of a group whose keys have moved.
-    let lapsed = facts.ledger.groups.keys().filter(|it| !facts.movable.contains(*it));
-    let outcome = match (pieces::enrolment(record, lapsed), mover.poll(clock::now(), facts)) {
+    let outcome = match (pieces::lapsed_enrolment(record, facts), mover.poll(clock::now(), facts)) {
         (Some(edit), _) => custodian.command(Command::Apply(edit)).await,
         (_, (Step::Record(ledger), _)) => {
             custodian.entrust(facts.version, ledger.changes(record.custody())).await
         }
+        (_, (Step::Settle(ledger), _)) => {
+            let (custody, is_last) = ledger.first_changes(record.custody());
+            let outcome = custodian
+                .command(Command::Settle { based_on: facts.version, custody, is_last })
+                .await;
+            outcome.inspect(|()| {
+                tracing::info!(is_last, "the directory has checked the pieces of every group")
+            })
+        }
+        (_, (Step::Doubt, _)) => custodian.command(Command::Doubt(facts.version)).await,
         (_, (Step::Instruct(all), rest)) => {
             for (group, instruction) in all {
                 router.tell(|it| it.instruct(clock::now(), &group, instruction));

@@ -10,6 +10,7 @@ use crate::controller::SMALL_DIRECTORY;
 use crate::description::{Description, GroupEntry, Item};
 use crate::edit::{Refusal, check_size, some_of};
 use crate::entry::{Change, Entry};
+use crate::life::Stage;
 use crate::message::{Answer, Offer};
 use crate::placement::Placement;
 use crate::record::Record;
@@ -128,6 +129,7 @@ impl Adoption {
         let assurance = Assurance::of(base, &self.answers);
         // The operator's pick may drop a published branch.
         let is_in_doubt = base.is_in_doubt() || assurance < Assurance::Quorum || rival.is_some();
+        let is_in_doubt = is_in_doubt || self.answers.values().any(|it| it.casts_doubt_on(base));
         let changes = vec![Change::SetDoubt(is_in_doubt)];
         self.finish(generation, base, base.description(), changes, assurance)
     }
@@ -157,7 +159,7 @@ impl Adoption {
         self.finish(generation, &base, files, changes, Assurance::FromFiles)
     }
 
-    fn finish(
+    pub(crate) fn finish(
         &self,
         generation: Generation,
         base: &Record,
@@ -174,6 +176,9 @@ impl Adoption {
         }
         changes.extend(self.absent.union(&self.gone).cloned().map(Change::Name));
         changes.extend(self.gone.iter().cloned().map(Change::Park));
+        if changes.contains(&Change::SetDoubt(true)) {
+            changes.extend(self.void_tombstones(base));
+        }
         changes.extend(running.iter().filter(|it| base.is_parked(it)).cloned().map(Change::Unpark));
         let size = if running.len() < REPLICAS.into() { SMALL_DIRECTORY } else { REPLICAS.into() };
         let servers = running.iter().map(|it| (it, fleet.servers[it].rack.as_deref()));
@@ -192,6 +197,19 @@ impl Adoption {
         let (entry, mut record) = (Entry { generation, ..base.entry(changes) }, base.clone());
         record.apply(&entry);
         Ok(Plan { record: record.into(), assurance, entry })
+    }
+
+    /// A lost edit may have given such a group new data. If it has files left, the roll call takes it in again (D10).
+    fn void_tombstones(&self, base: &Record) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (group, life) in base.lives() {
+            let Stage::Removed(awaited) = &life.stage else { continue };
+            let servers = awaited.iter().chain(&self.absent).chain(&self.gone);
+            changes.extend(
+                servers.map(|it| Change::Clean { group: group.clone(), server: it.clone() }),
+            );
+        }
+        changes
     }
 
     fn check_names(

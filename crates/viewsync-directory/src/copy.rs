@@ -1,11 +1,13 @@
 //! One server's copy of the record, which only goes forward (D1).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use viewsync_proto::{Name, tagged};
 
 use crate::codec::encode;
+use crate::description::ServerEntry;
 use crate::message::{Answer, Offer};
 use crate::record::Record;
 use crate::version::Generation;
@@ -22,6 +24,8 @@ pub struct LocalCopy {
     record: Option<Arc<Record>>,
     #[n(3)]
     is_borrowed: bool,
+    #[n(4)]
+    forgotten: Option<BTreeMap<Name, ServerEntry>>,
 }
 
 /// The next state of a copy, which must reach the disk before it is used or acknowledged.
@@ -58,7 +62,13 @@ pub enum Rejection {
 impl LocalCopy {
     /// That of a server whose disk has none.
     pub fn blank(cluster: Name) -> LocalCopy {
-        LocalCopy { cluster, promise: Generation::default(), record: None, is_borrowed: false }
+        LocalCopy {
+            cluster,
+            promise: Generation::default(),
+            record: None,
+            is_borrowed: false,
+            forgotten: None,
+        }
     }
 
     /// The record. A fleet is managed if its servers have one.
@@ -66,10 +76,25 @@ impl LocalCopy {
         self.record.as_ref()
     }
 
+    /// The servers of its earlier copies that a record in doubt lacks. They belong on the roll (D10).
+    pub fn forgotten(&self) -> impl Iterator<Item = (&Name, &ServerEntry)> {
+        self.forgotten.iter().flatten()
+    }
+
+    fn forgotten_by(&self, next: &Record) -> BTreeMap<Name, ServerEntry> {
+        let listed = self.record.iter().flat_map(|record| {
+            record.description().servers.iter().filter(|(it, _)| !record.is_retired(it))
+        });
+        let is_lacking = |it| !next.description().servers.contains_key(it) && !next.is_retired(it);
+        let lacking = self.forgotten().chain(listed).filter(|(it, _)| is_lacking(*it));
+        lacking.map(|(name, entry)| (name.clone(), entry.clone())).collect()
+    }
+
     /// What to tell the controller, or an adoption.
     pub fn answer(&self) -> Answer {
         let version = self.record.as_ref().map(|it| it.version());
-        Answer { promise: self.promise, version, is_borrowed: self.is_borrowed }
+        let is_in_doubt = self.record.as_ref().is_some_and(|it| it.is_in_doubt()).then_some(true);
+        Answer { promise: self.promise, version, is_borrowed: self.is_borrowed, is_in_doubt }
     }
 
     /// Promises an adoption to take nothing from an earlier generation.
@@ -101,11 +126,20 @@ impl LocalCopy {
             Ok(None)
         } else if generation < self.promise {
             Err(Rejection::Promised(self.promise))
-        } else if old.version.is_some_and(|it| !record.history.supersedes(it)) {
+        } else if old.version.is_some_and(|it| !record.history.supersedes(it))
+            || old.casts_doubt_on(&record)
+        {
             Err(Rejection::NotForward)
         } else {
+            let forgotten = record.is_in_doubt().then(|| self.forgotten_by(&record));
             let (cluster, record) = (self.cluster.clone(), Some(record));
-            Ok(Some(Unsynced(LocalCopy { cluster, promise: generation, record, is_borrowed })))
+            Ok(Some(Unsynced(LocalCopy {
+                cluster,
+                promise: generation,
+                record,
+                is_borrowed,
+                forgotten,
+            })))
         }
     }
 }

@@ -144,6 +144,20 @@ impl Entry {
         })
     }
 
+    /// The servers that it calls gone, by both naming and parking them. No new kind of change says so, since release
+    /// 0.4.0 must be able to follow.
+    pub(crate) fn gone(&self) -> impl Iterator<Item = &Name> {
+        let (mut named, mut parked) = (BTreeSet::new(), Vec::new());
+        for change in &self.changes {
+            match change {
+                Change::Name(server) => _ = named.insert(server),
+                Change::Park(server) => parked.push(server),
+                _ => {}
+            }
+        }
+        parked.into_iter().filter(move |it| named.contains(it))
+    }
+
     /// What it adds to the description, or replaces there.
     pub fn items(&self) -> impl Iterator<Item = &Item> {
         self.changes.iter().filter_map(Change::item)

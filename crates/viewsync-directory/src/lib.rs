@@ -34,7 +34,7 @@ pub use directory::Directory;
 pub use edit::{Edit, MAX_GROUPS, MAX_SERVERS, Refusal, Trouble};
 pub use entry::Entry;
 pub use life::{Life, Stage};
-pub use message::{Answer, GroupReport, Offer, Report};
+pub use message::{Answer, Findings, FoundGroup, GroupReport, Offer, Report};
 pub use placement::{Placement, Swap, rack_key};
 pub use record::{REPLACE_AFTER, REPLACE_AFTER_KEY, Record, Site};
 pub use version::{Generation, Version, is_directory_group};

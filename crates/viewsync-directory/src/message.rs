@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use viewsync_proto::{Identity, Name, tagged};
+use viewsync_proto::{Identity, Name, ViewId, tagged};
 
-use crate::description::Key;
+use crate::description::{GroupEntry, Key, ServerEntry};
 use crate::entry::Entry;
 use crate::record::Record;
 use crate::version::{Generation, Version};
@@ -24,6 +24,9 @@ pub struct Answer {
     /// Whether that copy came from a peer, to an empty disk. It may then lack what the server once acknowledged.
     #[n(2)]
     pub is_borrowed: bool,
+    /// Set if that copy is [in doubt](Record::is_in_doubt).
+    #[n(3)]
+    pub is_in_doubt: Option<bool>,
 }
 
 impl Answer {
@@ -34,6 +37,12 @@ impl Answer {
     #[must_use]
     pub fn having_obeyed(self, generation: Generation) -> Answer {
         Answer { promise: self.promise.max(generation), ..self }
+    }
+
+    /// Whether its copy is in a doubt that this record has not come through. Groups may have been forced there.
+    pub fn casts_doubt_on(&self, record: &Record) -> bool {
+        let is_apart = self.version.is_some_and(|it| !record.extends(it));
+        self.is_in_doubt == Some(true) && is_apart && !record.is_in_doubt()
     }
 
     /// The version that counts in a quorum.
@@ -72,6 +81,40 @@ pub struct Report {
     /// The groups that it is catching up with.
     #[n(8)]
     pub learning: BTreeSet<Name>,
+    /// Its answer to the roll call, while its copy is in doubt.
+    #[n(9)]
+    pub findings: Option<Findings>,
+}
+
+/// What a server knows, and its copy lacks (D10).
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Findings {
+    /// The [forgotten](crate::LocalCopy::forgotten) servers.
+    #[n(0)]
+    pub servers: BTreeMap<Name, ServerEntry>,
+    /// The groups that it has files of, and that its copy does not have as started. One may have the name of another.
+    #[n(1)]
+    pub groups: BTreeMap<Name, FoundGroup>,
+    /// The settings of the groups that promise more than its copy says, with the stronger of each.
+    #[n(2)]
+    pub settings: BTreeMap<Name, String>,
+}
+
+/// A group, as one server's files have it.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct FoundGroup {
+    /// Its roster and settings.
+    #[n(0)]
+    pub entry: GroupEntry,
+    /// Which group of that name it is.
+    #[n(1)]
+    pub identity: Identity,
+    /// The agreed `app` table.
+    #[n(2)]
+    pub app: ByteVec,
+    /// The view that had them.
+    #[n(3)]
+    pub as_of: ViewId,
 }
 
 impl Report {

@@ -65,7 +65,10 @@ pub struct Record {
     #[n(15)]
     custody: BTreeMap<Name, Custody>,
     #[n(16)]
-    custody_needs_audit: bool,
+    custody_is_unchecked: bool,
+    /// The servers that have been called gone during this doubt.
+    #[n(17)]
+    gone: Option<BTreeSet<Name>>,
 }
 
 /// The default of [`Record::replace_after`]. It is longer than a reboot.
@@ -96,7 +99,8 @@ impl Record {
             is_held: false,
             is_rebalancing: false,
             custody: BTreeMap::new(),
-            custody_needs_audit: false,
+            custody_is_unchecked: false,
+            gone: None,
         }
     }
 
@@ -139,7 +143,7 @@ impl Record {
     }
 
     /// The groups that this process must start, or whose files it must delete, given that the controller
-    /// has called that version published (D2).
+    /// has called that version published (D2). Nothing starts while the record is in doubt.
     pub fn orders_for<'a>(
         &'a self,
         me: &'a Name,
@@ -149,7 +153,9 @@ impl Record {
         let is_ours = published.generation == self.version().generation && self.extends(published);
         self.lives().iter().filter(move |(_, life)| {
             let is_mine = match &life.stage {
-                Stage::Starting(processes) => processes.get(me) == Some(&process),
+                Stage::Starting(processes) => {
+                    !self.is_in_doubt && processes.get(me) == Some(&process)
+                }
                 Stage::Started => false,
                 Stage::Removed(awaited) => awaited.contains(me),
             };
@@ -205,9 +211,14 @@ impl Record {
         self.voters.contains(server)
     }
 
-    /// Whether an adoption may have missed a published edit, and some group has yet to report since.
+    /// Whether an adoption may have missed a published edit, and the roll call has yet to end. It is then only a hint (D10).
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
+    }
+
+    /// Whether the operator has said, during this doubt, that a server will be erased before it starts again.
+    pub fn is_gone(&self, server: &Name) -> bool {
+        self.gone.as_ref().is_some_and(|it| it.contains(server))
     }
 
     /// What a server is to a group, if it may ever have been on its roster.
@@ -304,10 +315,14 @@ impl Record {
             self.sites.remove(&replaced);
             self.placed.remove(&replaced);
             self.changed.remove(&Key::Group(replaced));
-            self.voters.since = version.count;
+            (self.voters.since, self.gone) = (version.count, None);
         }
         self.history.push(version);
         entry.changes.iter().for_each(|change| self.make(change.clone(), version.count));
+        match self.is_in_doubt {
+            true => self.gone.get_or_insert_default().extend(entry.gone().cloned()),
+            false => self.gone = None,
+        }
         self.forget_what_has_ended();
         true
     }
@@ -317,9 +332,10 @@ impl Record {
         &self.custody
     }
 
-    /// Whether the record has been [in doubt](Record::is_in_doubt) since the application last wrote.
-    pub fn custody_needs_audit(&self) -> bool {
-        self.custody_needs_audit
+    /// Whether the record has been [in doubt](Record::is_in_doubt) since the application last wrote. Release 0.4.0 ended a
+    /// doubt before it did, so its records can have this without one.
+    pub fn custody_is_unchecked(&self) -> bool {
+        self.custody_is_unchecked
     }
 
     /// A tombstone ends with the last site's files, and a retired server's entry with its vote.
@@ -351,7 +367,10 @@ impl Record {
                 self.description.set(item);
             }
             Change::Park(server) => _ = self.parked.insert(server),
-            Change::Unpark(server) => _ = self.parked.remove(&server),
+            Change::Unpark(server) => {
+                self.gone.iter_mut().for_each(|it| _ = it.remove(&server));
+                self.parked.remove(&server);
+            }
             Change::Arrive { group, server } => self.note(&group, &server, Site::Present),
             Change::Leave { group, server } => self.note(&group, &server, Site::Left),
             Change::SetVoters { add, remove } => {
@@ -368,11 +387,15 @@ impl Record {
             }
             Change::SetDoubt(is_in_doubt) => {
                 self.is_in_doubt = is_in_doubt;
-                self.custody_needs_audit |= is_in_doubt;
+                self.custody_is_unchecked |= is_in_doubt;
+                // Release 0.4.0 also kept that of groups which the record lacked.
+                if !self.custody_is_unchecked {
+                    self.custody.retain(|it, _| self.lives.contains_key(it));
+                }
             }
             Change::Entrust(custody) => {
                 self.custody.extend(custody);
-                self.custody_needs_audit = false;
+                self.custody_is_unchecked = false;
             }
             Change::ForgetBefore(count) => self.history.forget_before(count),
             Change::Create { group, mark, app, processes } => {

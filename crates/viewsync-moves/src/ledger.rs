@@ -1,10 +1,10 @@
 //! Which movable group has each piece, and which pieces are to move.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use viewsync_directory::{BadBytes, Custody, decode, encode};
-use viewsync_proto::{Epoch, Name};
+use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, Name};
 use viewsync_replica::{Claim, Piece, Report, Serial};
 
 /// The cache's part of the fleet's record.
@@ -33,12 +33,15 @@ pub struct Holding {
     /// Why its last plan ended early.
     #[n(4)]
     pub failure: Option<String>,
-    /// What it has passed on, and an audit has found no group for.
+    /// What it has passed on, and release 0.4.0 has found no group for. A roll call gives that back.
     #[n(5)]
     pub(crate) orphans: Option<Vec<Piece>>,
     /// The version since which some of its pieces may lack sales. Every assignment halts it, until it is seen resumed.
     #[n(6)]
     pub needs_refill: Option<Serial>,
+    /// The pieces that a roll call has taken from it whole, because another group has some of their keys.
+    #[n(7)]
+    pub dropped: Option<Vec<(Piece, Serial)>>,
 }
 
 /// Pieces that are to move to one group, one after another.
@@ -102,6 +105,27 @@ impl Ledger {
         all.filter(|(group, new)| old.get(group) != Some(new)).collect()
     }
 
+    /// As many of those as one entry can hold, and whether that is all. Groups that lose pieces come last, so that
+    /// the record lacks no piece if a roll call has to begin again.
+    pub fn first_changes(&self, old: &BTreeMap<Name, Custody>) -> (BTreeMap<Name, Custody>, bool) {
+        let (mut changes, before) =
+            (Vec::from_iter(self.changes(old)), Ledger::read(old).unwrap_or_default());
+        let given = self.pieces().filter(|(holder, it)| ***holder != it.origin);
+        let givers = BTreeSet::from_iter(given.map(|it| &*it.1.origin));
+        changes.sort_by_cached_key(|(group, _)| match before.groups.get(group) {
+            Some(had) => had.pieces().any(|it| !it.without(self.groups[group].pieces()).is_empty()),
+            None => givers.contains(&**group),
+        });
+        let mut bytes = 0;
+        let fitting = changes.iter().take_while(|it| {
+            bytes += encode(it).len();
+            bytes <= MAX_MESSAGE_BYTES / 2
+        });
+        let count = fitting.count().max(1);
+        let is_all = count >= changes.len();
+        (changes.into_iter().take(count).collect(), is_all)
+    }
+
     /// Why the group cannot be removed. Nothing could take over only some of a share's slots.
     fn objection(&self, group: &Name) -> Option<String> {
         if self.plan_of(group).is_some() {
@@ -119,11 +143,9 @@ impl Ledger {
         self.groups.iter().flat_map(|(group, it)| it.pieces().map(move |piece| (group, piece)))
     }
 
-    /// The pieces that an audit has left with no group, each with the last that is known to have had it.
-    pub fn orphans(&self) -> impl Iterator<Item = (&Name, &Piece)> {
-        self.groups
-            .iter()
-            .flat_map(|(group, it)| it.orphans.iter().flatten().map(move |it| (group, it)))
+    /// Whether release 0.4.0 has left pieces with no group.
+    pub fn has_orphans(&self) -> bool {
+        self.groups.values().any(|it| it.orphans.is_some())
     }
 
     /// Every plan, with its source.

@@ -1,8 +1,9 @@
 #![doc = include_str!("../README.md")]
 
-mod audit;
 mod ledger;
 mod mover;
+mod placing;
+mod roll_call;
 mod step;
 #[cfg(test)]
 mod tests;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use viewsync_proto::{Epoch, Name, Time};
 use viewsync_replica::{Assignment, Instruction, Piece, Report, Role, Serial};
 
-use crate::audit::Audit;
 use crate::ledger::{Holding, Ledger, Plan};
+use crate::roll_call::RollCall;
 use crate::step::{BUSY_EVERY, Facts, Step};
 
 /// How often a group is asked while nothing is wanted of it, and so how soon a loss is answered.
@@ -24,7 +24,7 @@ pub struct Mover {
     contacts: BTreeMap<Name, Contact>,
     /// By their sources.
     watches: BTreeMap<Name, Watch>,
-    audit: Audit,
+    roll_call: RollCall,
     /// The last that it was polled with.
     version: Option<Serial>,
 }
@@ -55,14 +55,14 @@ impl Mover {
         let contact = self.contacts.entry(group.clone()).or_default();
         if let Instruction::Report(at) = *asked {
             contact.awaits = report.awaits_pieces.map(|epoch| (epoch, at));
-            self.audit.hear(group, at, &report);
+            self.roll_call.hear(group, at, &report);
         }
         contact.report = Some((report, matches!(asked, Instruction::Send(..))));
     }
 
     /// Call it after each report and each new version, and when it has said to.
     pub fn poll(&mut self, now: Time, facts: &Facts) -> (Step, Duration) {
-        // What an earlier directory has heard may be out of date, and an audit must ask for itself.
+        // What an earlier directory has heard may be out of date.
         if self.version.is_some_and(|it| it.generation != facts.version.generation) {
             *self = Mover::default();
         }
@@ -77,10 +77,13 @@ impl Mover {
         }
         // The version that it would make. The hash of that depends on it, and is not needed.
         let serial = Serial { count: facts.version.count + 1, hash: 0, ..facts.version };
-        if facts.needs_audit {
-            return self.audit.poll(now, facts, serial);
+        if facts.is_in_doubt {
+            return self.roll_call.poll(now, facts, serial);
         }
-        self.audit = Audit::default();
+        self.roll_call = RollCall::default();
+        if facts.needs_roll_call {
+            return (Step::Doubt, BUSY_EVERY);
+        }
         let mut next = facts.ledger.clone();
         self.decide(now, facts, serial, &mut next);
         if next != facts.ledger {

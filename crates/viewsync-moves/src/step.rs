@@ -12,21 +12,21 @@ use crate::ledger::Ledger;
 /// How often a group is asked while something is wanted of it.
 pub(crate) const BUSY_EVERY: Duration = Duration::from_millis(20);
 
-/// One published version of the record, which is not in doubt.
+/// One published version of the record. If that is in doubt, every server on the roll has answered, and every group runs.
 #[derive(Debug, Clone, Default)]
 pub struct Facts {
     /// Which it is.
     pub version: Serial,
     /// Its ledger.
     pub ledger: Ledger,
-    /// An adoption may have lost some of that.
-    pub needs_audit: bool,
+    /// An adoption may have lost edits, so the ledger is only a hint.
+    pub is_in_doubt: bool,
+    /// Release 0.4.0 has left the ledger unchecked, or with keys that have no group in the record.
+    pub needs_roll_call: bool,
     /// Every cache group that has started, with the pieces that it began with.
     pub groups: BTreeMap<Name, Vec<Piece>>,
     /// Those of them whose settings say so.
     pub movable: BTreeSet<Name>,
-    /// Those of them that halt after a loss, or did as they began.
-    pub halting: BTreeSet<Name>,
     /// Those of them whose settings say to halt after a loss.
     pub set_to_halt: BTreeSet<Name>,
 }
@@ -34,8 +34,12 @@ pub struct Facts {
 /// What the driver is to do.
 #[derive(Debug, PartialEq)]
 pub enum Step {
-    /// Make this the ledger of the very next version, which then needs no audit. If another comes first, drop it.
+    /// Make this the ledger of the very next version. If another comes first, drop it.
     Record(Ledger),
+    /// The same, for the result of a roll call, but only its [first changes](Ledger::first_changes). The last end the doubt.
+    Settle(Ledger),
+    /// Put the record in doubt.
+    Doubt,
     /// Take each to its group's owner, in place of the last.
     Instruct(Vec<(Name, Instruction)>),
     /// A group has heeded this later directory, so the fleet must be adopted again.

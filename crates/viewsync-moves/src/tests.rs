@@ -1,9 +1,10 @@
 //! The mover, among groups that say just what each test has them say.
 
+mod roll_call;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use viewsync_directory::Generation;
 use viewsync_proto::{Epoch, Name, Time};
 use viewsync_replica::{
     Assignment, Instruction, Move, Piece, Progress, Report, ReportedPiece, Role, Serial, Share,
@@ -94,7 +95,7 @@ impl Fleet {
 
     fn adopted() -> Fleet {
         let mut fleet = Fleet::new();
-        (fleet.facts.needs_audit, fleet.mover) = (true, Mover::default());
+        (fleet.facts.is_in_doubt, fleet.mover) = (true, Mover::default());
         fleet.facts.version.generation.number += 1;
         fleet
     }
@@ -109,18 +110,24 @@ impl Fleet {
         while self.now < end {
             self.now = self.now + Duration::from_millis(10);
             match self.mover.poll(self.now, &self.facts).0 {
-                Step::Record(ledger) => {
-                    (self.facts.ledger, self.facts.needs_audit) = (ledger, false);
+                Step::Record(ledger) | Step::Settle(ledger) => {
+                    (self.facts.ledger, self.facts.is_in_doubt) = (ledger, false);
                     self.facts.version.count += 1;
                 }
                 Step::Instruct(all) => all.into_iter().for_each(|(group, asked)| {
-                    if let Some(report) = self.says.get(&group) {
+                    if let Some(report) = self.says.get_mut(&group) {
+                        if let (Instruction::Report(at), true) =
+                            (&asked, report.is_movable && report.failure.is_none())
+                        {
+                            report.record.heeds = report.record.heeds.max(at.generation);
+                        }
                         self.mover.handle_report(&group, &asked, report.clone());
                     }
                     self.told.extend(
                         (!matches!(asked, Instruction::Report(_))).then_some((group, asked)),
                     );
                 }),
+                Step::Doubt => (self.facts.is_in_doubt, self.facts.needs_roll_call) = (true, false),
                 Step::Yield(_) => self.has_yielded = true,
             }
         }
@@ -264,68 +271,4 @@ fn a_move_that_is_obstructed_or_makes_no_progress_is_undone() {
         assert_eq!((&*fleet.holder(), &fleet.told["b"]), ("a", &Instruction::Close(open)));
         assert!(fleet.facts.ledger.groups["a"].failure.is_some());
     }
-}
-
-/// The record is from before the piece moved, and both groups have been forced with all that they had.
-#[test]
-fn after_a_short_adoption_nothing_is_assigned_until_all_have_reported_and_the_highest_serial_wins()
-{
-    let mut fleet = Fleet::adopted();
-    fleet.says = [(name("a"), lost(closed(serial(7), idle())))].into();
-    fleet.run(STALLED_AFTER);
-    assert!(fleet.told.is_empty());
-    fleet.hear(lost(closed(serial(7), idle())), lost(serving(7)));
-    assert_eq!([fleet.assigned("a"), fleet.assigned("b")], [Some((0, false)), Some((1, false))]);
-}
-
-#[test]
-fn a_piece_that_a_sure_group_has_passed_on_goes_to_one_that_may_have_forgotten_it() {
-    let mut fleet = Fleet::adopted();
-    fleet.hear(closed(serial(7), idle()), lost(idle()));
-    assert_eq!(fleet.holder(), "b");
-}
-
-#[test]
-fn such_a_piece_goes_to_a_group_that_has_halted_before_one_that_carries_on() {
-    let mut fleet = Fleet::adopted();
-    fleet.facts.groups.insert(name("c"), Vec::new());
-    let carries_on = Report { is_halted: false, ..lost(idle()) };
-    let says = [("a", closed(serial(7), idle())), ("b", carries_on), ("c", lost(idle()))];
-    fleet.says = says.map(|(group, report)| (name(group), report)).into();
-    fleet.run(Duration::from_millis(1500));
-    assert_eq!(fleet.holder(), "c");
-}
-
-#[test]
-fn an_audit_first_ends_the_moves_that_the_record_lacks() {
-    let (mut fleet, open) = (Fleet::adopted(), serial(7));
-    fleet.hear(in_move(open, Role::Sending(name("b"))), in_move(open, Role::Receiving));
-    assert_eq!(fleet.told, [(name("a"), Instruction::Keep(open))].into());
-    fleet.hear(in_move(open, Role::Given(name("b"))), in_move(open, Role::Receiving));
-    assert!(fleet.told.is_empty() && fleet.facts.needs_audit);
-    fleet.hear(lost(serving(0)), in_move(open, Role::Receiving));
-    assert_eq!(fleet.told, [(name("b"), Instruction::Close(open))].into());
-    fleet.hear(lost(serving(0)), closed(open, idle()));
-    assert_eq!(fleet.assigned("a"), Some((1, false)));
-}
-
-#[test]
-fn a_directory_that_is_earlier_than_one_which_a_group_has_heeded_does_nothing() {
-    let (mut fleet, mut report) = (Fleet::adopted(), lost(serving(0)));
-    report.record.heeds = Generation { number: 2, tiebreak: 0 };
-    fleet.hear(report, idle());
-    assert!(fleet.has_yielded && fleet.facts.needs_audit && fleet.told.is_empty());
-}
-
-#[test]
-fn a_second_audit_asks_again() {
-    let mut fleet = Fleet::adopted();
-    fleet.hear(serving(0), idle());
-    assert!(!fleet.facts.needs_audit && fleet.holder() == "a");
-    let (moved, mut target) = (Serial { count: 70, ..fleet.facts.version }, serving(0));
-    target.record.gained = moved;
-    fleet.facts.needs_audit = true;
-    fleet.facts.version.generation.number += 1;
-    fleet.hear(closed(moved, idle()), closed(moved, target));
-    assert!(!fleet.facts.needs_audit && fleet.holder() == "b");
 }

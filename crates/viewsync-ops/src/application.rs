@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use viewsync::{Configuration, Fleet, Name, Scope};
+use viewsync::{Configuration, Fleet, Name, Scope, toml};
 
 use crate::census::Census;
 
@@ -71,6 +71,28 @@ pub trait Application: Send + Sync + 'static {
         let _ = census;
         BTreeMap::new()
     }
+
+    /// Only for an application whose servers all run a [`Custodian`](crate::managed::Custodian), which must then end
+    /// every roll call.
+    fn custodial(&self) -> Option<&dyn Custodial> {
+        None
+    }
+}
+
+/// What a roll call needs of an application that keeps its own part of a managed fleet's record. `table` is a group's
+/// in a fleet file.
+pub trait Custodial {
+    /// Changes each setting of the table that promises less than the group has agreed on, `durable` included.
+    fn strengthen(&self, table: &mut toml::Table, agreed: &Configuration);
+
+    /// Takes out of an agreed `app` table whatever [`Application::prepare`] has added.
+    fn as_written(&self, app: &mut toml::Table);
+
+    /// Whether a group that began with the first `app` table could have come to agree on the second.
+    fn is_same_group(&self, began: &[u8], agreed: &[u8]) -> bool;
+
+    /// Whether a group with this table, once forced, does nothing until the custodian has told it what it holds.
+    fn waits_to_be_told(&self, table: &toml::Table) -> bool;
 }
 
 /// An application that takes every file as it is.

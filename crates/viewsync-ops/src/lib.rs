@@ -53,7 +53,7 @@ mod usage;
 mod vitals;
 mod words;
 
-pub use application::Application;
+pub use application::{Application, Custodial};
 pub use census::Census;
 pub use client::start_vetoes::{
     SECOND_LOOK_AFTER, start_vetoes, veto_for_silence, vetoes_of_plans,

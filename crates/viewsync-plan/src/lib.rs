@@ -7,6 +7,7 @@
 //!
 //! In a managed fleet a *movable* group's share says only what it began with, and its [`pieces`] say what it holds.
 
+mod custodial;
 pub mod pieces;
 pub mod settings;
 
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, Scope, ScopeIndex, toml};
 use viewsync_moves::Ledger;
-use viewsync_ops::{Application, Census};
+use viewsync_ops::{Application, Census, Custodial};
 use viewsync_replica::{GroupSettings, Share};
 
 /// A group, and what it has agreed on, when this server asks it for another share.
@@ -79,6 +80,10 @@ impl Application for Planner {
             Some(((*group).clone(), advice))
         };
         shares.all.iter().filter_map(conflict).collect()
+    }
+
+    fn custodial(&self) -> Option<&dyn Custodial> {
+        Some(&custodial::Cache)
     }
 }
 

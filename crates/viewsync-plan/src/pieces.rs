@@ -1,6 +1,6 @@
 //! Which group holds which keys, by a managed fleet's record.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use viewsync::directory::{Edit, GroupEntry, Record, Stage, decode, is_directory_group};
 use viewsync::{Name, app_table, toml};
 use viewsync_moves::{Facts, Ledger};
-use viewsync_ops::{Client, few};
-use viewsync_replica::{OnLoss, Piece, Report, Share};
+use viewsync_ops::Client;
+use viewsync_replica::{Piece, Report, Share};
 
 use crate::settings;
 
@@ -38,53 +38,33 @@ pub fn ledger(record: &Record) -> anyhow::Result<Ledger> {
     Ledger::read(record.custody()).context("cannot read the record's pieces")
 }
 
-/// Which keys have been left with no group, if any have.
-pub fn orphans(record: &Record) -> anyhow::Result<Option<String>> {
-    let ledger = ledger(record)?;
-    let lost = few(ledger.orphans().map(|(from, piece)| format!("{piece}, which left {from}")), 8);
-    Ok((!lost.is_empty()).then(|| format!("no group holds {lost}")))
-}
-
-/// What the mover goes by. `strays` are the running groups that the record lacks, with their `app` tables.
-pub fn facts(record: &Record, strays: &BTreeMap<Name, Vec<u8>>) -> anyhow::Result<Facts> {
-    let lives = record
-        .lives()
-        .iter()
-        .filter(|(it, life)| !is_directory_group(it) && life.stage == Stage::Started);
-    let apps = lives.filter_map(|(group, life)| Some((group, &life.app.as_ref()?[..])));
-    let (mut groups, mut halting) = (BTreeMap::new(), BTreeSet::new());
-    for (group, app) in apps.chain(strays.iter().map(|(group, app)| (group, &app[..]))) {
-        // One whose table cannot be read is halted, or is no cache's.
-        if let (Ok(settings), false) = (settings::from_agreed(app), is_directory_group(group)) {
-            groups.insert(group.clone(), Vec::from_iter(settings.share.first_piece(group)));
-            let now =
-                record.description().groups.get(group).and_then(|it| app_setting(it, "on_loss"));
-            if settings.on_loss == OnLoss::Halt || now.is_some_and(|it| it.as_str() == Some("halt"))
-            {
-                halting.insert(group.clone());
-            }
-        }
-    }
-    let movable =
-        groups.keys().filter(|it| record.description().groups.get(*it).is_some_and(is_movable));
-    Ok(Facts {
+/// What the mover goes by.
+pub fn facts(record: &Record) -> anyhow::Result<Facts> {
+    let mut facts = Facts {
         version: record.version(),
         ledger: ledger(record)?,
-        needs_audit: record.custody_needs_audit(),
-        movable: movable.cloned().collect(),
-        set_to_halt: groups
-            .keys()
-            .filter(|it| record.mark_of(it).is_some() && !carries_on(record, it))
-            .cloned()
-            .collect(),
-        groups,
-        halting,
-    })
+        is_in_doubt: record.is_in_doubt(),
+        ..Facts::default()
+    };
+    facts.needs_roll_call = record.custody_is_unchecked()
+        || facts.ledger.has_orphans()
+        || facts.ledger.groups.keys().any(|it| !record.lives().contains_key(it));
+    for (group, entry) in record.description().groups.iter().filter(|it| !is_directory_group(it.0))
+    {
+        let life = record.lives().get(group).filter(|it| it.stage == Stage::Started);
+        // One whose table cannot be read is halted, or is no cache's.
+        if let Some(Ok(began)) = life.and_then(|it| Some(settings::from_agreed(it.app.as_ref()?))) {
+            facts.groups.insert(group.clone(), Vec::from_iter(began.share.first_piece(group)));
+            facts.movable.extend(is_movable(entry).then(|| group.clone()));
+            facts.set_to_halt.extend((!carries_on(entry)).then(|| group.clone()));
+        }
+    }
+    Ok(facts)
 }
 
 /// The pieces of every cache group that has started, movable or not.
 pub fn of_record(record: &Record) -> anyhow::Result<BTreeMap<Name, Vec<Piece>>> {
-    let Facts { ledger, mut groups, .. } = facts(record, &BTreeMap::new())?;
+    let Facts { ledger, mut groups, .. } = facts(record)?;
     for (group, holding) in ledger.groups {
         groups.entry(group).and_modify(|it| *it = holding.pieces().cloned().collect());
     }
@@ -95,10 +75,8 @@ fn app_setting(group: &GroupEntry, key: &str) -> Option<toml::Value> {
     app_table(group.settings.as_bytes()).ok()?.get("app")?.get(key).cloned()
 }
 
-/// By its present settings, whatever it began with.
-pub fn carries_on(record: &Record, group: &Name) -> bool {
-    let setting = record.description().groups.get(group).and_then(|it| app_setting(it, "on_loss"));
-    setting.is_some_and(|it| it.as_str() == Some("carry_on"))
+fn carries_on(group: &GroupEntry) -> bool {
+    app_setting(group, "on_loss") == Some("carry_on".into())
 }
 
 fn is_movable(group: &GroupEntry) -> bool {
@@ -128,6 +106,26 @@ pub fn enrolment<'a>(record: &Record, groups: impl IntoIterator<Item = &'a Name>
         }
     }
     Some(edit).filter(|it| !it.items.groups.is_empty())
+}
+
+/// The same for those in the ledger, where a roll call may have put any.
+pub fn lapsed_enrolment(record: &Record, facts: &Facts) -> Option<Edit> {
+    let lapsed = facts.ledger.groups.keys().filter(|it| !facts.movable.contains(*it));
+    enrolment(record, lapsed.filter(|_| !facts.is_in_doubt))
+}
+
+/// The same for the cache groups among these, which are about to be forced with a possible loss. A record in doubt
+/// cannot show that their keys have never moved, so they must hold nothing until they are told.
+pub fn enrolment_to_force<'a>(
+    record: &Record,
+    groups: impl IntoIterator<Item = &'a Name>,
+) -> Option<Edit> {
+    // Only a cache's servers fill in a share.
+    let is_cache = |it: &&Name| {
+        let app = record.lives().get(*it).and_then(|it| app_table(it.app.as_ref()?).ok());
+        app.is_some_and(|it| it.contains_key("share"))
+    };
+    enrolment(record, groups.into_iter().filter(|it| record.is_in_doubt() && is_cache(it)))
 }
 
 /// Why a new group may not begin with this share. A piece outlives the group whose share it was, and keeps its name.

@@ -21,7 +21,7 @@ fn bad_group(name: &Name, why: impl Into<String>) -> Refusal {
     Refusal::BadItem(Key::Group(name.clone()), why.into())
 }
 
-fn bad_server(name: &Name, why: impl Into<String>) -> Refusal {
+pub(super) fn bad_server(name: &Name, why: impl Into<String>) -> Refusal {
     Refusal::BadItem(Key::Server(name.clone()), why.into())
 }
 
@@ -37,8 +37,8 @@ impl Controller {
         let record = self.editable(now, directory)?;
         if record.version() != based_on {
             return Err(Refusal::Overtaken);
-        } else if record.is_in_doubt() {
-            return Err(Refusal::NotYet("not every group has run since `adopt`".into()));
+        } else if self.awaits_a_roll_call(record) {
+            return Err(self.until_the_roll_call_ends(now, record, "no keys can move"));
         }
         record.bounded_entry(vec![Change::Entrust(custody.clone())]).map(Some)
     }
@@ -66,11 +66,8 @@ impl Controller {
             return Ok(None);
         }
         groups.keys().try_for_each(|it| self.check_free(now, record, it))?;
-        if record.is_in_doubt() {
-            return Err(Refusal::NotYet(format!(
-                "no group can be created until every group has run since `adopt`: start, force or remove {}",
-                some_of(&self.unreported(now, record))
-            )));
+        if self.awaits_a_roll_call(record) {
+            return Err(self.until_the_roll_call_ends(now, record, "no group can be created"));
         } else if let Some((unknown, _)) = record.lives().iter().find(|(_, it)| it.app.is_none()) {
             return Err(bad_group(
                 unknown,
@@ -302,6 +299,11 @@ impl Controller {
                  let it return, or else switch it off, erase its data directory and add --erased",
                 some_of(&removed)
             );
+            return Err(bad_server(name, why));
+        }
+        if record.is_in_doubt() && !record.is_gone(name) && !is_erased {
+            let why = "it may run groups that the record has lost: let it return, or else switch it \
+                       off, erase its data directory and add --erased";
             return Err(bad_server(name, why));
         }
         if lists_it(&groups[&own]) {

@@ -3,6 +3,7 @@
 mod brakes;
 mod commands;
 mod healing;
+mod roll_call;
 mod steps;
 mod summary;
 
@@ -20,6 +21,7 @@ use crate::edit::{Edit, Refusal, Trouble};
 use crate::entry::Entry;
 use crate::message::{Offer, Report};
 use crate::record::Record;
+use crate::version::Version;
 
 /// How often a server reports when nothing has changed.
 pub const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -35,6 +37,10 @@ pub struct Controller {
     heard: BTreeMap<Name, Heard>,
     published: Option<u64>,
     healing: Healing,
+    /// The application must check its own part of the record, and so it ends each doubt.
+    has_custodian: bool,
+    /// The version for which the roll call was last seen to wait for nothing else.
+    awaits_custodian_at: Option<Version>,
 }
 
 #[derive(Debug)]
@@ -57,7 +63,14 @@ impl Controller {
             heard: BTreeMap::new(),
             published: None,
             healing: Healing::default(),
+            has_custodian: false,
+            awaits_custodian_at: None,
         }
+    }
+
+    /// The same, beside an application that keeps [`Custody`](crate::Custody), and will [settle](Controller::settle) that.
+    pub fn with_custodian(now: Time) -> Controller {
+        Controller { has_custodian: true, ..Controller::new(now) }
     }
 
     /// Takes a server's report, unless the record has no such server. Returns whether it is news.
@@ -218,7 +231,9 @@ impl Controller {
 fn trouble_with(record: &Record, server: &Name, report: &Report) -> Option<Trouble> {
     if report.disk.promise > record.version().generation {
         Some(Trouble::Superseded(server.clone()))
-    } else if report.disk.version.is_some_and(|it| !record.history.supersedes(it)) {
+    } else if report.disk.version.is_some_and(|it| !record.history.supersedes(it))
+        || report.disk.casts_doubt_on(record)
+    {
         Some(Trouble::Branched(server.clone()))
     } else {
         None

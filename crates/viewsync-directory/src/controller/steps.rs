@@ -14,9 +14,9 @@ use crate::record::{Record, Site};
 use crate::version::is_directory_group;
 
 /// The most changes of one kind in an entry, so that it fits in a message.
-const MOST_AT_ONCE: usize = 400;
+pub(super) const MOST_AT_ONCE: usize = 400;
 /// Each may have an `app` table.
-const MOST_STARTS_AT_ONCE: usize = MAX_MESSAGE_BYTES / 4 / MAX_APP_BYTES;
+pub(super) const MOST_STARTS_AT_ONCE: usize = MAX_MESSAGE_BYTES / 4 / MAX_APP_BYTES;
 /// From this many to twice as many hashes are kept.
 const HASHES_KEPT: u64 = 1024;
 
@@ -41,13 +41,10 @@ impl Controller {
         }
         changes.extend(placings.into_iter().take(MOST_AT_ONCE));
         changes.extend(self.next_voters(now, record, published));
-        let starts = Vec::from_iter(starts(record, &members).take(MOST_STARTS_AT_ONCE));
-        // A creation must know every group's keys, so the doubt outlasts the noting of those.
-        let is_noted = starts.is_empty();
-        changes.extend(starts);
+        changes.extend(starts(record, &members).take(MOST_STARTS_AT_ONCE));
         changes.extend(self.cleanings(now, record).take(MOST_AT_ONCE));
-        if record.is_in_doubt() && is_noted && self.unreported(now, record).is_empty() {
-            changes.push(Change::SetDoubt(false));
+        if record.is_in_doubt() && changes.is_empty() {
+            changes = self.call_the_roll(now, record);
         }
         if let Some(count) = published.filter(|it| *it >= record.history.floor() + 2 * HASHES_KEPT)
         {

@@ -48,6 +48,9 @@ pub struct Summary {
     /// The groups with `replicas` that need another server, while none can take them.
     #[n(10)]
     pub unplaced: BTreeSet<Name>,
+    /// While the record is in doubt: the servers and groups that the roll call waits for, each with what to do.
+    #[n(11)]
+    pub roll_call: Option<BTreeMap<Key, String>>,
 }
 
 impl Summary {
@@ -69,6 +72,7 @@ impl Controller {
             stopped: self.unreported(now, record),
             brake: self.healing.brakes.reason.clone(),
             unplaced: self.healing.unplaced(version),
+            roll_call: record.is_in_doubt().then(|| self.roll_call(now, record)),
             ..Summary::default()
         };
         for server in record.description().servers.keys().filter(|it| !record.is_parked(it)) {

@@ -72,6 +72,11 @@ impl World {
         })
     }
 
+    pub fn call_gone(&mut self, hosts: &[usize]) -> Result<(), Refusal> {
+        let servers = Vec::from_iter(hosts.iter().map(|it| server(*it)));
+        self.command(self.newest(), |it, now, directory| it.call_gone(now, directory, &servers))
+    }
+
     fn orders(&self, host: usize) -> BTreeMap<Name, Life> {
         let Some(Process { id, copy, published: Some(published), .. }) =
             self.hosts.get(host).and_then(|it| it.process.as_ref())
@@ -123,7 +128,7 @@ impl World {
     }
 }
 
-fn with_gala(servers: usize, roster: &[usize]) -> World {
+pub fn with_gala(servers: usize, roster: &[usize]) -> World {
     let mut world = World::new(servers, &[0]);
     world.create("gala", roster).unwrap();
     world.settle();
@@ -132,7 +137,7 @@ fn with_gala(servers: usize, roster: &[usize]) -> World {
 }
 
 #[track_caller]
-fn assert_refused(outcome: Result<(), Refusal>, reason: &str) {
+pub fn assert_refused(outcome: Result<(), Refusal>, reason: &str) {
     let refusal = outcome.unwrap_err().to_string();
     assert!(refusal.contains(reason), "{refusal}");
 }
@@ -287,7 +292,7 @@ fn files_that_the_record_never_heard_of_go_only_at_a_second_removal() {
 }
 
 #[test]
-fn a_group_that_a_short_adoption_has_missed_is_left_alone_and_keeps_its_name() {
+fn a_group_that_a_short_adoption_has_missed_is_taken_in_and_keeps_its_name() {
     let mut world = World::new(5, &[0, 4]);
     world.crash(&[4]);
     world.create("gala", &[0]).unwrap();
@@ -297,8 +302,28 @@ fn a_group_that_a_short_adoption_has_missed_is_left_alone_and_keeps_its_name() {
     world.stuck.insert(name("seats"));
     world.adopt(&[0, 1, 2, 3], &[]).unwrap();
     world.settle();
-    assert_refused(world.create("ball", &[4]), "start, force or remove seats");
+    assert_refused(world.create("ball", &[4]), "It waits for s0, s1, s2, s3, seats");
     world.stuck.clear();
+    world.start(0);
+    world.settle();
+    assert_refused(world.create("ball", &[4]), "It waits for s1, s2, s3:");
+    world.call_gone(&[1, 2, 3]).unwrap();
+    world.settle();
+    assert_eq!(world.holders("gala"), [0]);
+    assert_refused(world.create("gala", &[4]), "it exists already");
+    world.create("ball", &[4]).unwrap();
+}
+
+#[test]
+fn a_group_that_turns_up_after_the_roll_call_is_left_alone_and_keeps_its_name() {
+    let mut world = World::new(5, &[4]);
+    world.crash(&[4]);
+    world.create("gala", &[0]).unwrap();
+    world.settle();
+    world.crash(&[0, 1, 2, 3]);
+    world.start(4);
+    world.adopt(&[], &[0, 1, 2, 3]).unwrap();
+    world.settle();
     world.start(0);
     world.settle();
     assert_eq!((world.holders("gala"), world.record().mark_of(&name("gala"))), (vec![0], None));

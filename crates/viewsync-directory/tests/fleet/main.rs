@@ -6,6 +6,7 @@ mod groups;
 mod oracle;
 mod placing;
 mod placing_seeds;
+mod roll_call;
 mod seeds;
 mod stories;
 mod world;

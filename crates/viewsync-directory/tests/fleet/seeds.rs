@@ -25,7 +25,7 @@ struct Faults {
 const GROUPS: [&str; 2] = ["gala", "ball"];
 
 enum Message {
-    Report { from: usize, owner: usize, report: Report },
+    Report { from: usize, owner: usize, report: Box<Report> },
     Offer { to: usize, offer: Offer },
 }
 
@@ -68,7 +68,7 @@ impl Run {
         self.world.wait(Duration::from_millis(20));
         match (self.rng.u16(..1000), owner) {
             (0..230, Some(owner)) if !self.cut_off.contains(&host) => {
-                let report = self.world.report(host);
+                let report = self.world.report(host).map(Box::new);
                 self.network.extend(report.map(|report| Message::Report {
                     from: host,
                     owner,
@@ -76,7 +76,14 @@ impl Run {
                 }));
             }
             (230..680, _) => self.deliver(),
-            (680..780, Some(owner)) => self.world.poll(owner),
+            (680..780, Some(owner)) => {
+                // No roll call ends until the operator has named the dead.
+                let dead = Vec::from_iter(self.dead.iter().map(|it| server(*it)));
+                let _ = self
+                    .world
+                    .command(owner, |it, now, directory| it.call_gone(now, directory, &dead));
+                self.world.poll(owner)
+            }
             (780..810, Some(owner)) => self.edit(owner),
             (810..820, _) => self.world.move_groups(),
             (820..830, _) => self.lend(host),
@@ -140,7 +147,7 @@ impl Run {
         match &message {
             _ if self.rng.u8(..16) == 0 => {}
             Message::Report { from, owner, report } if !self.world.owners[*owner].is_dead => {
-                let offer = self.world.hear(*owner, *from, report.clone());
+                let offer = self.world.hear(*owner, *from, *report.clone());
                 self.network.push(Message::Offer { to: *from, offer });
             }
             Message::Report { .. } => {}
@@ -344,6 +351,8 @@ impl Run {
             world.adopt(&[], &self.dead).unwrap();
             world.settle();
         }
+        world.call_gone(&self.dead).unwrap();
+        world.settle();
         for group in GROUPS.repeat(2) {
             if world.record().mark_of(&name(group)).is_some() {
                 world.remove(group);

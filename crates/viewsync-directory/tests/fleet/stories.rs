@@ -215,6 +215,9 @@ fn after_a_short_adoption_nothing_is_final_until_every_group_has_reported() {
     assert_eq!(world.adopt(&[], &[]).unwrap().assurance, Assurance::Quorum);
     world.settle();
     assert!(!world.may_act(), "a second adoption knows no more");
+    world.call_gone(&[0, 1, 2]).unwrap();
+    world.settle();
+    assert!(!world.may_act());
     world.stuck.clear();
     world.settle();
     assert!(world.may_act());
@@ -463,7 +466,7 @@ fn a_survivor_that_missed_a_generation_uses_no_lower_serial() {
     world.stuck.clear();
     world.settle();
     assert_eq!((world.may_act(), world.trouble()), (false, Some(Trouble::Superseded(server(4)))));
-    world.adopt(&[0, 1, 2, 3], &[]).unwrap();
+    world.adopt(&[], &[0, 1, 2, 3]).unwrap();
     world.settle();
     assert!(world.may_act() && world.record().version() > last);
 }

@@ -233,9 +233,25 @@ impl World {
             is_stopping: *is_stopping,
             groups: groups.collect(),
             cleaned: cleaned.map(|(group, _)| group.clone()).collect(),
+            findings: self.findings(host),
             ..Report::default()
         };
         Some(decode(&encode(&report)).unwrap())
+    }
+
+    fn findings(&self, host: usize) -> Option<Findings> {
+        let copy = self.copy(host);
+        let record = copy.record().filter(|it| it.is_in_doubt())?;
+        let has_started =
+            |it: &Name| record.lives().get(it).is_some_and(|it| it.stage == Stage::Started);
+        let unknown = self.hosts[host].groups.iter().filter(|(it, _)| !has_started(it));
+        let groups = unknown.map(|(name, files)| {
+            let entry = GroupEntry { roster: files.roster.clone(), ..Default::default() };
+            let (identity, app, as_of) = (files.identity, Vec::new().into(), Default::default());
+            (name.clone(), FoundGroup { entry, identity, app, as_of })
+        });
+        let servers = copy.forgotten().map(|(name, it)| (name.clone(), it.clone())).collect();
+        Some(Findings { servers, groups: groups.collect(), settings: BTreeMap::new() })
     }
 
     /// A group moves once every running server on its roster wants the same, and its newcomers can join.

@@ -105,6 +105,25 @@ pub enum Command {
     /// Puts these into the record, if it is still at this version. A repeat is refused.
     #[n(10)]
     Entrust(#[n(0)] Version, #[n(1)] BTreeMap<Name, Custody>),
+    /// The same for a record in doubt, once its roll call waits for nothing else.
+    #[n(11)]
+    Settle {
+        /// The version at which the application has asked its groups.
+        #[n(0)]
+        based_on: Version,
+        /// What it has learnt.
+        #[n(1)]
+        custody: BTreeMap<Name, Custody>,
+        /// That is all, so the doubt ends.
+        #[n(2)]
+        is_last: bool,
+    },
+    /// Begins a roll call, if the record is still at this version.
+    #[n(12)]
+    Doubt(#[n(0)] Version),
+    /// Takes these servers off the roll, if there is a roll call. They must be erased before they start again.
+    #[n(13)]
+    Gone(#[n(0)] Vec<Name>),
 }
 
 #[derive(Debug, Encode, Decode)]

@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::{Context, anyhow, bail, ensure};
 use viewsync::Name;
 use viewsync::directory::{
-    Adoption, Answer, Assurance, Generation, Plan, Record, is_directory_group,
+    Adoption, Answer, Assurance, Generation, Key, Plan, Record, Summary, is_directory_group,
 };
 
 use super::remote::{ManagedFleet, PATIENCE};
@@ -65,12 +65,19 @@ impl Proposal {
         all_agree(client.ask_directories(starts).await).context(again)?;
 
         let mut fleet = ManagedFleet::at(client, plan.record);
-        let has_settled = fleet.wait_until(PATIENCE, |it, summary| {
-            it.is_published() && (!it.record().is_in_doubt() || !summary.stopped.is_empty())
-        });
+        let has_settled = |it: &ManagedFleet, summary: &Summary| {
+            let is_down = |key: &Key| match key {
+                Key::Server(server) => !adoption.answers.contains_key(server),
+                Key::Group(group) => summary.stopped.contains(group),
+                Key::Setting(_) => false,
+            };
+            it.is_published()
+                && (!it.record().is_in_doubt() || it.roll_call_waits_only_for(is_down))
+        };
+        fleet.wait_until(PATIENCE, has_settled).await;
         ensure!(
-            has_settled.await,
-            "the directory has started, and has yet to publish or to note every group: see `viewsync status`"
+            fleet.is_published(),
+            "the directory has started, and has yet to publish: see `viewsync status`"
         );
         Ok(fleet)
     }
@@ -95,6 +102,17 @@ impl fmt::Display for Proposal {
                  before they start again."
             }
         })?;
+        let is_short = !self.adoption.absent.is_empty() || !self.adoption.gone.is_empty();
+        if self.plan.record.is_in_doubt()
+            && (is_short || self.plan.assurance != Assurance::FromFiles)
+        {
+            f.write_str(
+                "\nA roll call then waits for every server that is not named as gone, and for every group. It rests on your word:\n\
+                 - The gone will be erased before they start again.\n\
+                 - This file, or a copy that survives, lists every server that can still run.\n\
+                 - If you then `create` a group, no earlier sale of its keys counts.",
+            )?;
+        }
         write!(f, "\nThe directory will run on {}.", few(self.plan.record.directory_servers(), 5))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use viewsync::directory::is_directory_group;
 use viewsync::{Configuration, Fleet, Name, Scope};
 
-use crate::application::Application;
+use crate::application::{Application, Custodial};
 use crate::census::Census;
 
 pub(crate) struct BesideDirectory(pub Arc<dyn Application>);
@@ -73,5 +73,9 @@ impl Application for BesideDirectory {
 
     fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
         self.0.conflicts(census)
+    }
+
+    fn custodial(&self) -> Option<&dyn Custodial> {
+        self.0.custodial()
     }
 }

@@ -17,14 +17,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 #[derive(Debug, Clone)]
 pub struct Custodian(pub(crate) Arc<Keeper>);
 
-/// A version whose orders may be carried out, even if that cannot be undone.
-#[derive(Debug, Clone)]
-pub struct Mandate {
-    /// It is published, and not in doubt.
-    pub record: Arc<Record>,
-    /// The running groups that it lacks, with their `app` tables.
-    pub strays: BTreeMap<Name, Vec<u8>>,
-}
+/// A published version whose orders may be carried out, even if that cannot be undone. If it is in doubt, its roll call
+/// waits only for the application to ask its groups, and [settle](Command::Settle).
+pub type Mandate = Arc<Record>;
 
 impl Custodian {
     /// This server's copy.

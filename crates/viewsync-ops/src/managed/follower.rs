@@ -62,7 +62,9 @@ async fn keep_member(keeper: &Arc<Keeper>, record: &Arc<Record>) {
         server.join_any(&current)
     };
     let Ok((group, events)) = joining else { return };
-    let (member, keeper, record) = (Member::new(group), keeper.clone(), record.clone());
+    let has_custodian = keeper.reloader.application().custodial().is_some();
+    let (member, keeper, record) =
+        (Member::new(group, has_custodian), keeper.clone(), record.clone());
     keeper.member.send_replace(Some(member.clone()));
     tokio::spawn(async move {
         member.run(events, record, || keeper.client()).await;

@@ -16,7 +16,6 @@ use viewsync::{Bytes, Event, Events, Group, Name, Origin, ViewId};
 
 use self::replicated::{Message, PART_BYTES, Replicated};
 pub(crate) use self::requests::Reports;
-use super::Mandate;
 use crate::client::Client;
 use crate::client::directory::{Port, Request};
 
@@ -36,6 +35,7 @@ struct State {
 #[derive(Debug)]
 pub(super) struct Member {
     group: Group,
+    has_custodian: bool,
     began: Instant,
     state: Mutex<State>,
     /// Changes when an offer may have.
@@ -47,9 +47,9 @@ pub(super) struct Member {
 }
 
 impl Member {
-    pub fn new(group: Group) -> Arc<Member> {
+    pub fn new(group: Group, has_custodian: bool) -> Arc<Member> {
         let (state, news, work, editing) = Default::default();
-        Arc::new(Member { group, began: Instant::now(), state, news, work, editing })
+        Arc::new(Member { group, has_custodian, began: Instant::now(), state, news, work, editing })
     }
 
     pub fn name(&self) -> &Name {
@@ -58,6 +58,13 @@ impl Member {
 
     fn now(&self) -> Time {
         Time::default() + self.began.elapsed()
+    }
+
+    fn new_controller(&self) -> Controller {
+        match self.has_custodian {
+            true => Controller::with_custodian(self.now()),
+            false => Controller::new(self.now()),
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -86,8 +93,8 @@ impl Member {
                     }
                     *owned = (view.members[0] == *me).then_some((view.id, view.origin));
                     *is_cut_off = false;
-                    *controller = owned
-                        .map(|_| controller.take().unwrap_or_else(|| Controller::new(self.now())));
+                    *controller =
+                        owned.map(|_| controller.take().unwrap_or_else(|| self.new_controller()));
                 }
                 Event::Message { payload, .. } | Event::Replay { payload, .. } => {
                     replicated.apply(payload)
@@ -124,17 +131,14 @@ impl Member {
             .ok()?
     }
 
-    pub fn mandate(&self) -> Option<Mandate> {
-        let mandate = |it: &mut Controller, directory: &Directory| {
-            let record = self.may_act(it, directory)?;
-            Some(Mandate { strays: it.strays(self.now(), &record), record })
-        };
-        self.as_controller(mandate).ok()?
+    pub fn mandate(&self) -> Option<Arc<Record>> {
+        self.as_controller(|it, directory| self.may_act(it, directory)).ok()?
     }
 
     fn may_act(&self, controller: &mut Controller, directory: &Directory) -> Option<Arc<Record>> {
         let is_well = controller.trouble(self.now(), directory).is_none();
-        (is_well && controller.may_act_on(directory)).then(|| directory.record().clone())
+        (is_well && (controller.may_act_on(directory) || controller.may_settle(directory)))
+            .then(|| directory.record().clone())
     }
 
     pub fn view(&self) -> Result<ViewId, String> {
@@ -178,6 +182,9 @@ impl Member {
             let editing = self.editing.lock().await;
             // Whatever fails is found again at the next step.
             let _ = (self.send_first_version(&first).await, self.step().await);
+            if self.as_controller(Controller::may_settle) == Ok(true) {
+                self.news.send_replace(());
+            }
             drop(editing);
             sleep(rest.min(STEP_EVERY)).await;
         }
@@ -232,7 +239,7 @@ impl Member {
             let (mut looks, mut gifts) = (client.ask_ports::<Answer>(looks), Vec::new());
             while let Some(Ok((port, answer))) = looks.join_next().await {
                 let Some((server, disk)) = port.server.clone().zip(answer.ok()) else { continue };
-                if disk.promise > version.generation {
+                if disk.promise > version.generation || disk.casts_doubt_on(&record) {
                     let report = Report { disk, ..Report::default() };
                     let _ = self.as_controller(|it, directory| {
                         it.handle_report(self.now(), directory, &server, report)

@@ -158,6 +158,12 @@ impl ManagedFleet {
             .is_some_and(|it| it.can_publish && it.published == Some(self.record.version().count))
     }
 
+    /// Whether the record is in doubt, and its roll call waits for some such servers and groups, and no others.
+    pub fn roll_call_waits_only_for(&self, is_such: impl Fn(&Key) -> bool) -> bool {
+        let awaited = self.summary().and_then(|it| it.roll_call.as_ref());
+        awaited.is_some_and(|it| !it.is_empty() && it.keys().all(is_such))
+    }
+
     /// A client for the servers and groups of the record. Parked servers are left out, as they are from restarts,
     /// unless it may have missed their return.
     pub fn client(&self) -> Result<Client, Error> {

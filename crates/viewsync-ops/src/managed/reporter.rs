@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep, sleep_until};
-use viewsync::directory::{GroupReport, Key, Offer, REPORT_EVERY, Report, Stage};
+use viewsync::directory::{Findings, GroupReport, Key, Offer, REPORT_EVERY, Report, Stage};
 use viewsync::{GroupStatus, Name, Phase};
 
 use super::frames;
@@ -163,6 +163,13 @@ fn own_report(keeper: &Keeper) -> Option<Report> {
     }
     let idle = notes.into_iter().filter(|(it, _)| !report.groups.contains_key(it));
     report.idle = idle.filter_map(|(it, note)| Some((it, note.legible()?.identity))).collect();
+    report.findings = record.is_in_doubt().then(|| {
+        let servers = copy.forgotten().map(|(name, it)| (name.clone(), it.clone())).collect();
+        Findings {
+            servers,
+            ..keeper.reloader.findings(record, |it| report.groups.contains_key(it))
+        }
+    });
     report.waiting = progress.waiting;
     for (group, (id, outcome)) in progress.orders {
         let life = record.lives().get(&group).filter(|it| id_of(record, it) == id);

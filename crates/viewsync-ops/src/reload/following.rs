@@ -1,5 +1,7 @@
 //! A managed fleet's record in the place of the fleet file: running it, and judging a change to it.
 
+mod doubt;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, MutexGuard, PoisonError};
 
@@ -70,8 +72,16 @@ impl Reloader {
     /// Runs as much of the record as this server can without a restart. Returns the rest, with the reasons.
     pub(crate) fn follow(&self, record: &Record) -> Result<BTreeMap<Key, String>, String> {
         let _replacing = self.replacing.lock().unwrap_or_else(PoisonError::into_inner);
-        let (wanted, started) =
-            (record.fleet_for(self.server.name()), Arc::new(started_in(record)));
+        let (mut wanted, mut started) = (record.fleet_for(self.server.name()), started_in(record));
+        for (group, note) in record.is_in_doubt().then(|| self.own_notes()).into_iter().flatten() {
+            started.remove(&group);
+            if let Some(entry) = wanted.groups.get_mut(&group)
+                && let Some(settings) = self.stronger(entry, &note.configuration)
+            {
+                entry.settings = settings;
+            }
+        }
+        let started = Arc::new(started);
         let marks =
             BTreeMap::from_iter(record.lives().iter().map(|(it, life)| (it.clone(), life.mark)));
         let mut following = self.following();
@@ -151,6 +161,9 @@ impl Reloader {
         let application = &self.application;
         let running = application.prepare(&before, &census)?;
         application.allow_reload(&file, &running, &census)?;
+        if record.is_in_doubt() {
+            self.check_none_is_weakened(record, &running, result)?;
+        }
         let fleet = application.prepare(&file, &census)?;
 
         let names = result.groups.keys().filter(|it| before.group(it).is_none());

@@ -135,7 +135,11 @@ impl Directory {
     pub fn forget_other_pieces(&mut self, version: Serial, claims: &[Claim]) {
         let kept =
             BTreeSet::from_iter(claims.iter().flat_map(|it| self.named(it.group.as_bytes())));
-        if self.pieces.forget_all_but(version, |id| kept.contains(&id)) || kept != self.recorded {
+        let has_dropped = self.pieces.keep_only(version, claims.iter().flat_map(|it| &it.pieces));
+        if self.pieces.forget_all_but(version, |id| kept.contains(&id))
+            || has_dropped
+            || kept != self.recorded
+        {
             self.recorded = kept;
             self.moves += 1;
             self.sort_keys();

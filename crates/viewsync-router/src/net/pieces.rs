@@ -2,6 +2,7 @@
 //!
 //! A piece changes groups here only when another claims it with a later serial. So claims may come from any source in
 //! any order. Whatever nobody has claimed is still with the group whose share it is, unless the record lists that.
+//! A roll call can leave a piece with no group, so a claim that is older than the record counts only for pieces that it has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,20 @@ pub struct PieceMap {
     held: BTreeMap<String, Vec<Held>>,
     /// The latest serial of each group's claims.
     gained: BTreeMap<GroupId, Serial>,
+    recorded: Recorded,
+}
+
+/// One version of the record, and its pieces by their origins.
+#[derive(Default)]
+struct Recorded(Serial, BTreeMap<String, Vec<Piece>>);
+
+impl Recorded {
+    /// What may still be true of a claim to this piece.
+    fn believed(&self, piece: &Piece, serial: Serial) -> Vec<Piece> {
+        let akin =
+            self.1.get(&piece.origin).into_iter().flatten().filter(|it| it.prefix == piece.prefix);
+        piece.without(&if serial < self.0 { piece.without(akin) } else { Vec::new() })
+    }
 }
 
 impl PieceMap {
@@ -41,7 +56,7 @@ impl PieceMap {
     pub fn hear(&mut self, group: GroupId, serial: Serial, pieces: &[Piece]) -> bool {
         let mut is_news =
             self.gained.insert(group, serial.max(self.gained(group).unwrap_or_default())).is_none();
-        for piece in pieces {
+        for piece in pieces.iter().flat_map(|it| self.recorded.believed(it, serial)) {
             let held = self.held.entry(piece.origin.clone()).or_default();
             let won =
                 piece.without(held.iter().filter(|it| it.serial >= serial).map(|it| &*it.piece));
@@ -53,6 +68,26 @@ impl PieceMap {
                 });
                 *held = left.collect();
                 held.extend(won.into_iter().map(|it| Held { piece: it.into(), group, serial }));
+            }
+        }
+        is_news
+    }
+
+    /// Forgets the pieces that the record lacks, unless they are newer than it. Returns whether there were any.
+    pub fn keep_only<'a>(
+        &mut self,
+        version: Serial,
+        pieces: impl Iterator<Item = &'a Piece>,
+    ) -> bool {
+        self.recorded = Recorded(version, BTreeMap::new());
+        pieces
+            .for_each(|it| self.recorded.1.entry(it.origin.clone()).or_default().push(it.clone()));
+        let mut is_news = false;
+        for held in self.held.values_mut() {
+            for old in std::mem::take(held) {
+                let left = self.recorded.believed(&old.piece, old.serial);
+                is_news |= left.first() != Some(&*old.piece);
+                held.extend(left.into_iter().map(|it| Held { piece: it.into(), ..old }));
             }
         }
         is_news

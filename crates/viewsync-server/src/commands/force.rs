@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tokio::time::Instant;
-use viewsync::directory::{
-    Adoption, Description, Edit, GroupEntry, Record, Summary, is_directory_group,
-};
-use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
+use viewsync::directory::{Adoption, Description, Edit, GroupEntry, Summary, is_directory_group};
+use viewsync::{Configuration, Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
 use viewsync_ops::managed::{Command, ManagedFleet, Proposal};
 use viewsync_ops::{
     Client, GroupOverview, Overview, SECOND_LOOK_AFTER, Survey, explain_obstacle, veto_for_silence,
     vetoes_of_plans,
 };
+use viewsync_plan::pieces;
 
 use super::adopt;
 use super::order::{check_names, say_plan};
@@ -24,6 +23,8 @@ use super::text::{confirm, confirm_by, count, few, say};
 
 /// Time for a directory whose servers are running to change its controller, and for that to hear from the fleet.
 const DIRECTORY_RETURNS_IN: Duration = Duration::from_secs(5);
+const CHANGED: &str =
+    "a server has changed since the plan was made, so nothing was done: run this again";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -141,20 +142,30 @@ impl Forcing {
 
     /// Gives the plans that were obeyed.
     pub async fn carry_out(self, args: &Args) -> anyhow::Result<BTreeMap<Name, Plan>> {
-        let Forcing { client, mut managed, adoption, plans, second_look, .. } = self;
-        let (fleet, order, names) =
-            (client.fleet(), args.order(), Vec::from_iter(plans.keys().cloned()));
+        let Forcing { mut client, mut managed, adoption, mut plans, second_look, .. } = self;
+        let (order, names) = (args.order(), Vec::from_iter(plans.keys().cloned()));
         if let Some(adoption) = adoption {
             managed = Some(adopt::carry_out(adoption).await?);
         }
         tokio::time::sleep_until(second_look).await;
-        let (groups, survey) = args.look(&client).await?;
-        ensure!(
-            args.plans(&groups, fleet, &survey)? == plans,
-            "a server has changed since the plan was made, so nothing was done: run this again"
-        );
+        let (mut groups, mut survey) = args.look(&client).await?;
+        ensure!(args.plans(&groups, client.fleet(), &survey)? == plans, CHANGED);
+        if let Some(fleet) = &mut managed
+            && make_them_wait(fleet, &plans).await?
+        {
+            client = fleet.client()?;
+            (groups, survey) = args.look(&client).await?;
+            // Any others have only just been taken into the record.
+            groups.retain(|it| names.contains(&it.group));
+            let shown =
+                std::mem::replace(&mut plans, args.plans(&groups, client.fleet(), &survey)?);
+            ensure!(
+                plans.len() == shown.len()
+                    && plans.values().map(but_for_app).eq(shown.values().map(but_for_app)),
+                CHANGED
+            );
+        }
         args.check_fences(&plans, &survey)?;
-        managed.iter().try_for_each(|it| check_strays(it.record(), &survey, &names))?;
         let plan_of = |group: &Name| plans.get(group).cloned();
         let vetoes =
             vetoes_of_plans(&client, &survey, &order, &args.silent(), &names, plan_of).await;
@@ -183,6 +194,7 @@ impl Forcing {
         }
         let gone: Vec<_> = args.gone.iter().filter(|it| &***it != UNVERIFIED_CALLER).collect();
         if let Some(fleet) = &mut managed {
+            call_gone(fleet, &args.gone).await?;
             take_off_rosters(fleet, &names, &gone)
                 .await
                 .context("the gone are still on the rosters: take them off with `apply`")?;
@@ -224,29 +236,51 @@ async fn lend_record(
     Ok(!lent.is_empty())
 }
 
-/// A record that may have gone back learns only from running groups where keys have moved. So a forced group could be
-/// given those of a stopped one that the record lacks, which may yet restart. And one that carries on waits for no word
-/// on its keys, so it could serve those of any other.
-fn check_strays(record: &Record, survey: &Survey, forced: &[Name]) -> anyhow::Result<()> {
-    let carries_on = |it: &&Name| viewsync_plan::pieces::carries_on(record, it);
-    let careless = few(forced.iter().filter(carries_on), 8);
-    ensure!(
-        careless.is_empty() || !(record.is_in_doubt() || record.custody_needs_audit()),
-        "no group was forced, since the record may have lost edits, and {careless} would not halt, but serve keys that \
-         may have moved. Apply app.on_loss = \"halt\" to it first, or remove it, or force only the others"
-    );
-    let is_stopped_stray = |it: &&Name| {
-        record.mark_of(it).is_none()
-            && !is_directory_group(it)
-            && survey.primaries(it).is_empty()
-            && !survey.remembering(it).is_empty()
+/// While the record is in doubt, a cache that may have lost data must hold nothing until it is told. Returns whether
+/// that has changed any group's settings.
+async fn make_them_wait(
+    fleet: &mut ManagedFleet,
+    plans: &BTreeMap<Name, Plan>,
+) -> anyhow::Result<bool> {
+    fleet.refresh().await;
+    let lossy = plans.iter().filter(|(_, it)| it.origin == Origin::MayHaveLost);
+    let Some(edit) = pieces::enrolment_to_force(fleet.record(), lossy.map(|it| it.0)) else {
+        return Ok(false);
     };
-    let strays = few(survey.groups().into_iter().filter(is_stopped_stray), 8);
-    ensure!(
-        !record.is_in_doubt() || strays.is_empty(),
-        "no group was forced, since the record may have lost edits, and lacks {strays}, which may hold their data. \
-         Bring that back or `viewsync remove` it, and run this again"
-    );
+    let version = fleet.change(Command::Apply(edit)).await?;
+    let have_followed = |_: &ManagedFleet, summary: &Summary| {
+        plans.values().flat_map(|it| it.participants.keys()).all(|server| {
+            !summary.silent.contains(server)
+                && summary.behind.get(server).is_none_or(|it| *it >= version.count)
+        })
+    };
+    fleet.wait_until(DIRECTORY_RETURNS_IN, have_followed).await;
+    Ok(true)
+}
+
+/// The same, whatever its `app` table is, and whether that is in doubt.
+fn but_for_app(plan: &Plan) -> Plan {
+    let configuration =
+        Configuration { app: Default::default(), ..Configuration::clone(&plan.configuration) };
+    Plan { configuration: configuration.into(), app_settings_in_doubt: false, ..plan.clone() }
+}
+
+/// Takes these servers off the roll, if the record is in doubt.
+pub async fn call_gone(fleet: &mut ManagedFleet, gone: &[Name]) -> anyhow::Result<()> {
+    let record = fleet.record().clone();
+    let is_on_the_roll = |it: &&Name| {
+        record.description().servers.contains_key(*it)
+            && !record.is_retired(it)
+            && !record.is_gone(it)
+    };
+    let gone = Vec::from_iter(gone.iter().filter(is_on_the_roll).cloned());
+    if record.is_in_doubt() && !gone.is_empty() {
+        fleet.change(Command::Gone(gone.clone())).await?;
+        say(format_args!(
+            "The roll call no longer waits for {}. ERASE them before they start again.",
+            few(gone, 8)
+        ));
+    }
     Ok(())
 }
 

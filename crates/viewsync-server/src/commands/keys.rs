@@ -15,7 +15,7 @@ use viewsync_ops::managed::{ManagedFleet, PATIENCE};
 use viewsync_plan::pieces;
 use viewsync_replica::{Piece, SLOTS, slot};
 
-pub use self::look::{moved_keys, say_moves};
+pub use self::look::{moved_keys, say_dropped, say_moves};
 pub use self::transfer::Options;
 use self::transfer::{Selection, Transfer};
 use super::target::RunningFleet;

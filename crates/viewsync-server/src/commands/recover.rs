@@ -12,7 +12,7 @@ use viewsync_ops::{Client, Health, Overview, Survey};
 
 use super::adopt;
 use super::force::{self, Forcing};
-use super::status::{asks_for_force, say_remedy};
+use super::status::{asks_for_force, say_remedy, say_roll_call};
 use super::target::{RunningFleet, TROUBLE};
 use super::text::{confirm_by, few, say};
 
@@ -69,16 +69,17 @@ pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Re
     if is_managed && !orders.gone.is_empty() {
         drain_the_gone(&orders).await?;
     }
-    let client = orders.target.client().await?;
-    let groups = caches::settled(&client, &forced).await;
+    let (client, mut managed) = orders.target.reach().await?;
+    let (client, groups) = caches::settled(client, managed.as_mut(), &forced).await?;
     let stopped = Vec::from_iter(groups.iter().filter(|it| !it.has_primary || it.remedy.is_some()));
     stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
     let halted = Vec::from_iter(groups.iter().filter(|it| it.health == Health::Halted));
-    let managed = orders.target.reach().await?.1;
-    let orphans = managed.as_ref().map(|it| viewsync_plan::pieces::orphans(it.record()));
-    let has_orphans = orphans.transpose()?.flatten().is_some();
-    caches::say_refills(&halted, client.fleet(), managed, stopped.is_empty()).await?;
-    if has_orphans || !halted.is_empty() || !stopped.is_empty() {
+    caches::say_refills(&halted, client.fleet(), managed.as_ref())?;
+    managed.iter().for_each(say_roll_call);
+    if managed.is_some_and(|it| it.record().is_in_doubt())
+        || !halted.is_empty()
+        || !stopped.is_empty()
+    {
         say("\nNot every group is serving: see `viewsync status`.");
         return Ok(TROUBLE.into());
     }
@@ -138,7 +139,7 @@ fn ask(orders: &force::Args, word: &str) -> anyhow::Result<()> {
     }
     if !orders.gone.is_empty() {
         say(format_args!(
-            "\nGone for good: {}. They must be SWITCHED OFF, and not just out of reach.",
+            "\nGone for good: {}. They must be SWITCHED OFF, and not just out of reach. Erase them before they start again.",
             few(&orders.gone, usize::MAX)
         ));
     }
@@ -148,6 +149,7 @@ fn ask(orders: &force::Args, word: &str) -> anyhow::Result<()> {
 /// Groups that have outlived them need not wait to replace them, and no brake waits for their return.
 async fn drain_the_gone(orders: &force::Args) -> anyhow::Result<()> {
     let mut fleet = orders.target.directory().await?;
+    force::call_gone(&mut fleet, &orders.gone).await?;
     let record = fleet.record().clone();
     let is_listed =
         |it: &&Name| record.description().servers.contains_key(*it) && !record.is_retired(it);

@@ -11,10 +11,9 @@ use viewsync::{AppState, Name, Origin, Phase};
 use viewsync_ops::{
     Concern, GroupOverview, Health, Move, Overview, Role, ServerInGroup, size, word,
 };
-use viewsync_plan::pieces;
 
 use self::directory::Standing;
-pub use self::directory::say_waiting_items;
+pub use self::directory::{say_roll_call, say_waiting_items};
 use super::target::{self, FleetFile, RunningFleet, TROUBLE};
 use super::text::{Table, count, duration, few, say, say_problems, waits};
 
@@ -52,11 +51,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         overview = target::overview(&client, &args.groups).await?;
     }
     let directory = managed.as_ref().map(|it| Standing::of(it, &mut overview));
-    let orphans = managed.as_ref().map(|it| pieces::orphans(it.record())).transpose()?.flatten();
     if let Some(directory) = directory.as_ref().filter(|_| args.json) {
         let mut all = serde_json::to_value(&overview)?;
         all["directory"] = directory.to_json();
-        all["directory"]["lost_keys"] = orphans.clone().into();
         say(serde_json::to_string_pretty(&all)?);
     } else if args.json {
         say(serde_json::to_string_pretty(&overview)?);
@@ -75,16 +72,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         if let Some(fleet) = &managed {
             super::keys::say_moves(&client, fleet, &overview.groups).await?;
         }
-        if let Some(why) = &orphans {
-            say(format_args!(
-                "\nKEYS ARE LOST: {why}. Stop the buyers, and see `An adoption can leave keys with no group` in the known issues."
-            ));
-        }
         say_summary(&overview, directory.as_ref());
     }
-    let is_well = overview.is_well()
-        && orphans.is_none()
-        && directory.is_none_or(|it| it.trouble.is_none() || !args.groups.is_empty());
+    let is_well =
+        overview.is_well() && directory.is_none_or(|it| it.is_well() || !args.groups.is_empty());
     Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 

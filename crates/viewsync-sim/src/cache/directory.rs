@@ -21,6 +21,7 @@ pub struct Directory {
     reports: [Option<(Report, bool)>; 2],
     /// The serial of each one's last assignment.
     answered: [Option<Serial>; 2],
+    has_heard_of_a_loss: bool,
     /// How many moves have ended with a piece at their target.
     pub moves: usize,
 }
@@ -45,7 +46,16 @@ impl Directory {
         let groups = names.clone().into_iter().zip([of_g0, vec![piece("g1:", &[])]]).collect();
         let facts = Facts { groups, movable: names.clone().into(), ..Facts::default() };
         let (earlier, mover, reports, answered, moves) = Default::default();
-        Directory { names, facts, earlier, mover, reports, answered, moves }
+        Directory {
+            names,
+            facts,
+            earlier,
+            mover,
+            reports,
+            answered,
+            has_heard_of_a_loss: false,
+            moves,
+        }
     }
 
     pub fn record(&self) -> (Serial, Vec<Claim>) {
@@ -79,13 +89,13 @@ impl Directory {
                 && served.clone().all(|it| it.without(recorded.clone()).is_empty())
                 && recorded.clone().all(|it| it.without(served.clone()).is_empty())
         };
-        !self.facts.needs_audit && self.facts.ledger.plans().next().is_none() && (0..2).all(is_done)
+        !self.facts.is_in_doubt && self.facts.ledger.plans().next().is_none() && (0..2).all(is_done)
     }
 
     fn publish(&mut self, ledger: Ledger) {
-        if ledger != self.facts.ledger || self.facts.needs_audit {
+        if ledger != self.facts.ledger || self.facts.is_in_doubt {
             self.earlier.push(self.facts.clone());
-            (self.facts.ledger, self.facts.needs_audit) = (ledger, false);
+            (self.facts.ledger, self.facts.is_in_doubt) = (ledger, false);
             self.facts.version.count += 1;
             self.reports.iter_mut().flatten().for_each(|it| it.1 = true);
             tell!("** version {}: {:?}", self.facts.version, self.facts.ledger);
@@ -104,7 +114,7 @@ impl Directory {
         };
         let (pieces, mut ledger) =
             (self.pieces_of(from).filter_map(part).collect(), self.facts.ledger.clone());
-        if !self.facts.needs_audit
+        if !self.facts.is_in_doubt
             && ledger.begin(&self.names[from], &self.names[1 - from], pieces).is_ok()
         {
             self.publish(ledger);
@@ -114,7 +124,7 @@ impl Directory {
     pub fn cancel_move(&mut self) {
         let mut ledger = self.facts.ledger.clone();
         ledger.cancel(&self.names[0], "the dice say so");
-        if !self.facts.needs_audit {
+        if !self.facts.is_in_doubt {
             self.publish(ledger);
         }
     }
@@ -131,12 +141,13 @@ impl Directory {
         for _ in 0..versions {
             self.facts = self.earlier.pop().unwrap_or(self.facts.clone());
         }
-        (self.facts.version.generation, self.facts.needs_audit) = (generation, true);
+        (self.facts.version.generation, self.facts.is_in_doubt) = (generation, true);
         tell!("** the record goes back to {}", self.facts.version);
         self.restart();
     }
 
     pub fn hear(&mut self, group: usize, asked: &Instruction, report: Report) {
+        self.has_heard_of_a_loss |= report.may_have_lost;
         self.reports[group] = Some((report.clone(), false));
         self.mover.handle_report(&self.names[group], asked, report);
     }
@@ -150,13 +161,14 @@ impl Directory {
         loop {
             let ledger = match self.mover.poll(now, &self.facts) {
                 (Step::Instruct(all), rest) => return (all, rest),
-                (Step::Record(ledger), _) => ledger,
+                (Step::Record(ledger) | Step::Settle(ledger), _) => ledger,
+                (Step::Doubt, _) => unreachable!("no ledger here is an earlier release's"),
                 (Step::Yield(_), _) => unreachable!("generations only rise here"),
             };
             let source =
                 self.facts.ledger.plans().find(|it| it.1.open.is_some()).map(|it| it.0.clone());
             self.moves += usize::from(source.is_some_and(|it| {
-                !self.facts.needs_audit
+                !self.facts.is_in_doubt
                     && !ledger.groups[&it].pieces().eq(self.facts.ledger.groups[&it].pieces())
             }));
             self.publish(ledger);
@@ -172,6 +184,14 @@ impl Directory {
         self.answered[group] = last.max(Some(serial));
         let sure = self.reports[group].iter().filter(|it| it.0.awaits_pieces.is_none());
         let kept = sure.flat_map(|it| it.0.served());
+        // Here a new group's first pieces are given too, if the record goes back before it has been told them.
+        let has_cause = self.has_heard_of_a_loss || kept.clone().next().is_none();
+        if has_cause
+            && self.pieces_of(group).any(|it| !it.without(kept.clone()).is_empty())
+            && holding.is_some_and(|it| it.needs_refill.is_some())
+        {
+            history.given_pieces.insert(group);
+        }
         let given = self.pieces_of(group).filter(is_the_buyers);
         let given = Vec::from_iter(given.flat_map(|it| it.without(kept.clone())));
         if last.is_some_and(|it| it < serial) && !given.is_empty() {

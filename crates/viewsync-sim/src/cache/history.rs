@@ -90,6 +90,8 @@ struct Holder {
 pub struct History {
     /// How often the buyers' keys may have been lost.
     pub era: usize,
+    /// The groups that a roll call has had cause to give pieces, which they were not sure of. Only that halts one with no loss.
+    pub given_pieces: BTreeSet<usize>,
     pub work: Option<Work>,
     requests: Vec<Made>,
     replies: usize,

@@ -153,7 +153,9 @@ impl Outlet<'_, '_> {
                 history.entered(self.group, view.id, digest.finish())?;
             }
         }
-        let has_cause = losses(self.at.oracle) > 0 || !replica.summary().is_halted;
+        let has_cause = losses(self.at.oracle) > 0
+            || history.given_pieces.contains(&self.group)
+            || !replica.summary().is_halted;
         require!(has_cause, "cache-halts", "a replica halts with no loss: {:?}", replica.trouble());
         Ok(())
     }

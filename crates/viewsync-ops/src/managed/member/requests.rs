@@ -142,6 +142,11 @@ impl Member {
                 controller.drain(now, directory, servers, *is_drained)
             }
             Command::Hold(is_held) => controller.hold(now, directory, *is_held),
+            Command::Settle { based_on, custody, is_last } => {
+                controller.settle(now, directory, *based_on, custody, *is_last)
+            }
+            Command::Doubt(based_on) => controller.doubt(now, directory, *based_on),
+            Command::Gone(servers) => controller.call_gone(now, directory, servers),
             Command::Rebalance => controller.rebalance(now, directory),
             Command::Retire { server, is_erased } => {
                 controller.retire(now, directory, server, *is_erased)

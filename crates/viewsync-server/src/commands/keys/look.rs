@@ -63,7 +63,23 @@ pub async fn moves(MovesArgs { cancel, target }: MovesArgs) -> anyhow::Result<()
             .failure
             .inspect(|why| say(format_args!("the last move from {group} ended early: {why}")));
     }
+    say_dropped(&fleet, &pieces::ledger(fleet.record())?);
     say_moves(&client, &fleet, &[]).await
+}
+
+/// A line for each piece that this generation's roll call has left out.
+pub fn say_dropped(fleet: &ManagedFleet, ledger: &Ledger) {
+    for (group, holding) in &ledger.groups {
+        let dropped = holding.dropped.iter().flatten();
+        for (piece, _) in
+            dropped.filter(|it| it.1.generation == fleet.record().version().generation)
+        {
+            say(format_args!(
+                "{group} no longer holds {piece}, since another group has some of those keys, or their first group's name. \
+                 The rest count as removed."
+            ));
+        }
+    }
 }
 
 async fn cancel(group: &Name, target: RunningFleet) -> anyhow::Result<()> {
@@ -111,8 +127,8 @@ pub fn moved_keys(
     group: &Name,
 ) -> Result<Option<String>, String> {
     let holding = ledger.groups.get(group);
-    let until = if fleet.record().custody_needs_audit() {
-        "every cache group has run since `adopt`, or been removed"
+    let until = if fleet.record().is_in_doubt() {
+        "the roll call has ended"
     } else if ledger.plan_of(group).is_some() {
         "its move has ended, for which both groups must run"
     } else if holding.is_some() && fleet.summary().is_none_or(|it| !it.can_publish) {

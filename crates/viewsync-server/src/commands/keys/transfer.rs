@@ -277,12 +277,12 @@ async fn enrol(fleet: &mut ManagedFleet, groups: Vec<&Name>) -> anyhow::Result<(
     }
     let is_listed = |it: &ManagedFleet| {
         let record = it.record();
-        !record.custody_needs_audit() && groups.iter().all(|it| record.custody().contains_key(*it))
+        !record.is_in_doubt() && groups.iter().all(|it| record.custody().contains_key(*it))
     };
     if !fleet.wait_until(PATIENCE, |it, _| is_listed(it)).await {
         let summary = fleet.summary().with_context(|| fleet.why_down())?;
         bail!(
-            "no keys can move until every group has answered since `adopt`: see `viewsync status` {}",
+            "no keys can move until the roll call ends: see `viewsync status` {}",
             few(&summary.stopped, 8)
         );
     }
@@ -299,8 +299,8 @@ pub async fn edit(
     loop {
         let record = fleet.record().clone();
         ensure!(
-            !record.custody_needs_audit(),
-            "not every group has answered since `adopt`: see `viewsync status`"
+            !record.is_in_doubt(),
+            "no keys can move until the roll call ends: see `viewsync status`"
         );
         let mut ledger = pieces::ledger(&record)?;
         change(&mut ledger).map_err(Error::msg)?;
@@ -364,8 +364,7 @@ async fn watch(
 ) -> anyhow::Result<()> {
     let is_over = |fleet: &ManagedFleet| {
         let ledger = pieces::ledger(fleet.record()).unwrap_or_default();
-        !fleet.record().custody_needs_audit()
-            && ledger.plans().all(|it| (it.0, &it.1.to) != (from, to))
+        !fleet.record().is_in_doubt() && ledger.plans().all(|it| (it.0, &it.1.to) != (from, to))
     };
     let mut shown = String::new();
     while !fleet.wait_until(SHOW_EVERY, |it, _| is_over(it)).await {

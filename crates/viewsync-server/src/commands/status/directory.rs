@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use viewsync::Name;
-use viewsync::directory::{Certainty, Stage, Summary, is_directory_group};
+use viewsync::directory::{Certainty, Key, Stage, Summary, is_directory_group};
 use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{Overview, Remedy};
 
@@ -86,12 +86,12 @@ impl<'a> Standing<'a> {
             "short of servers:",
             summary.unplaced.iter().filter(|it| !is_directory_group(it)).map(|it| (it, "add one")),
         );
-        if record.is_in_doubt() && !summary.stopped.is_empty() {
-            say(format_args!(
-                "no group can be created until {} have run",
-                few(&summary.stopped, 8)
-            ));
-        }
+        say_roll_call(self.fleet);
+    }
+
+    /// While the record is in doubt, some keys may have no group.
+    pub fn is_well(&self) -> bool {
+        self.trouble.is_none() && !self.fleet.record().is_in_doubt()
     }
 
     pub fn to_json(&self) -> Value {
@@ -104,6 +104,9 @@ impl<'a> Standing<'a> {
                 (server, BTreeMap::from_iter(items.iter().map(|(key, why)| (key.to_string(), why))))
             })
             .collect::<BTreeMap<_, _>>();
+        let roll_call = self.fleet.summary().and_then(|it| it.roll_call.as_ref());
+        let roll_call = roll_call
+            .map(|it| BTreeMap::from_iter(it.iter().map(|(key, why)| (key.to_string(), why))));
         json!({
             "version": self.fleet.record().version().to_string(),
             "trouble": self.trouble,
@@ -114,7 +117,27 @@ impl<'a> Standing<'a> {
             "unplaced": self.fleet.summary().map(|it| &it.unplaced),
             "removals": self.removals,
             "waiting": waiting,
+            "roll_call": roll_call,
         })
+    }
+}
+
+/// What the roll call waits for, if the record is in doubt.
+pub fn say_roll_call(fleet: &ManagedFleet) {
+    const MOST_SHOWN: usize = 16;
+    let Some(awaited) = fleet.summary().and_then(|it| it.roll_call.as_ref()) else { return };
+    say(
+        "\nThe record may have lost edits, so nothing is created, moved or told its keys. The roll call waits for:",
+    );
+    for (key, why) in awaited.iter().take(MOST_SHOWN) {
+        if let Key::Server(name) | Key::Group(name) = key {
+            say(format_args!("  {:<8} {why}", &**name));
+        }
+    }
+    match awaited.len() {
+        0 => say("  each cache group to say what it holds"),
+        1..=MOST_SHOWN => {}
+        all => say(format_args!("  and {} more, which `status --json` lists", all - MOST_SHOWN)),
     }
 }
 
