@@ -14,6 +14,7 @@ use crate::life::Stage;
 use crate::message::{Answer, Offer};
 use crate::placement::Placement;
 use crate::record::Record;
+use crate::remains::{Remains, restoring};
 use crate::version::{Generation, Version};
 
 const REPLICAS: u8 = 5;
@@ -36,6 +37,8 @@ pub struct Adoption {
     pub pick: Option<Name>,
     /// What the operator's file shows, which the copies that answer may have missed.
     pub seen: Seen,
+    /// What that file keeps of each group, if it is to take the place of any copies, which are all older.
+    pub remains: Option<BTreeMap<Name, Remains>>,
 }
 
 /// Why there is no plan.
@@ -107,6 +110,9 @@ impl Adoption {
     /// The server to fetch the record from, and its version. With none, plan from the files.
     pub fn source(&self) -> Result<Option<(&Name, Version)>, CannotAdopt> {
         let newest = self.copies().max_by_key(|(_, version)| *version);
+        if self.remains.is_some() && newest.is_none_or(|it| Some(it.1) < self.seen.version) {
+            return Ok(None);
+        }
         let Some(pick) = &self.pick else { return Ok(newest) };
         let is_latest = |it: Version| newest.is_some_and(|new| new.1.generation == it.generation);
         let picked = self.copies().find(|(server, version)| *server == pick && is_latest(*version));
@@ -147,7 +153,9 @@ impl Adoption {
             return Err(CannotAdopt::WrongBase);
         }
         check_size(files)?;
-        let (base, mut changes) = (Record::empty(cluster), vec![Change::SetDoubt(true)]);
+        let base = Record::empty(cluster);
+        let mut changes = self.remains.as_ref().map(restoring).unwrap_or_default();
+        changes.push(Change::SetDoubt(true));
         for item in files.beyond(base.description()) {
             base.check_item(&item, files).map_err(|it| Refusal::BadItem(item.key(), it))?;
             changes.push(Change::Set(item));
@@ -159,7 +167,7 @@ impl Adoption {
         self.finish(generation, &base, files, changes, Assurance::FromFiles)
     }
 
-    pub(crate) fn finish(
+    fn finish(
         &self,
         generation: Generation,
         base: &Record,

@@ -19,6 +19,8 @@ pub struct Seen {
     pub servers: BTreeSet<Name>,
     /// The groups that it lists.
     pub groups: BTreeSet<Name>,
+    /// Whether it has some group's [`Remains`](crate::Remains), and so can stand in for a lost record.
+    pub has_remains: bool,
 }
 
 /// What shows that a record is older than the operator's file. It then cannot tell which servers must answer or be named.

@@ -19,6 +19,7 @@ mod life;
 mod message;
 mod placement;
 mod record;
+mod remains;
 mod version;
 mod voters;
 
@@ -37,5 +38,6 @@ pub use life::{Life, Stage};
 pub use message::{Answer, Findings, FoundGroup, GroupReport, Offer, Report};
 pub use placement::{Placement, Swap, rack_key};
 pub use record::{REPLACE_AFTER, REPLACE_AFTER_KEY, Record, Site};
+pub use remains::Remains;
 pub use version::{Generation, Version, is_directory_group};
 pub use viewsync_proto::Time;

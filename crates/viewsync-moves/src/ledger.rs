@@ -1,6 +1,7 @@
 //! Which movable group has each piece, and which pieces are to move.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use minicbor::{Decode, Encode};
 use viewsync_directory::{BadBytes, Custody, decode, encode};
@@ -42,6 +43,20 @@ pub struct Holding {
     /// The pieces that a roll call has taken from it whole, because another group has some of their keys.
     #[n(7)]
     pub dropped: Option<Vec<(Piece, Serial)>>,
+    /// What its last plan was for, if that was a split, and it has been given nothing since.
+    #[n(8)]
+    pub split: Option<Split>,
+}
+
+/// The half that a split chose. A repeat goes by it, since half of what is left would be another quarter.
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+pub struct Split {
+    /// The target.
+    #[n(0)]
+    pub to: Name,
+    /// Each piece's origin and slots.
+    #[n(1)]
+    pub half: Vec<(String, Range<u16>)>,
 }
 
 /// Pieces that are to move to one group, one after another.
@@ -189,7 +204,8 @@ impl Ledger {
             return Err(format!("{from} does not hold {it}"));
         }
         let plan = Plan { to: to.clone(), pieces, open: None, cancelled: None };
-        (source.plan, source.failure) = (Some(plan), None);
+        (source.plan, source.failure, source.split) = (Some(plan), None, None);
+        self.groups.get_mut(to).expect("it has been found").split = None;
         Ok(())
     }
 

@@ -8,6 +8,6 @@ mod step;
 #[cfg(test)]
 mod tests;
 
-pub use ledger::{Holding, Ledger, Plan};
+pub use ledger::{Holding, Ledger, Plan, Split};
 pub use mover::{Mover, STALLED_AFTER};
 pub use step::{Facts, Step};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync::directory::{
-    Description, Edit, GroupEntry, REPLACE_AFTER_KEY, Record, Seen, ServerEntry, Version,
+    Description, Edit, GroupEntry, REPLACE_AFTER_KEY, Record, Remains, Seen, ServerEntry, Version,
 };
 use viewsync::toml::{Table, Value};
 use viewsync::{Fleet, Name, ServerSpec};
@@ -11,6 +11,7 @@ use viewsync::{Fleet, Name, ServerSpec};
 /// The keys that stay in each server's own file.
 const LOCAL_KEYS: [&str; 5] = ["cluster", "insecure", "tls", "auth", "users"];
 const VERSION_LINE: &str = "# version ";
+const REMAINS_LINE: &str = "# for recover: ";
 
 fn table_of(fleet: &Fleet) -> Table {
     fleet.to_toml().parse().expect("it was written from a table")
@@ -99,7 +100,8 @@ pub fn local_settings(text: &str) -> Result<Table, String> {
     Ok(file)
 }
 
-/// A fleet file for this record, with these [`local_settings`]. Its version is in a comment, so that every command can read it.
+/// A fleet file for this record, with these [`local_settings`]. Its version and each group's [`Remains`] are in
+/// comments, so that every release can read it.
 pub fn to_text(local: &Fleet, settings: Table, record: &Record) -> Result<String, String> {
     let mut description = record.description().clone();
     description.servers.retain(|it, _| !record.is_retired(it));
@@ -112,6 +114,13 @@ pub fn to_text(local: &Fleet, settings: Table, record: &Record) -> Result<String
     for at in 1..lines.len() {
         if lines[at].starts_with("replicas = ") && lines[at - 1].starts_with("roster = ") {
             lines[at - 1].insert_str(0, "# ");
+        }
+    }
+    for line in &mut lines {
+        let header = line.strip_prefix("[groups.").and_then(|it| it.strip_suffix(']'));
+        let group = header.and_then(|it| it.trim_matches('"').parse::<Name>().ok());
+        if let Some((remains, group)) = group.and_then(|it| Some((record.remains_of(&it)?, it))) {
+            *line += &format!("\n{REMAINS_LINE}{group} {remains}");
         }
     }
     Ok(format!("{VERSION_LINE}{}\n{}\n", record.version(), lines.join("\n")))
@@ -130,7 +139,24 @@ pub fn seen_in(text: &str) -> Result<Seen, String> {
         let names = names.map(|it| it.parse().map_err(|why| format!("{key}.{it}: {why}")));
         names.collect::<Result<_, _>>()
     };
-    Ok(Seen { version: version_in(text)?, servers: names("servers")?, groups: names("groups")? })
+    let (servers, groups) = (names("servers")?, names("groups")?);
+    let has_remains = remains_lines(text).next().is_some();
+    Ok(Seen { version: version_in(text)?, servers, groups, has_remains })
+}
+
+fn remains_lines(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().filter_map(|it| it.trim().strip_prefix(REMAINS_LINE))
+}
+
+/// What the text of a saved fleet file keeps of each group, besides its settings.
+pub fn remains_in(text: &str) -> Result<BTreeMap<Name, Remains>, String> {
+    let parse = |line: &str| {
+        let (group, remains) = line.split_once(' ').unwrap_or((line, ""));
+        let damaged = |why: &str| format!("the line `{REMAINS_LINE}{group} ...` is damaged: {why}");
+        let name = group.parse().map_err(|_| damaged("that is no group's name"))?;
+        Ok((name, remains.parse().map_err(damaged)?))
+    };
+    remains_lines(text).map(parse).collect()
 }
 
 /// The edit that the text of a file asks for. Each key that it omits keeps the record's value.

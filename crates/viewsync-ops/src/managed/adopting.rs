@@ -87,6 +87,10 @@ impl Proposal {
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self.plan.assurance {
+            Assurance::FromFiles if self.adoption.remains.is_some() => {
+                "No server that answers has a record as new as this file, so it is rebuilt from the file. \
+                 Whatever was changed after that was saved is lost."
+            }
             Assurance::FromFiles => {
                 "The fleet's record is made from this file, which must have every server and group. \
                  Afterwards only `apply` changes the fleet, and there is no way back."
@@ -172,7 +176,11 @@ async fn plan(
     if let Some((server, _)) = files.servers.iter().find(|(_, it)| it.http.is_none()) {
         bail!("{server} has no `http` address, which every server of a managed fleet needs");
     }
-    adoption.plan_from_files(generation, cluster.clone(), &files, &BTreeMap::new())?;
+    let plan = adoption.plan_from_files(generation, cluster.clone(), &files, &BTreeMap::new())?;
+    // No group need be running, and the roll call finds whatever servers have.
+    if adoption.remains.is_some() {
+        return Ok(plan);
+    }
     for some in Vec::from_iter(adoption.answers.keys()).chunks(COMPARED_AT_ONCE) {
         let requests = some.iter().map(|&it| (it.clone(), Request::Compare(files.clone())));
         all_agree(client.ask_directories(requests).await)?;

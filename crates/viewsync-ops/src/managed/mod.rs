@@ -28,7 +28,7 @@ pub(crate) use self::keeper::{Keeper, Reply};
 pub use self::remote::{ManagedFleet, PATIENCE};
 pub use crate::client::directory::{Command, Request};
 pub use crate::record_files::{
-    describe, edit_of, fleet_of, group_table, local_settings, seen_in, to_text,
+    describe, edit_of, fleet_of, group_table, local_settings, remains_in, seen_in, to_text,
 };
 
 /// Does a server's part, from the moment that it has a copy.

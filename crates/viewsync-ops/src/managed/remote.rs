@@ -20,6 +20,8 @@ use crate::words::few;
 
 /// How long a change waits for a controller. A new one takes a few seconds to hear from every server.
 pub const PATIENCE: Duration = Duration::from_secs(15);
+const RECORD_IS_LOST: &str = "no server that answers has the record that this file was saved from: start those that \
+    have it or, if it is lost, run `viewsync recover`. To begin a new fleet, delete the `# for recover` lines";
 const SHORTEST_REST: Duration = Duration::from_millis(5);
 const LONGEST_REST: Duration = Duration::from_millis(200);
 /// How long a creation waits for servers off the roster to know of it, so that clients can use any.
@@ -44,15 +46,18 @@ fn ports_of(seeds: &[String]) -> Vec<Port> {
 
 impl ManagedFleet {
     /// A client for the fleet that this file leads to: the record's if some server has one, and otherwise the file's own.
-    /// It fails if that record is [behind](Certainty::Behind) the file.
+    /// It fails if that record is [behind](Certainty::Behind) the file, or if the file was saved from one that is lost.
     pub async fn reach(
         file: &Path,
         seeds: &[String],
         timeout: Duration,
     ) -> Result<(Client, Option<ManagedFleet>), Error> {
-        let (client, managed) = ManagedFleet::glance(file, seeds, timeout).await?;
+        let (client, managed, is_lost) = ManagedFleet::seek(file, seeds, timeout).await?;
         managed.iter().try_for_each(ManagedFleet::check_not_behind)?;
-        Ok((client, managed))
+        match is_lost {
+            true => Err(Error::Directory(RECORD_IS_LOST.into())),
+            false => Ok((client, managed)),
+        }
     }
 
     /// The same with any record, for a command that only looks.
@@ -61,6 +66,15 @@ impl ManagedFleet {
         seeds: &[String],
         timeout: Duration,
     ) -> Result<(Client, Option<ManagedFleet>), Error> {
+        ManagedFleet::seek(file, seeds, timeout).await.map(|(client, fleet, _)| (client, fleet))
+    }
+
+    /// It also says whether servers answer with no record, although the file was saved from one.
+    async fn seek(
+        file: &Path,
+        seeds: &[String],
+        timeout: Duration,
+    ) -> Result<(Client, Option<ManagedFleet>, bool), Error> {
         let fleet = if seeds.is_empty() { Fleet::load(file) } else { Fleet::load_local(file) };
         let mut client = Client::new(fleet?, timeout)?.with_seeds(seeds);
         let text = std::fs::read_to_string(file).map_err(|it| it.to_string());
@@ -68,11 +82,12 @@ impl ManagedFleet {
         let seen = seen.map_err(|why| Error::Directory(format!("{}: {why}", file.display())))?;
         let mut learned = learn(&client, &ports_of(seeds), None, Goal::Certainty(&seen)).await;
         let silent = std::mem::take(&mut learned.silent);
+        let is_lost = seen.has_remains && !learned.answers.is_empty();
         match ManagedFleet::of(&client, seeds, seen, learned) {
-            Some(fleet) => Ok((fleet.client()?.having_missed(silent), Some(fleet))),
+            Some(fleet) => Ok((fleet.client()?.having_missed(silent), Some(fleet), false)),
             None if seeds.is_empty() => {
                 client.found_no_record = true;
-                Ok((client.having_missed(silent), None))
+                Ok((client.having_missed(silent), None, is_lost))
             }
             None => Err(ManagedFleet::why_not_found(&client, seeds).await),
         }
@@ -139,6 +154,15 @@ impl ManagedFleet {
             Certainty::Behind(why) => Err(Error::Directory(why.to_string())),
             Certainty::Sure | Certainty::Copy(_) => Ok(()),
         }
+    }
+
+    /// Whether the caller's file was saved later than any copy that answers, and those are no quorum.
+    pub fn is_older_than_the_file(&self) -> bool {
+        let is_behind = matches!(self.certainty(), Certainty::Behind(_));
+        let is_vouched_for = self.summary().is_some_and(|it| it.can_publish);
+        let alone = Certainty::of(&self.record, false, &self.answers, &Seen::default());
+        let is_older = Some(self.record.version()) < self.seen.version;
+        is_behind && is_older && !is_vouched_for && !alone.has_every_edit()
     }
 
     /// The groups of the caller's file whose creation the record may have missed.
@@ -360,6 +384,8 @@ impl ManagedFleet {
                 .all(|server| summary.silent.contains(server) || it.record.is_parked(server))
         };
         let deadline = Instant::now() + PATIENCE;
+        // A controller of release 0.4.0 ignores the basis, so the look is as late as it can be.
+        self.refresh().await;
         // A group that was just starting may have files that the first tombstone does not name.
         loop {
             if self.record.description().groups.contains_key(group) {

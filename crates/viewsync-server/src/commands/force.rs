@@ -1,5 +1,7 @@
 //! `viewsync force`: it can lose data, and can make two primaries, so it shows its plan and asks.
 
+mod rebuilding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -60,8 +62,9 @@ pub struct Args {
     pub target: RunningFleet,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let forcing = Forcing::show(&args, args.reach().await?).await?;
+pub async fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    let reached = args.reach(false).await?;
+    let forcing = Forcing::show(&args, reached).await?;
     args.check_fences(&forcing.plans, &forcing.survey)?;
     match &args.group {
         _ if args.yes => {}
@@ -313,9 +316,16 @@ async fn take_off_rosters(
 }
 
 impl Args {
-    /// As [`RunningFleet::reach`], once a directory that is only restarting has had time to return.
-    pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
-        let (client, managed) = self.target.glance().await?;
+    /// As [`RunningFleet::reach`], once a directory that is only restarting has had time to return, or a lost record
+    /// has been rebuilt. With `names_the_silent`, the operator may confirm the gone for that, and need not name them.
+    pub async fn reach(
+        &mut self,
+        names_the_silent: bool,
+    ) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
+        let (mut client, mut managed) = self.target.glance().await?;
+        if rebuilding::rebuild_if_lost(self, &client, managed.as_ref(), names_the_silent).await? {
+            (client, managed) = self.target.reach().await?;
+        }
         let Some(mut fleet) = managed else { return Ok((client, None)) };
         fleet
             .wait_until(DIRECTORY_RETURNS_IN, |it, summary| {

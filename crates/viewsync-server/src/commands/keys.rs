@@ -11,9 +11,10 @@ use anyhow::{Context, ensure};
 use viewsync::Name;
 use viewsync::directory::Record;
 use viewsync::toml::Table;
+use viewsync_moves::Split;
 use viewsync_ops::managed::{ManagedFleet, PATIENCE};
 use viewsync_plan::pieces;
-use viewsync_replica::{Piece, SLOTS, slot};
+use viewsync_replica::{Piece, Report, SLOTS, slot};
 
 pub use self::look::{moved_keys, say_dropped, say_moves};
 pub use self::transfer::Options;
@@ -149,7 +150,7 @@ async fn move_keys(args: MoveArgs) -> anyhow::Result<()> {
         "the fleet has no group {to}: to create it, add --replicas or --roster"
     );
     let selection = select(&fleet, from.as_ref(), prefix.as_deref(), slots.or(tag))?;
-    Transfer { selection, to, table: new.table(), options }.run(&mut fleet).await
+    Transfer { selection, to, table: new.table(), options, split: None }.run(&mut fleet).await
 }
 
 /// `create GROUP --tag TAG`. A repeat goes on where the last stopped.
@@ -167,7 +168,7 @@ pub async fn create_for(
     ensure!(!is_in_use, "{to} exists already, and has other keys: use `viewsync move-keys`");
     let table =
         if fleet.record().description().groups.contains_key(&to) { Table::new() } else { table };
-    Transfer { selection: select(fleet, None, None, Some(slots))?, to, table, options }
+    Transfer { selection: select(fleet, None, None, Some(slots))?, to, table, options, split: None }
         .run(fleet)
         .await
 }
@@ -183,10 +184,8 @@ fn select(
         ensure!(all.contains_key(from), "the fleet has no cache group {from}");
         all.retain(|it, _| it == from);
     }
-    let part = |it: &Piece| {
-        let part = it.in_slots(it.slots.start.max(slots.start)..it.slots.end.min(slots.end));
-        (!part.slots.is_empty() && prefix.is_none_or(|prefix| it.prefix == prefix)).then_some(part)
-    };
+    let part =
+        |it: &Piece| part_in(it, &slots).filter(|it| prefix.is_none_or(|all| it.prefix == all));
     all.values_mut().for_each(|it| *it = it.iter().filter_map(part).collect());
     all.retain(|_, it| !it.is_empty());
     ensure!(!all.is_empty(), "no piece has those keys: see `viewsync moves`");
@@ -196,9 +195,55 @@ fn select(
 async fn split(SplitArgs { group, into, new, options, target }: SplitArgs) -> anyhow::Result<()> {
     let mut fleet = target.directory().await?;
     let held = select(&fleet, Some(&group), None, None)?.remove(&group).unwrap_or_default();
-    let report = transfer::report(&fleet, &group).await?;
+    let (split, pieces) = match earlier_split(fleet.record(), &group, &into)? {
+        Some(earlier) => earlier,
+        None => {
+            let half = half_of(&held, &transfer::report(&fleet, &group).await?);
+            ensure!(
+                !half.is_empty() && !half.iter().rev().eq(&held),
+                "{group} has one slot, which cannot be divided"
+            );
+            let slots = half.iter().map(|it| (it.origin.clone(), it.slots.clone())).collect();
+            (Split { to: into.clone(), half: slots }, half)
+        }
+    };
+    let (selection, split) = ([(group, pieces)].into(), Some(split));
+    Transfer { selection, to: into, table: new.table(), options, split }.run(&mut fleet).await
+}
+
+/// The split that this one repeats, if any, with what the source has yet to give.
+fn earlier_split(
+    record: &Record,
+    from: &Name,
+    to: &Name,
+) -> anyhow::Result<Option<(Split, Vec<Piece>)>> {
+    let (ledger, held) = (pieces::ledger(record)?, pieces::of_record(record)?);
+    let split = ledger.groups.get(from).and_then(|it| it.split.clone());
+    let Some(split) = split.filter(|it| it.to == *to) else { return Ok(None) };
+    let part_at = |group: &Name| {
+        let mut parts = Vec::new();
+        for (origin, slots) in &split.half {
+            let akin = held.get(group).into_iter().flatten().filter(|it| it.origin == *origin);
+            parts.extend(akin.filter_map(|it| part_in(it, slots)));
+        }
+        parts
+    };
+    let (left, given) = (part_at(from), part_at(to));
+    // The target may have passed some on since.
+    let found = left.iter().chain(&given).map(|it| it.slots.len()).sum::<usize>();
+    let is_whole = found == split.half.iter().map(|it| it.1.len()).sum::<usize>();
+    Ok(is_whole.then_some((split, left)))
+}
+
+fn part_in(piece: &Piece, slots: &Range<u16>) -> Option<Piece> {
+    let shared = piece.slots.start.max(slots.start)..piece.slots.end.min(slots.end);
+    (!shared.is_empty()).then(|| piece.in_slots(shared))
+}
+
+/// By size, from the last piece back.
+fn half_of(held: &[Piece], report: &Report) -> Vec<Piece> {
     // Every slot counts for something, so that a group with few keys is split too.
-    let weight = |it: &Piece| transfer::size_of(&report, it).1 + it.slots.len() as u64;
+    let weight = |it: &Piece| transfer::size_of(report, it).1 + it.slots.len() as u64;
     let (mut wanted, mut half) = (held.iter().map(weight).sum::<u64>() / 2, Vec::new());
     for piece in held.iter().rev() {
         let (whole, slots) = (weight(piece), piece.slots.len() as u64);
@@ -216,12 +261,7 @@ async fn split(SplitArgs { group, into, new, options, target }: SplitArgs) -> an
             break;
         }
     }
-    ensure!(
-        !half.is_empty() && !half.iter().rev().eq(&held),
-        "{group} has one slot, which cannot be divided"
-    );
-    let selection = [(group, half)].into();
-    Transfer { selection, to: into, table: new.table(), options }.run(&mut fleet).await
+    half
 }
 
 async fn merge(MergeArgs { group, into, options, target }: MergeArgs) -> anyhow::Result<()> {
@@ -234,7 +274,9 @@ async fn merge(MergeArgs { group, into, options, target }: MergeArgs) -> anyhow:
     let pieces = held(&fleet, &into).and(held(&fleet, &group))?;
     if !pieces.is_empty() {
         let selection = [(group.clone(), pieces)].into();
-        Transfer { selection, to: into, table: Table::new(), options }.run(&mut fleet).await?;
+        Transfer { selection, to: into, table: Table::new(), options, split: None }
+            .run(&mut fleet)
+            .await?;
     }
     if is_dry_run {
         say(format_args!("{group} would then be removed"));
@@ -252,8 +294,6 @@ async fn merge(MergeArgs { group, into, options, target }: MergeArgs) -> anyhow:
         Ok(Some(pieces)) if pieces.is_empty() && !serves_keys => Ok(()),
         _ => Err(format!("{group} has been given other keys meanwhile, and stays")),
     };
-    // A controller of release 0.4.0 ignores the basis, so the look is as late as it can be.
-    fleet.refresh().await;
     fleet.remove_group_if(&group, is_empty).await?;
     say(format_args!("removed {group}"));
     Ok(())

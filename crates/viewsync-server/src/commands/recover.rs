@@ -1,6 +1,7 @@
 //! `viewsync recover`: all that a fleet needs from an operator after a loss of servers, with one plan and one question.
 
 mod caches;
+mod homeless;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
@@ -12,7 +13,7 @@ use viewsync_ops::{Client, Health, Overview, Survey};
 
 use super::adopt;
 use super::force::{self, Forcing};
-use super::status::{asks_for_force, say_remedy, say_roll_call};
+use super::status::{asks_for_force, say_remedy, say_roll_call, silent_roster};
 use super::target::{RunningFleet, TROUBLE};
 use super::text::{confirm_by, few, say};
 
@@ -42,17 +43,20 @@ pub struct Args {
 
 pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Result<ExitCode> {
     let mut orders = force::Args { group: None, all: true, gone, absent, erased, yes, target };
-    let (client, managed) = orders.reach().await?;
+    let (client, managed) = orders.reach(!yes).await?;
     let is_managed = managed.is_some();
     let survey = client.survey().await;
     ensure!(!survey.answers.is_empty(), "no server answers: start those that are left");
     let running = few(orders.gone.iter().filter(|it| survey.answers.contains_key(*it)), 8);
     ensure!(running.is_empty(), "{running} has just answered, and so is not gone");
     let groups = Overview::of(client.fleet(), &survey).groups;
+    let is_silent = |it: &Name| !survey.answers.contains_key(it);
+    let roster_of = |it| silent_roster(managed.as_ref()?.record(), it, is_silent);
+    let deserted = BTreeSet::from_iter(groups.iter().filter_map(roster_of).flatten().cloned());
     let stuck = Vec::from_iter(groups.into_iter().filter(asks_for_force).map(|it| it.group));
     let broken = managed.as_ref().filter(|it| !it.is_published());
     if !yes {
-        name_the_silent(&mut orders, &client, &survey, &stuck, broken.is_some());
+        name_the_silent(&mut orders, &client, &survey, &stuck, &deserted, broken.is_some());
     }
 
     let mut forced = BTreeMap::new();
@@ -65,6 +69,9 @@ pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Re
         say(format_args!("The fleet's directory cannot publish, so it is replaced.\n{adoption}"));
         ask(&orders, "recover")?;
         adopt::carry_out(adoption).await?;
+    }
+    if orders.gone.iter().any(|it| deserted.contains(it)) {
+        forced.extend(force_the_homeless(&mut orders).await?);
     }
     if is_managed && !orders.gone.is_empty() {
         drain_the_gone(&orders).await?;
@@ -93,9 +100,11 @@ fn name_the_silent(
     client: &Client,
     survey: &Survey,
     stuck: &[Name],
+    deserted: &BTreeSet<Name>,
     must_adopt: bool,
 ) {
     let (mut gone, mut absent) = (BTreeSet::new(), BTreeSet::from_iter(orders.absent.clone()));
+    gone.extend(deserted.difference(&absent).cloned());
     for group in stuck {
         let order = survey.fullest_force(group, client.fleet());
         gone.extend(order.excused().iter().filter(|it| !orders.absent.contains(it)).cloned());
@@ -108,6 +117,20 @@ fn name_the_silent(
         orders.gone.extend(gone);
     }
     orders.absent = absent.into_iter().filter(|it| !orders.gone.contains(it)).collect();
+}
+
+async fn force_the_homeless(orders: &mut force::Args) -> anyhow::Result<BTreeMap<Name, Plan>> {
+    let mut fleet = orders.target.directory().await?;
+    let edit = homeless::plan(&fleet, &orders.gone).await?;
+    if edit.items.groups.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    ask(orders, "recover")?;
+    if !homeless::rehouse(&mut fleet, edit).await? {
+        return Ok(BTreeMap::new());
+    }
+    let reached = orders.reach(false).await?;
+    force_all(Forcing::show(orders, reached).await?, orders).await
 }
 
 async fn force_all(

@@ -13,6 +13,7 @@ use viewsync_ops::{
 };
 
 use self::directory::Standing;
+pub use self::directory::silent_roster;
 pub use self::directory::{say_roll_call, say_waiting_items};
 use super::target::{self, FleetFile, RunningFleet, TROUBLE};
 use super::text::{Table, count, duration, few, say, say_problems, waits};

@@ -1,6 +1,6 @@
 //! Which fleet a command is about, and how to reach it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use viewsync::directory::{Behind, Certainty, Seen};
@@ -55,20 +55,26 @@ pub struct RunningFleet {
 impl RunningFleet {
     /// A client for a managed fleet's record, or else for the file. It fails if that record is older than the file.
     pub async fn reach(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
-        let (client, managed) = self.glance().await?;
-        managed.iter().try_for_each(ManagedFleet::check_not_behind)?;
-        Ok((client, managed))
+        Ok(ManagedFleet::reach(self.path()?, &self.seeds, self.timeout()).await?)
     }
 
     /// The same with any record, for a command that only looks.
     pub async fn glance(&self) -> anyhow::Result<(Client, Option<ManagedFleet>)> {
-        let (timeout, path) = (Duration::from_millis(self.timeout_ms), &self.file.fleet);
+        Ok(ManagedFleet::glance(self.path()?, &self.seeds, self.timeout()).await?)
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+
+    fn path(&self) -> anyhow::Result<&Path> {
+        let path = &self.file.fleet;
         anyhow::ensure!(
             path.try_exists().unwrap_or(true),
             "{}: cannot be read, since it does not exist: name the fleet file with --fleet or VIEWSYNC_FLEET",
             path.display()
         );
-        Ok(ManagedFleet::glance(path, &self.seeds, timeout).await?)
+        Ok(path)
     }
 
     pub async fn client(&self) -> anyhow::Result<Client> {

@@ -7,8 +7,8 @@ use anyhow::{Context, Error, anyhow, bail, ensure};
 use tokio::time::Instant;
 use viewsync::toml::{Table, Value};
 use viewsync::{Name, app_table};
-use viewsync_moves::{Ledger, Plan};
-use viewsync_ops::managed::{Command, ManagedFleet, PATIENCE};
+use viewsync_moves::{Ledger, Plan, Split};
+use viewsync_ops::managed::{Command, ManagedFleet, PATIENCE, group_table};
 use viewsync_ops::{Client, Completion, Goal, size};
 use viewsync_plan::{pieces, settings};
 use viewsync_replica::{OnLoss, Piece, Report, Role, Stage};
@@ -46,6 +46,8 @@ pub struct Transfer {
     /// What the operator has said of the target's table in a fleet file, if it is to be created.
     pub table: Table,
     pub options: Options,
+    /// What the ledger is to remember of it, if it is a split.
+    pub split: Option<Split>,
 }
 
 pub async fn report(fleet: &ManagedFleet, group: &Name) -> anyhow::Result<Report> {
@@ -69,6 +71,7 @@ impl Transfer {
     pub async fn run(mut self, fleet: &mut ManagedFleet) -> anyhow::Result<()> {
         let (to, began) = (self.to.clone(), Instant::now());
         self.selection.remove(&to);
+        self.await_earlier_try(fleet).await?;
         if self.selection.is_empty() {
             say(format_args!("{to} holds those keys already"));
             return Ok(());
@@ -90,7 +93,9 @@ impl Transfer {
                 // An earlier try has got through.
                 Some(plan) if plan.to == to => Ok(()),
                 _ if has_arrived(ledger, &to, pieces) => Ok(()),
-                _ => ledger.begin(from, &to, pieces.clone()),
+                _ => ledger.begin(from, &to, pieces.clone()).map(|()| {
+                    ledger.groups.entry(from.clone()).or_default().split = self.split.clone();
+                }),
             })
             .await?;
             watch(fleet, from, &to, pieces).await?;
@@ -101,12 +106,32 @@ impl Transfer {
         Ok(())
     }
 
+    /// An interrupted command's move goes on without it. Leaves in the selection only what that did not move.
+    async fn await_earlier_try(&mut self, fleet: &mut ManagedFleet) -> anyhow::Result<()> {
+        let ledger = pieces::ledger(fleet.record())?;
+        for (from, pieces) in self.selection.iter_mut().filter(|_| !self.options.dry_run) {
+            let is_ours = |plan: &&Plan| {
+                plan.to == self.to && plan.pieces.iter().all(|it| it.without(&*pieces).is_empty())
+            };
+            let plan = ledger.groups.get(from).and_then(|it| it.plan.as_ref());
+            if let Some(plan) = plan.filter(is_ours) {
+                watch(fleet, from, &self.to, &plan.pieces).await?;
+                *pieces = pieces.iter().flat_map(|it| it.without(&plan.pieces)).collect();
+            }
+        }
+        self.selection.retain(|_, it| !it.is_empty());
+        Ok(())
+    }
+
     /// The table of the target, unless that exists. It follows the first of the sources that promise most.
     fn new_group(&self, fleet: &ManagedFleet) -> anyhow::Result<Option<Table>> {
         let (groups, to) = (&fleet.record().description().groups, &self.to);
-        if groups.contains_key(to) {
+        if let Some(group) = groups.get(to) {
+            // An interrupted command may have created it.
+            let mut existing = group_table(&group.roster, &group.settings).map_err(Error::msg)?;
+            existing.extend(group.replicas.map(|it| ("replicas".into(), it.into())));
             ensure!(
-                self.table.is_empty(),
+                self.table.iter().all(|(key, it)| existing.get(key) == Some(it)),
                 "{to} exists already: change its roster with `viewsync apply`"
             );
             return Ok(None);

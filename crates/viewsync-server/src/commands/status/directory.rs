@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use viewsync::Name;
-use viewsync::directory::{Certainty, Key, Stage, Summary, is_directory_group};
+use viewsync::directory::{Certainty, Key, Record, Stage, Summary, is_directory_group};
 use viewsync_ops::managed::ManagedFleet;
-use viewsync_ops::{Overview, Remedy};
+use viewsync_ops::{GroupOverview, Overview, Remedy};
 
 use crate::commands::text::{few, say, say_problems};
 
@@ -28,6 +28,10 @@ impl<'a> Standing<'a> {
             if record.is_starting(&group.group) && group.agreed.is_none() {
                 let advice = format!("{}.", fleet.why_not_started(&group.group));
                 group.remedy = Some(Remedy { advice, command: None, risk: None });
+            }
+            let is_silent = |it: &Name| overview.unreachable.contains_key(it);
+            if let Some(roster) = silent_roster(record, group, is_silent) {
+                group.remedy = Some(give_other_servers(roster));
             }
         }
         let trouble = match fleet.summary() {
@@ -139,6 +143,30 @@ pub fn say_roll_call(fleet: &ManagedFleet) {
         1..=MOST_SHOWN => {}
         all => say(format_args!("  and {} more, which `status --json` lists", all - MOST_SHOWN)),
     }
+}
+
+fn give_other_servers(roster: &[Name]) -> Remedy {
+    let names = roster.join(",");
+    Remedy {
+        advice: format!(
+            "None of its servers answers. Start them. If {names} will never be back, give it others, by `viewsync apply` or by:"
+        ),
+        command: Some(format!("viewsync recover --gone {names}")),
+        risk: Some("Whatever only they hold is lost.".into()),
+    }
+}
+
+/// The wanted roster of a group that no `force` can start, if none of that answers.
+pub fn silent_roster<'a>(
+    record: &'a Record,
+    group: &GroupOverview,
+    is_silent: impl Fn(&Name) -> bool,
+) -> Option<&'a [Name]> {
+    let name = &group.group;
+    let roster = &record.description().groups.get(name)?.roster;
+    let has_run = !is_directory_group(name) && !record.is_starting(name);
+    let is_stranded = has_run && !group.has_primary && !super::asks_for_force(group);
+    (is_stranded && roster.iter().all(is_silent)).then_some(roster)
 }
 
 pub fn say_waiting_items(summary: &Summary) {
