@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use viewsync::{Cause, Name, Order, Plan, app_table};
 use viewsync_engine::{Loader, Piece};
+use viewsync_ops::managed::ManagedFleet;
 use viewsync_ops::{
     Client, GroupOverview, Overview, Role, SECOND_LOOK_AFTER, Survey, print_error, start_vetoes,
 };
@@ -65,14 +66,22 @@ pub async fn check(
 /// Or buyers could claim seats that are yet to be restored. If that fails, the groups that were open are opened again.
 pub async fn halt(
     client: &Client,
+    managed: Option<&ManagedFleet>,
     running: Destinations,
     new: BTreeMap<Name, Plan>,
 ) -> anyhow::Result<Destinations> {
+    if let Some(name) = new.keys().next() {
+        ensure!(
+            managed.is_none_or(|it| it.certainty().has_every_edit()),
+            "nothing was restored, since the record may have lost edits: first start {name} with `viewsync recover`"
+        );
+    }
+    let version = managed.map(|it| it.record().version());
     let mut halted = Destinations::new();
     let outcome = async {
         halt_each(running, &mut halted).await?;
         let names = Vec::from_iter(new.keys().cloned());
-        for (name, reply) in client.order(&client.survey().await, new).await {
+        for (name, reply) in client.order_by(version, &client.survey().await, new).await {
             reply.with_context(|| format!("cannot start {name}"))?;
         }
         halt_each(reach(client, &names).await?, &mut halted).await

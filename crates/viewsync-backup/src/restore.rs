@@ -52,7 +52,7 @@ impl Restore {
         let header = file.header().clone();
         pass_over_open_groups(&client, &mut file, &mut held).await.with_context(unusable)?;
         let (running, new) = destination::check(&client, &held).await.with_context(unusable)?;
-        let mut groups = destination::halt(&client, running, new).await?;
+        let mut groups = destination::halt(&client, managed.as_ref(), running, new).await?;
         let mixed = fill(&client, &mut file, &mut groups, &held).await.context(
             "the restore was cut short, and has opened no group: run it again, unless another \
              restore or a refill has taken over",
