@@ -176,7 +176,7 @@ impl Server {
         self.offer(group, 1, false);
         let mut writes = [first, ring.begin_write()];
         self.rng.shuffle(&mut writes);
-        writes.into_iter().flatten().try_for_each(|it| it.finish(Duration::MAX))
+        writes.into_iter().flatten().try_for_each(|it| it.finish(Duration::MAX).map(drop))
     }
 
     fn free(&mut self) -> io::Result<()> {

@@ -224,25 +224,27 @@ impl Ring {
     }
 
     /// Answers the appends of each synced write that no unsynced one precedes.
-    fn land(&self, end: u64, oldest_mark: Duration) -> io::Result<()> {
+    fn land(&self, end: u64, oldest_mark: Duration) -> io::Result<Duration> {
         let mut mark = lock(&self.mark);
         let mut state = lock(&self.state);
         state.flights.iter_mut().filter(|it| it.end == end).for_each(|it| it.is_synced = true);
         let count = state.flights.iter().take_while(|it| it.is_synced).count();
         let landed = Vec::from_iter(state.flights.drain(..count));
-        let Some(&Flight { end, .. }) = landed.last() else { return Ok(()) };
+        let Some(&Flight { end, .. }) = landed.last() else { return Ok(Duration::ZERO) };
         (state.synced, state.is_at_rest) = (end, false);
         drop(state);
         let extent = Extent { end, ..mark.extent };
         mark.set(&self.files, extent)?;
         lock(&self.state).moved_at = Instant::now();
         // Under the mark's lock, so that no later write is answered first.
+        let began = Instant::now();
         if self.unsynced_mark_age() >= Some(oldest_mark) {
             self.sync_mark()?;
         }
+        let mark_took = began.elapsed();
         drop(mark);
         landed.into_iter().flat_map(|it| it.appends).for_each(|done| done());
-        Ok(())
+        Ok(mark_took)
     }
 
     /// Whether writes will soon have to wait unless it is [freed](Ring::free).
@@ -326,8 +328,8 @@ impl Write<'_> {
     /// Writes and syncs it, and answers what can be answered. A failure closes the ring.
     ///
     /// If a power cut would take the mark back by `oldest_mark` or more, as after a rest, it syncs that first. Otherwise
-    /// a copy of that age could be put back unnoticed.
-    pub fn finish(mut self, oldest_mark: Duration) -> io::Result<()> {
+    /// a copy of that age could be put back unnoticed. Returns how long that sync took.
+    pub fn finish(mut self, oldest_mark: Duration) -> io::Result<Duration> {
         let Handle { file, taken, buffer } =
             self.handle.as_mut().expect("it is taken only by the drop");
         let (shape, count) = (self.ring.shape, pages_for(taken.bytes));
@@ -343,9 +345,9 @@ impl Write<'_> {
             }
         }
         file.check_name()?;
-        self.ring.land(self.at + count, oldest_mark)?;
+        let mark_took = self.ring.land(self.at + count, oldest_mark)?;
         self.has_succeeded = true;
-        Ok(())
+        Ok(mark_took)
     }
 }
 

@@ -36,11 +36,15 @@ const LEAST_COUNTED_WRITE: Duration = Duration::from_micros(200);
 /// threads, so that under a steady load none would ever end.
 const WRITER_LINGERS: Duration = Duration::from_millis(200);
 const FREE_EVERY: Duration = Duration::from_secs(1);
-/// A copy that is a second old must not pass after a power cut. So the end mark is synced once the name that a cut
-/// would leave it is as old as the first of these. From the second, as after a rest, no write is answered before that.
+/// A copy of this age must not pass after a power cut. So the end mark is synced in good time, and if there is no
+/// time left for that, as after a rest, no write is answered before it.
+const OLDEST_COPY: Duration = Duration::from_secs(1);
+const LEAST_TIME_FOR_A_SYNC: Duration = Duration::from_millis(100);
 const SYNC_MARK_AT: Duration = Duration::from_millis(700);
-const OLDEST_MARK: Duration = Duration::from_millis(900);
-/// A commit's rename can wait for the directory's sync, so on a busy disk that comes once in so many writes' time.
+/// On a slower disk each commit would need two syncs for that, and a view would come near five seconds.
+const SLOWEST_TIMELY_WRITE: Duration = Duration::from_millis(350);
+/// A commit's rename can wait for the directory's sync, so on a busy disk a free comes once in so many writes' time,
+/// and so does the mark's sync on one that is slower than that.
 const WRITES_BETWEEN_SYNCS: u32 = 20;
 const WRITES_IN_OLDEST_MARK: u32 = 30;
 /// A free should take no longer than this, or than so many writes, or a flood fills the ring meanwhile.
@@ -104,7 +108,18 @@ impl Writers {
     }
 
     fn oldest_mark(&self) -> Duration {
-        OLDEST_MARK.max(WRITES_IN_OLDEST_MARK * self.last_write)
+        match self.last_write <= SLOWEST_TIMELY_WRITE {
+            true => OLDEST_COPY - LEAST_TIME_FOR_A_SYNC.max(self.last_write),
+            false => WRITES_IN_OLDEST_MARK * self.last_write,
+        }
+    }
+
+    /// How long the sync of a mark of this age can wait, if it can.
+    fn mark_can_wait(&self, age: Duration) -> Option<Duration> {
+        match self.last_write <= SLOWEST_TIMELY_WRITE {
+            true => SYNC_MARK_AT.min(self.oldest_mark()).checked_sub(age),
+            false => (!self.can_spare_a_sync(age)).then_some(SLOW_WRITE),
+        }
     }
 
     /// How many threads should share so many logs' syncs. On a quick disk one will do, and it delays commits least.
@@ -204,16 +219,17 @@ impl RingDriver {
             let (began, oldest_mark) = (Instant::now(), writers.oldest_mark());
             (writers.writing, writers.last_began) = (writers.writing + 1, Some(began));
             drop(writers);
-            if let Err(error) = write.finish(oldest_mark) {
+            let mark_took = write.finish(oldest_mark).unwrap_or_else(|error| {
                 warn!(%error, "cannot write the ring, so commits go straight to the logs for now");
-            }
+                Duration::ZERO
+            });
             self.has_written.notify_one();
             if ring.is_filling() || ring.is_closed() {
                 self.wake_drain();
             }
             writers = lock(&self.writers);
             writers.writing -= 1;
-            writers.note_write(began.elapsed());
+            writers.note_write(began.elapsed().saturating_sub(mark_took));
         }
         writers.threads -= 1;
         writers
@@ -306,9 +322,9 @@ impl RingDriver {
                 self.has_written.notified().await;
                 continue;
             };
-            let ring = ring.clone();
-            if age < SYNC_MARK_AT || !lock(&self.writers).can_spare_a_sync(age) {
-                sleep(SYNC_MARK_AT.checked_sub(age).unwrap_or(SLOW_WRITE)).await;
+            let (ring, wait) = (ring.clone(), lock(&self.writers).mark_can_wait(age));
+            if let Some(wait) = wait {
+                sleep(wait).await;
             } else if let Err(error) = self.blocking(move |_| ring.sync_mark()).await? {
                 warn!(%error, "cannot sync the ring's end mark, so commits go straight to the logs for now");
                 self.wake_drain();
@@ -378,10 +394,23 @@ mod tests {
 
     #[tokio::test]
     async fn a_copy_that_is_a_second_old_is_given_away_before_a_write_is_answered() {
-        let server = Server::new();
-        sleep(Duration::from_secs(1)).await;
-        server.commit().await;
-        assert_eq!(server.ring.unsynced_mark_age(), None);
+        for write_ms in [0, 50, 350] {
+            let server = Server::new();
+            lock(&server.driver.writers).note_write(Duration::from_millis(write_ms));
+            sleep(Duration::from_secs(1)).await;
+            server.commit().await;
+            assert_eq!(server.ring.unsynced_mark_age(), None, "with writes of {write_ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_busy_disk_begins_the_marks_sync_in_time_to_end_it_within_the_second() {
+        for last_write in [0, 50, 300, 350].map(Duration::from_millis) {
+            let writers = Writers { writing: 1, last_write, ..Writers::default() };
+            let wait = writers.mark_can_wait(Duration::ZERO).unwrap();
+            assert!(wait + last_write <= Duration::from_secs(1));
+            assert_eq!(writers.mark_can_wait(wait + Duration::from_millis(1)), None);
+        }
     }
 
     #[tokio::test]
