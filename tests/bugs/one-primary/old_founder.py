@@ -35,7 +35,7 @@ def return_beside_a_rolled_back_founder(roster: str) -> tuple[bool, str]:
     need('"returned"' in record.read_text(), "a's record has no order to edit")
     if not CONTROL:
         # What release 0.3.0 kept for an order that its founder had yet to begin, and took for a failed one.
-        record.write_text(record.read_text().replace('"returned"', '"part": "to_found", "returned"'))
+        record.write_text(record.read_text().rstrip().replace('"returned"', '"part": "to_found", "returned"'))
     sh("rm data/a/seats.*; cp c.toml a.toml")
     for n in "efghij":
         sh(f"cp c.toml {n}.toml")

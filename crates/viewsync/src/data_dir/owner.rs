@@ -10,22 +10,30 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use viewsync_proto::Name;
 use viewsync_store::{Dir, small_file};
 
-use super::lock;
+use super::{lock, seal};
 
 pub(super) const FILE: &str = "owner";
 const CLUSTER_FILE: &str = "cluster";
 const MAX_FILE_BYTES: u64 = 1 << 10;
 
-/// `None` if no file names one.
+/// `None` if no file names one. A damaged file counts as missing.
 pub(super) fn read(dir: &dyn Dir) -> io::Result<Option<Name>> {
     read_name(dir, FILE)
 }
 
 fn read_name(dir: &dyn Dir, file: &str) -> io::Result<Option<Name>> {
+    Ok(name_in(&read_bytes(dir, file)?))
+}
+
+fn read_bytes(dir: &dyn Dir, file: &str) -> io::Result<Vec<u8>> {
     match small_file::read(dir, file, MAX_FILE_BYTES) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => Ok(String::from_utf8_lossy(&bytes?).trim().parse().ok()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => bytes,
     }
+}
+
+fn name_in(bytes: &[u8]) -> Option<Name> {
+    String::from_utf8_lossy(bytes).trim().parse().ok().filter(|_| !seal::is_broken(bytes))
 }
 
 /// Takes the directory for this server, if it has no owner. Returns whether it had none.
@@ -35,11 +43,17 @@ pub(super) fn claim(dir: &dyn Dir, server: &Name) -> io::Result<bool> {
         // A disk that takes no writes is reported with the first note.
         _ = write_name(dir, FILE, server);
     }
+    for file in [FILE, CLUSTER_FILE] {
+        let bytes = read_bytes(dir, file)?;
+        if let Some(name) = name_in(&bytes).filter(|_| !seal::has_seal(&bytes)) {
+            _ = write_name(dir, file, &name);
+        }
+    }
     Ok(is_new)
 }
 
 fn write_name(dir: &dyn Dir, file: &str, name: &Name) -> io::Result<()> {
-    small_file::replace(dir, file, format!("{name}\n").as_bytes())
+    small_file::replace(dir, file, &seal::sealed(name.as_bytes().to_vec()))
 }
 
 /// A fleet file may name the wrong cluster, so a directory is claimed only once its server has been part of that one.

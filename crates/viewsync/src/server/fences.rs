@@ -5,7 +5,7 @@ mod sightings;
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -20,7 +20,6 @@ use crate::state::Hold;
 
 /// Beyond this size, the file takes nothing from a peer about a group that this server has never heard of.
 const MOST_UNCHECKED_BYTES: usize = 4 << 20;
-const LOOK_FOR_DELETION_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
@@ -67,9 +66,8 @@ impl FenceFile {
         Ok(FenceFile { kept, are_rivals, news: Arc::default() })
     }
 
-    /// `None` while the file is unreadable.
-    pub fn record(&self) -> Option<Fences> {
-        (!self.kept.is_unread()).then(|| self.kept.list().orders.clone())
+    pub fn record(&self) -> Fences {
+        self.kept.list().orders.clone()
     }
 
     pub fn has_gap(&self) -> bool {
@@ -77,7 +75,7 @@ impl FenceFile {
     }
 
     pub fn brief(&self, node: &mut Node) {
-        node.set_fences(self.record());
+        node.set_fences(Some(self.record()));
     }
 
     pub fn problem(&self) -> Option<String> {
@@ -141,10 +139,6 @@ impl FenceFile {
         fleet: watch::Receiver<Arc<Fleet>>,
         scope_of: ScopeOf,
     ) -> Option<()> {
-        while self.kept.is_unread() {
-            tokio::time::sleep(LOOK_FOR_DELETION_EVERY).await;
-            hold.lock()?;
-        }
         self.brief(&mut hold.lock()?.node);
         tokio::select! {
             () = catch_up::run(&self, &hold, &me, fleet.clone()) => None,

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tracing::warn;
 use viewsync_store::{Dir, small_file};
 
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, seal};
 use crate::error::Error;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -21,6 +21,8 @@ pub(super) struct Kept<T> {
     list: Mutex<T>,
     /// Tells the list of the birth of the file that it is about to be written to.
     stamp: fn(&mut T, u64),
+    /// Its file has a checksum, and counts as missing if that is wrong. Any other is for an operator to mend.
+    may_forget: bool,
     /// The file could not be read, and is still there. It is not replaced, since it may know more.
     is_unread: AtomicBool,
     /// Held while the disk is written, so that an older list never lands on top of a newer one.
@@ -34,15 +36,28 @@ pub(super) struct Kept<T> {
 impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
     /// It fails if the disk does. The file may then be sound, so the server must not start without it.
     pub fn open(dir: Option<&DataDir>, file_name: &'static str) -> Result<Arc<Self>, Error> {
-        Self::open_stamped(dir, file_name, |_, _| {})
+        Self::read(dir, file_name, |_, _| {}, false)
     }
 
+    /// For a list whose default says that it may have forgotten anything. So a damaged file counts as missing.
     pub fn open_stamped(
         dir: Option<&DataDir>,
         file_name: &'static str,
         stamp: fn(&mut T, u64),
     ) -> Result<Arc<Self>, Error> {
+        Self::read(dir, file_name, stamp, true)
+    }
+
+    fn read(
+        dir: Option<&DataDir>,
+        file_name: &'static str,
+        stamp: fn(&mut T, u64),
+        may_forget: bool,
+    ) -> Result<Arc<Self>, Error> {
         let read = |dir: &DataDir| match small_file::read(&*dir.files, file_name, u64::MAX) {
+            Ok(bytes) if seal::is_broken(&bytes) => {
+                Ok(Err(io::Error::other("its checksum is wrong")))
+            }
             Ok(bytes) => Ok(serde_json::from_slice(&bytes).map_err(io::Error::from)),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Ok(T::default())),
             Err(error) if error.kind() == ErrorKind::IsADirectory => Ok(Err(error)),
@@ -53,6 +68,10 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         };
         let (list, error) = match dir.map(read).transpose()? {
             Some(Ok(list)) => (list, None),
+            Some(Err(error)) if may_forget => {
+                warn!(%error, "{file_name} is damaged, and counts as missing");
+                (T::default(), None)
+            }
             unread => (T::default(), unread.and_then(Result::err)),
         };
         let kept = Arc::new(Kept {
@@ -60,6 +79,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
             file_name,
             list: Mutex::new(list),
             stamp,
+            may_forget,
             is_unread: AtomicBool::new(error.is_some()),
             writing: Mutex::default(),
             writes_begun: AtomicU64::default(),
@@ -83,7 +103,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         self.dir.is_some()
     }
 
-    pub fn is_unread(&self) -> bool {
+    fn is_unread(&self) -> bool {
         self.is_unread.load(Ordering::Relaxed)
     }
 
@@ -153,7 +173,8 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         small_file::replace_stamped(dir, self.file_name, |born| {
             let mut list = self.list();
             (self.stamp)(&mut list, born);
-            Ok(serde_json::to_vec(&*list)?)
+            let json = serde_json::to_vec(&*list)?;
+            Ok(if self.may_forget { seal::sealed(json) } else { json })
         })
     }
 }

@@ -120,14 +120,8 @@ impl RollCall {
             wants_the_roll: is_for_first
                 && (self.wants_a_group_without_a_note(fleet) || !ready.is_empty()),
             process: self.process,
-            file: File {
-                auto_init: fleet.auto_init() && record.is_some(),
-                layout_digest: fleet.layout_digest(),
-            },
-            fences: record
-                .filter(|_| fleet.auto_init())
-                .map(|it| it.outstanding())
-                .filter(|it| !it.is_empty()),
+            file: File { auto_init: fleet.auto_init(), layout_digest: fleet.layout_digest() },
+            fences: (fleet.auto_init().then(|| record.outstanding())).filter(|it| !it.is_empty()),
         }
     }
 

@@ -76,7 +76,7 @@ pub(super) async fn watch(
 
 impl Watch<'_> {
     fn subjects(&self, fleet: &Fleet, scope_of: &ScopeOf) -> Option<Vec<Subject>> {
-        let (record, are_rivals) = (self.file.record()?, &self.file.are_rivals);
+        let (record, are_rivals) = (self.file.record(), &self.file.are_rivals);
         let notes = self.hold.lock()?.notes.clone();
         let noted =
             notes.iter().filter_map(|(it, note)| Some((it, &note.legible()?.configuration)));
@@ -117,12 +117,12 @@ impl Watch<'_> {
                 return Some(());
             }
         }
-        let before = self.file.record()?;
+        let before = self.file.record();
         let own = |it: &Name| Some(self.hold.lock()?.node.standing(self.hold.now(), it));
         let in_rivals: Vec<Standing> = rivals.iter().map(own).collect::<Option<_>>()?;
         let asked = Vec::from_iter(BTreeSet::from_iter(its.roster.iter().cloned().chain(awaited)));
         let answers = self.standings.of_group(&asked, &group).await;
-        let is_current = self.file.record()? == before;
+        let is_current = self.file.record() == before;
         let false_order = before.false_order(&group, self.me, &answers, wall_clock_ms());
         if let Some(it) = false_order.filter(|_| is_current) {
             self.hold.lock()?.node.tell_of_split(self.hold.now(), it);
