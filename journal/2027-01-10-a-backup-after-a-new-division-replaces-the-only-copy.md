@@ -7,13 +7,11 @@ The next backup replaced the only file with the tag's 100 sales.
 
 **Fix.** `viewsync-backup/src/replacing.rs` goes by keys. Each key of the old file has a holder in the new one, or none. It may be missing only if it has been in safe hands:
 the same group with no loss, or one that a move can have taken it to with no loss. No move leads to a group that is not movable, to a piece of another
-origin or of one that has been created again, or to a fleet in which no group of the old file is left. Every other lasting key must be in the new file, unchanged.
+origin or of one that has been created again, and none is believed of a group that has gone. Every other lasting key must be in the new file, unchanged.
 
 **Options.** Comparing every key that has changed groups is simpler, but each split would then stop the nightly backup. A mark of the origin's identity in each
 piece would be exact, and needs a new format.
 
-**Left.** A group that is removed, created again and merged away, all between two backups, looks like one that was only merged.
-
-**Cost.** After all of a fleet's groups have been merged into new ones, the next backup is refused if a key has changed, until the old file is moved away.
+**Cost.** See [the case of a group that was made again](2027-01-10-a-backup-replaces-the-only-copy-of-a-group-that-was-made-again.md).
 
 **Tests.** `tests/bugs/backups/a-backup-after-a-new-division-replaces-the-only-copy`, and the module's own.

@@ -79,10 +79,11 @@ impl History<'_> {
             let givers = inherited.map_or("", |_| ", or a group that gave it keys,");
             return Some(format!("{lost}{givers} may have lost data since"));
         }
-        // Only a move carries keys, and it tells their holder of any loss. None leads to a fleet that has begun anew.
+        // Only a move carries keys, and it tells their holder of any loss. But a giver that has gone
+        // may have been removed with its keys, and another of its name merged away.
         let new = &self.now[holder];
         let may_have_moved = new.share.is_none()
-            && self.is_one_fleet()
+            && self.now.contains_key(giver)
             && !self.before[giver].pieces.iter().any(|it| {
                 overlap(std::slice::from_ref(it), &new.pieces) && self.has_begun_again(it, new)
             });
@@ -95,13 +96,6 @@ impl History<'_> {
         let is_new = |name: &Name| **name == *piece.origin && !self.before.contains_key(name);
         self.now.keys().any(is_new)
             || holder.pieces.iter().any(|it| it.overlaps(piece) && it.origin != piece.origin)
-    }
-
-    fn is_one_fleet(&self) -> bool {
-        let identity = |groups: &Groups, name| Some(groups.get(name)?.lineage?.identity);
-        self.before.keys().any(|it| {
-            identity(self.before, it).is_some_and(|then| identity(self.now, it) == Some(then))
-        })
     }
 
     fn may_have_lost(&self, name: &Name) -> bool {
@@ -153,12 +147,11 @@ mod tests {
     fn keys_are_trusted_to_another_group_only_if_a_move_can_have_taken_them_there() {
         let before = groups(&[("gala", 1, true), ("other", 2, false)]);
         for (now, is_trusted) in [
-            (groups(&[("hall", 3, true), ("other", 2, false)]), true),
             (groups(&[("hall", 3, true), ("gala", 1, true)]), true),
-            (groups(&[("hall", 3, true), ("other", 2, false), ("first", 4, true)]), false),
-            (groups(&[("hall", 3, false), ("other", 2, false)]), false),
-            (groups(&[("hall", 3, true), ("other", 4, false)]), false),
-            (groups(&[("hall", 3, true), ("other", 2, false), ("gala", 4, true)]), false),
+            (groups(&[("hall", 3, true), ("other", 2, false)]), false),
+            (groups(&[("hall", 3, false), ("gala", 1, true)]), false),
+            (groups(&[("hall", 3, true), ("gala", 4, true)]), false),
+            (groups(&[("hall", 3, true), ("gala", 1, true), ("first", 4, true)]), false),
         ] {
             let history =
                 History { taken_at_ms: 0, before: &before, now: &now, epochs: &BTreeMap::new() };

@@ -28,7 +28,10 @@ pub enum Goal {
     /// Whatever it runs with, on its members' disks.
     Running,
     /// What most of its servers ask for, also on the disks of those that it has left. It need not be running.
-    Wanted,
+    Wanted {
+        /// The servers that may not have heard of the change, and whose wishes therefore show nothing.
+        unaware: Arc<BTreeSet<Name>>,
+    },
     /// The same, for what a fleet file says.
     File {
         /// With whatever the application adds.
@@ -135,9 +138,15 @@ fn progress(client: &Client, survey: &Survey, name: &Name, goal: &Goal) -> Progr
     }
     let (target, keepers, may_be_stopped) = match goal {
         Goal::Running => (group.agreed.as_deref(), None, false),
-        Goal::Wanted => {
+        Goal::Wanted { unaware } => {
             let keepers = survey.remembering(name).into_iter().cloned().collect();
-            (most_wanted(survey, name), Some(keepers), true)
+            let Some(wanted) = most_wanted(survey, name, unaware) else {
+                return Progress::Blocked(
+                    "none of its servers is known to follow the record: see `viewsync status`"
+                        .into(),
+                );
+            };
+            (Some(wanted), Some(keepers), true)
         }
         Goal::File { configuration, note_keepers, is_change } => {
             (Some(configuration), Some(note_keepers.clone()), !is_change)
@@ -210,8 +219,13 @@ fn have_saved(keepers: &BTreeSet<Name>, group: &Name, survey: &Survey) -> bool {
     keepers.iter().all(has_saved)
 }
 
-fn most_wanted<'a>(survey: &'a Survey, group: &Name) -> Option<&'a Configuration> {
-    let wishes = Vec::from_iter(survey.statuses(group).filter_map(|(_, it)| it.wanted.as_deref()));
+fn most_wanted<'a>(
+    survey: &'a Survey,
+    group: &Name,
+    unaware: &BTreeSet<Name>,
+) -> Option<&'a Configuration> {
+    let aware = survey.statuses(group).filter(|(server, _)| !unaware.contains(*server));
+    let wishes = Vec::from_iter(aware.filter_map(|(_, it)| it.wanted.as_deref()));
     wishes.iter().copied().max_by_key(|wish| wishes.iter().filter(|it| *it == wish).count())
 }
 

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, bail};
@@ -129,7 +130,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         !record.is_starting(it) && (is_named(it) || concerns(it) && !summary.stopped.contains(it))
     });
     let wait = wait.saturating_sub(began.elapsed());
-    let mut unfinished = fleet.complete(groups, Goal::Wanted, wait).await?.unfinished;
+    // Every other server has just been seen to follow this version.
+    let goal = Goal::Wanted { unaware: Arc::new(summary.silent.iter().cloned().collect()) };
+    let mut unfinished = fleet.complete(groups, goal, wait).await?.unfinished;
     // The controller does not call a group moving while a hold, or a lack of servers, keeps it as it is.
     for (name, group) in record.description().groups.iter().filter(|it| is_named(it.0)) {
         if let Some(replicas) = group
