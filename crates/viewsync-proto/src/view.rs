@@ -164,7 +164,7 @@ impl View {
     }
 
     /// Whether it is a durable founder's, which sends nothing until there is a second disk.
-    pub(crate) fn awaits_second_disk(&self) -> bool {
+    pub fn awaits_second_disk(&self) -> bool {
         let is_all_there_is = self.configuration.roster.len() == 1 || self.has_sole_survivor();
         self.configuration.durable && self.members.len() == 1 && !is_all_there_is
     }

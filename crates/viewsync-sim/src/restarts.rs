@@ -98,12 +98,10 @@ pub(crate) fn cut_in_a_move(
         world.run_for(2 * MS)?;
     }
     servers.iter().for_each(|&it| world.vanish(it));
-    // An empty server joins only what its file gives it, and a group of two cannot move without both.
-    let may_empty = |it: &usize| before.len() > 2 || after.contains(it);
-    let emptied = Some(dice.below(2 * servers.len())).filter(may_empty);
+    let emptied = dice.below(2 * servers.len());
     for &server in &servers {
         world.set_sync_time(server, 0);
-        world.start(server, if Some(server) == emptied { Disk::Empty } else { Disk::Kept });
+        world.start(server, if server == emptied { Disk::Empty } else { Disk::Kept });
     }
     await_return(world, operators, &epochs, overwhelmed)
 }

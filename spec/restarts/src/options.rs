@@ -46,6 +46,9 @@ pub struct Options {
     /// A roster of two may shrink to one, by recovery.
     #[arg(long)]
     pub to_one: bool,
+    /// A roster of two, of which one has nothing, may move to the rest of the fleet, by recovery.
+    #[arg(long)]
+    pub stranded: bool,
     /// Any view change may turn `durable` on or off.
     #[arg(long)]
     pub switches: bool,

@@ -71,7 +71,7 @@ pub enum Health {
     NoPrimary,
     /// There is a primary, but a member's application refuses to serve.
     Halted,
-    /// There is a primary, but a member's application fails some of its requests, or full disks stop its sends.
+    /// There is a primary, but a member's application fails some of its requests, or its sends wait for room on disks, or for a second one.
     Failing,
     /// There is a primary, but something else may be serving the same data.
     Contested,
@@ -319,13 +319,19 @@ impl GroupOverview {
         let serving = roster()
             .filter(|it| it.in_view && matches!(it.role, Role::Joined(phase) if in_primary(phase)));
         let apps: Vec<_> = serving.map(|server| &server.app).collect();
+        // A durable founder sends nothing until a second member has joined.
+        let is_stranded = primary.iter().flat_map(|it| &it.view).any(View::awaits_second_disk)
+            && roster().all(|it| it.in_view || !matches!(it.role, Role::Joined(_)));
         if roster().all(|server| server.role == Role::Unreachable) {
             Health::Unknown
         } else if primary.is_empty() {
             Health::NoPrimary
         } else if apps.iter().any(|app| matches!(app, AppState::Halted(_))) {
             Health::Halted
-        } else if apps.iter().any(|app| matches!(app, AppState::Failing(_))) || self.lacks_room() {
+        } else if apps.iter().any(|app| matches!(app, AppState::Failing(_)))
+            || self.lacks_room()
+            || is_stranded
+        {
             Health::Failing
         } else if !self.waiting_for.is_empty() {
             Health::HeldUp

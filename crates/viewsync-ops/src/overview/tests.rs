@@ -199,6 +199,15 @@ fn a_server_that_names_no_member_is_said_to_need_the_new_file() {
 }
 
 #[test]
+fn a_durable_founder_that_nobody_is_joining_is_failing() {
+    let mut founder = status(Phase::Primary, 1, "a", &[]);
+    std::sync::Arc::make_mut(&mut founder.view.as_mut().unwrap().configuration).durable = true;
+    assert_eq!(merge(&[("a", founder.clone())]).health, Health::Failing);
+    let learner = status(Phase::Learning, 1, "a", &[]);
+    assert_eq!(merge(&[("a", founder), ("b", learner)]).health, Health::Degraded);
+}
+
+#[test]
 fn a_server_with_no_room_for_a_snapshot_is_said_to_need_a_disk() {
     let full = GroupStatus { needs: Some(Need::Room), ..status(Phase::Seeking, 1, "e", &[]) };
     let group = merge(&[("abcd", status(Phase::Primary, 5, "abcd", &[])), ("e", full)]);

@@ -46,6 +46,18 @@ impl State {
                 if options.abandons {
                     offer(Plan { is_abandoned: true, ..plan });
                 }
+                let blank = plan.roster.filter(|it| self.newest_known(Set::only(it)).is_none());
+                if options.stranded
+                    && plan.roster.len() == 2
+                    && blank.len() == 1
+                    && participants == options.fleet()
+                {
+                    let moved = Plan { roster: options.fleet() - blank, ..plan };
+                    offer(moved);
+                    if options.abandons {
+                        offer(Plan { is_abandoned: true, ..moved });
+                    }
+                }
                 if options.to_one && plan.roster.len() == 2 && participants.covers(plan.roster) {
                     let alone = Plan { roster: Set::only(plan.founder), ..plan };
                     offer(alone);
