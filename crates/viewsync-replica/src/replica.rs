@@ -192,6 +192,8 @@ impl Replica {
         self.tickets.pass_on(&mut self.ownership);
         let mut again_at = self.settle(network, steady);
         self.answer(steady);
+        // Its router judges a listing by the pieces that it has heard of when the answer comes.
+        self.tell_of_pieces();
         let giver_of_marks = self.giver_of_marks().cloned();
         let turn = &mut Turn {
             group: &self.config.group,
@@ -220,12 +222,11 @@ impl Replica {
         if !self.state.engine.has_deadlines() {
             self.clocks.time.forget_steps(now);
         }
-        self.is_unassigned = self.state.awaits_pieces().is_some();
         if matches!(self.route, Route::Primary(_)) {
             self.clocks.poll(network, now);
             self.announce_what_is_skipped(network);
-            self.tell_of_pieces();
         }
+        self.tell_of_pieces();
         self.state.reply_cache.drop_replies(steady);
         // Rounded, so that a server's groups share one wake-up.
         again_at.min(Time::from_micros((steady.as_micros() / TICK_US + 1) * TICK_US))
@@ -513,7 +514,8 @@ impl Replica {
 
     /// This need not be settled. Whatever gives a group a piece rests on a settled gift, or on the directory.
     fn tell_of_pieces(&mut self) {
-        if self.state.is_movable && !self.is_unassigned {
+        self.is_unassigned = self.state.awaits_pieces().is_some();
+        if self.state.is_movable && !self.is_unassigned && matches!(self.route, Route::Primary(_)) {
             let serial = self.state.move_record().gained;
             if self.told_of_pieces.replace(serial) != Some(serial) {
                 let served = self.state.held_pieces().into_iter().filter(|it| !it.is_hidden);

@@ -187,3 +187,32 @@ fn a_router_that_lacks_a_group_and_the_record_refuses_a_listing() {
         }
     }
 }
+
+#[test]
+fn a_listing_fails_if_its_group_turns_out_to_have_keys_that_began_in_an_unknown_one() {
+    for (line, error) in [("DBSIZE\n", "-CLUSTERDOWN"), ("FLUSHDB\n", "-INDOUBT")] {
+        let mut it = with_groups(&["g"]);
+        it.say(line);
+        it.wait(600);
+        let merged = Piece { origin: "gala".into(), prefix: "gala:".into(), ..pieces()[0].clone() };
+        it.end(Reply::TurnedBack(replies(&[], true), None, claims("g", 2, &[merged])));
+        it.end(Reply::Answer(replies(&[":1\r\n"; 2], false)));
+        assert!(it.heard().starts_with(error));
+
+        it.say("DBSIZE\n");
+        it.wait(600);
+        it.end(Reply::Answer(replies(&[":1\r\n"; 3], false)));
+        assert_eq!(it.heard(), ":3\r\n");
+    }
+}
+
+#[test]
+fn a_scan_does_not_number_the_shares_while_it_knows_only_the_name_of_a_group() {
+    let mut it = with_groups(&["g"]);
+    it.router.hear_of(&"a-target".parse().unwrap(), vec!["a".parse().unwrap()]);
+    // It would be the first share, and `g` the second.
+    it.say(&format!("SCAN {}\n", 1u64 << viewsync_engine::CURSOR_BITS));
+    it.wait(15_000);
+    assert!(it.batches.is_empty());
+    assert!(it.heard().starts_with("-CLUSTERDOWN"));
+}

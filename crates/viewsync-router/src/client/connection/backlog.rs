@@ -173,7 +173,8 @@ impl Connection {
             let request = backlog.pop().expect("what was sent is still there");
             backlog.sent[0].left -= 1;
             writes += usize::from(request.writes);
-            self.finish(net, stats, id, request, reply);
+            let error = self.check_listing(net, id, &request);
+            self.finish(net, stats, id, request, error.unwrap_or(reply));
         }
         let edits = replies.edits.unwrap_or(writes);
         self.place.note_replies(replies.lengths.len(), edits);

@@ -148,6 +148,12 @@ impl Outbox {
         self.first + self.slots.len() as u64 - 1
     }
 
+    /// If the command with this slot has gone to several groups, and is still to be answered.
+    pub fn gather(&self, number: u64) -> Option<&Gather> {
+        let slot = &self.slots[(number - self.first) as usize];
+        if let Slot::Gathering(gather) = slot { Some(gather) } else { None }
+    }
+
     /// That of a command which is still to be answered. If it went to one group, it had so many keys.
     pub fn gather_at(&mut self, number: u64, command: &Command, keys: usize) -> &mut Gather {
         let slot = &mut self.slots[(number - self.first) as usize];

@@ -1,17 +1,23 @@
 //! Commands that go to several groups, each of which answers for itself alone.
 
+use std::collections::BTreeSet;
+
 use viewsync_engine::{CURSOR_BITS, Command, MAX_REPLY_BYTES, order_of_name};
 
 use super::backlog::{Kind, Request};
 use super::dispatch::{NO_GROUP, encode_for};
-use super::{Connection, Context, Outcome, Words, fail, number};
+use super::{Connection, Context, Halt, Outcome, Words, fail, number};
 use crate::limits::{SHARED_BYTES, SPARE_BYTES};
-use crate::net::{GroupId, Scanned};
+use crate::net::{GroupId, Net, Scanned};
 
 const TOO_LARGE: &[u8] = b"-ERR reply is larger than 16 MiB\r\n";
 /// What a word takes at least, once it is encoded.
 const WORD_BYTES: usize = 6;
 const UNREADABLE: &[u8] = b"-ERR a group's reply cannot be read\r\n";
+const PARTLY_LISTED: &[u8] =
+    b"-CLUSTERDOWN this server has only now heard of some keys that have moved\r\n";
+const PARTLY_FLUSHED: &[u8] =
+    b"-INDOUBT this server has only now heard of some keys that have moved\r\n";
 
 /// The replies so far.
 pub struct Gather {
@@ -19,6 +25,8 @@ pub struct Gather {
     parts: Vec<Vec<u8>>,
     missing: usize,
     pub bytes: usize,
+    /// For a listing, the groups in which the keys that it knew of began.
+    origins: BTreeSet<String>,
 }
 
 enum Join {
@@ -109,6 +117,7 @@ impl Connection {
     /// The shares are listed one after another, and all the pieces of one together. A cursor has the share's number
     /// above the next hash, so neither a move nor a cut changes what it means.
     fn scan(&mut self, cx: &mut Context, command: &'static Command, words: &Words) -> Outcome {
+        self.await_every_share(cx)?;
         let (cursor, shares) =
             (number::<u64>(words[1]).unwrap_or(u64::MAX), cx.net.groups.shares());
         let (index, own) = (cursor >> CURSOR_BITS, (cursor % (1 << CURSOR_BITS)).to_string());
@@ -121,14 +130,54 @@ impl Connection {
         Ok(())
     }
 
+    /// A group of which only the name is known may have a share or not, and so would shift the numbers of others.
+    fn await_every_share(&self, cx: &mut Context) -> Outcome {
+        let groups = &cx.net.groups;
+        let is_unknown = |id: &&GroupId| groups[**id].agreed.is_none();
+        let Some(&id) = groups.unfiled().iter().find(is_unknown) else { return Ok(()) };
+        let waited = self.held_since.map(|since| cx.net.clock.running - since);
+        if waited.is_some_and(|it| it >= groups[id].timeout(&cx.net.clock)) {
+            return fail(groups[id].unavailable());
+        }
+        cx.net.open_term(id, false);
+        Err(Halt::Later)
+    }
+
+    /// An owner answers a listing only once this server has heard of all its pieces. If any began in a group that the
+    /// listing did not know of, this gives the error that takes the place of that answer.
+    pub(super) fn check_listing(
+        &self,
+        net: &Net,
+        id: GroupId,
+        request: &Request,
+    ) -> Option<&'static [u8]> {
+        let is_listing = matches!(request.kind, Kind::Command(it) if it.is_listing());
+        (is_listing && self.moves != net.groups.moves()).then_some(())?;
+        let was_known = |origin: &String| match self.outbox.gather(request.slot) {
+            Some(gather) => gather.origins.contains(origin),
+            None => **origin == *net.groups[id].name,
+        };
+        let mut pieces = net.groups.shares().iter().flatten().filter_map(|it| it.1.as_ref());
+        let error = if request.writes { PARTLY_FLUSHED } else { PARTLY_LISTED };
+        pieces.any(|it| !was_known(&it.origin)).then_some(error)
+    }
+
     fn scatter<'a>(
         &mut self,
         cx: &mut Context,
         command: &'static Command,
         words: &Words,
-        gather: Gather,
+        mut gather: Gather,
         parts: impl Iterator<Item = (Scanned, &'a Words<'a>)>,
     ) {
+        if command.is_listing() {
+            let groups = &cx.net.groups;
+            let origin = |(id, piece): &Scanned| {
+                piece.as_ref().map_or_else(|| groups[*id].name.to_string(), |it| it.origin.clone())
+            };
+            gather.origins =
+                groups.shares().iter().filter_map(|it| it.first()).map(origin).collect();
+        }
         self.last_slot = self.outbox.reserve(Some(gather));
         let mut whole = self.request(cx, Kind::Command(command), command.writes, words);
         for (part, ((id, piece), words)) in (0..).zip(parts) {
@@ -141,7 +190,13 @@ impl Connection {
 
 impl Gather {
     fn new(join: Join, parts: usize) -> Gather {
-        Gather { join, parts: vec![Vec::new(); parts], missing: parts, bytes: 0 }
+        Gather {
+            join,
+            parts: vec![Vec::new(); parts],
+            missing: parts,
+            bytes: 0,
+            origins: BTreeSet::new(),
+        }
     }
 
     /// `order` has the part of each key.
