@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use viewsync::directory::{Record, Version};
-use viewsync_moves::{Facts, Mover, Step};
+use viewsync::directory::{Record, Stage, Version};
+use viewsync_moves::{Facts, Ledger, Mover, Step};
 use viewsync_ops::managed::{Command, Custodian};
 use viewsync_plan::pieces;
 
@@ -29,17 +29,22 @@ async fn tell_router(custodian: &Custodian, router: &SharedRouter) {
     loop {
         let record = custodian.record_after(known).await;
         known = Some(record.version());
-        if (record.custody(), record.is_in_doubt()) == (&told.0, told.1) {
+        // A removed group's pieces stay in the record until the last of its servers has deleted its files.
+        let mut custody = record.custody().clone();
+        custody.retain(|it, _| {
+            !record.lives().get(it).is_some_and(|it| matches!(it.stage, Stage::Removed(_)))
+        });
+        if (&custody, record.is_in_doubt()) == (&told.0, told.1) {
             continue;
         }
-        told = (record.custody().clone(), record.is_in_doubt());
+        told = (custody, record.is_in_doubt());
         // A record in doubt may be older than any group's word, whatever its generation.
         let version = if record.is_in_doubt() { Version::default() } else { record.version() };
-        match pieces::ledger(&record) {
+        match Ledger::read(&told.0) {
             Ok(it) => {
                 router.tell(|router| router.hear_of_record(clock::now(), version, &it.claims()))
             }
-            Err(error) => tracing::error!("{error:#}"),
+            Err(error) => tracing::error!("cannot read the record's pieces: {error}"),
         }
     }
 }

@@ -298,11 +298,9 @@ impl Connection {
                 Ok(Some(Parsed::TooLarge)) => {
                     self.outbox.owe();
                     self.orders.gaps.note(&self.handshake, None);
-                    // One that was refused before its name came may have been a `WATCH`.
-                    let name = self.parser.refused_name();
                     self.refuse(
                         cx,
-                        if name.is_empty() { b"watch" } else { &name },
+                        &self.parser.refused_name(),
                         Value::error(format!("ERR command is larger than {max} bytes")),
                     );
                     self.end_command(b"");
