@@ -34,3 +34,5 @@
 - Nothing changes for a request.
 
 **Left.** One group's pieces must still fit in one entry. A forced group whose first share overlaps that of a group which was taken in is refused, and must be removed.
+
+Seeds 300 to 2,799 of `viewsync-plan` stopped at one failure, seed 2,074, which is open. A hint brought back a removed group whose prefix had been used again, and it got the half of those slots whose holder had lost every disk. Every key was served. The operator then removed that group, which nothing refuses, since the other half has another origin. No group can be created for half a prefix. Dropping such a hinted piece whole would cure it, but would leave keys with no group where two groups were created together with one prefix. `remove` should probably object instead.
