@@ -6,6 +6,7 @@
 
 mod congestion;
 mod datagrams;
+mod uplinks;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use viewsync_proto::Closed;
 
 pub use self::congestion::TcpCounts;
 use self::congestion::{Congestion, LONGEST_TIMEOUT, Route, SYN_TIMEOUT};
+use self::uplinks::Uplink;
 use crate::agenda::{Agenda, MS, Micros, SECOND};
 use crate::dice::Dice;
 
@@ -148,6 +150,8 @@ pub(crate) struct Network {
     /// For each path, the times at which it ceased to be slow, and what it had added.
     past_delays: Vec<Vec<(Micros, Micros)>>,
     ends: Vec<End>,
+    /// By zone. There are none while the links between zones have no limit.
+    uplinks: Vec<Uplink>,
     /// Sockets that need [`Network::receive`], and when.
     pub due: Agenda<Socket>,
 }
@@ -161,6 +165,7 @@ impl Network {
             paths: vec![Path::Open; servers * servers],
             past_delays: vec![Vec::new(); servers * servers],
             ends: Vec::new(),
+            uplinks: Vec::new(),
             due: Agenda::new(),
         }
     }
@@ -331,6 +336,7 @@ impl Network {
 
     /// What has reached a socket that [`Network::due`] named. The peer may have room afterwards.
     pub fn receive(&mut self, socket: Socket) -> Option<Arrival> {
+        self.fill_uplinks();
         self.ends[socket.0].scheduled = false;
         let (from, to) = (self.server_at(socket.peer()), self.server_at(socket));
         let (path, host, now) = (self.path(from, to), self.hosts[to], self.due.now());
@@ -456,13 +462,13 @@ impl Network {
         self.ends[socket.0].severed = true;
     }
 
-    fn post(&mut self, to: Socket, packet: Packet) {
+    fn post_after(&mut self, to: Socket, packet: Packet, queued: Micros) {
         if self.ends[to.0].severed && packet.bytes().is_some() {
             return;
         }
         let extra = self.path(self.server_at(to.peer()), self.server_at(to)).extra();
         let delay = self.wiring.latency + self.dice.between(0, self.wiring.jitter) + extra;
-        self.ends[to.0].inbound.push_back((self.due.now() + delay, packet));
+        self.ends[to.0].inbound.push_back((self.due.now() + queued + delay, packet));
         if self.ends[to.0].inbound.len() == 1 {
             self.schedule(to, 0);
         }

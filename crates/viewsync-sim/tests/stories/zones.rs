@@ -133,3 +133,45 @@ fn a_send_does_not_wait_for_the_round_of_the_one_before() {
     let took = stage.time_to_stable(sender);
     assert!(took <= round * 3 / 2, "{took} µs, where a round takes {round}");
 }
+
+/// Three of eighteen members send, over uplinks of so many megabits. The oldest crashes, and starts again.
+/// Returns how full the busiest uplink is in per cent, before that and six seconds later.
+fn uplinks_around_a_crash(megabits: u64) -> [u64; 2] {
+    let mut layout = Layout::plain(18, Delivery::OnReceipt);
+    layout.wiring.latency = MS / 10;
+    let (mut stage, all @ [oldest, ..]) = in_zones::<18>(layout);
+    let senders = [0, 1, 2].map(|zone| *all.iter().rfind(|&it| it % ZONES == zone).unwrap());
+    let bytes_a_second = megabits * 125_000;
+    stage.narrow_uplinks(bytes_a_second);
+    let load = |stage: &mut Stage, span: Micros| {
+        let (before, gap) = (stage.uplink_bytes(), SECOND / 450);
+        for &sender in senders.iter().cycle().take((span / gap) as usize) {
+            _ = stage.send_bytes(sender, 1_000, false);
+            stage.wait(gap);
+        }
+        let carried = stage.uplink_bytes().into_iter().zip(before).map(|(now, then)| now - then);
+        100 * carried.max().unwrap() * SECOND / span / bytes_a_second
+    };
+    load(&mut stage, SECOND);
+    let before = load(&mut stage, SECOND);
+    stage.crash(oldest);
+    load(&mut stage, 100 * MS);
+    stage.start(oldest, Disk::Kept);
+    load(&mut stage, 5 * SECOND);
+    [before, load(&mut stage, SECOND)]
+}
+
+#[test]
+fn wide_uplinks_are_soon_as_empty_after_a_crash_as_before() {
+    let [before, after] = uplinks_around_a_crash(200);
+    assert!(before > 0 && after <= before + 1, "{before}% full before, and {after}% after");
+}
+
+#[test]
+#[should_panic(expected = "an uplink stays full")]
+// known issue: One crash fills the links between zones for good
+fn known_issue_narrow_uplinks_are_soon_as_empty_after_a_crash_as_before() {
+    let [before, after] = uplinks_around_a_crash(20);
+    assert!(before < 35, "{before}% full with no fault");
+    assert!(after < 50, "an uplink stays full: {after}%");
+}
