@@ -326,6 +326,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 - [A shorter manual](2027-01-10-a-shorter-manual.md)
 - [CI in lanes, and a release build that stays as it is](2027-01-08-ci-in-lanes.md)
 - [Tests on a busy machine](2027-01-10-tests-on-a-busy-machine.md)
+- [A review of the first cures' tests](2027-01-10-a-review-of-the-first-cures-tests.md)
 - Earlier lists of what was next: [after marks](2027-01-10-what-was-next-after-marks.md), and [before them](2027-01-09-what-is-next.md)
 - [One rig for the bugs' scripts, and playing them side by side](2027-01-09-one-rig.md)
 - [Zones, lost packets and cloud disks on one machine](2027-01-09-conditions-in-the-lab.md)
