@@ -1,0 +1,9 @@
+# `force` succeeds before a group is on disk
+
+Found by a model tester of the fixes. It is P603's kind, and 73ef9f96 has it too. Open.
+
+**How it shows.** `force` exits with 0, the power is cut, and the group needs `force` again. Nothing is lost.
+
+**Cause.** `force` and `recover` do not call `Client::complete`, as the other commands that start a group do.
+
+**Test.** `force-succeeds-before-a-group-is-on-disk`, which is expected to fail.
