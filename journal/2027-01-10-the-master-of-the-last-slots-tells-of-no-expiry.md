@@ -1,0 +1,11 @@
+# The last two slots tell of no event
+
+Found by a model tester of the fixes. [The cure of W631](2027-01-10-redissons-near-cache-never-hears-of-a-sale.md) caused it, and stays, since that left every near cache stale. Open.
+
+**How it shows.** A RESP3 client that names no library subscribes to one key's events at the server that it is shown as the master of slot 16383, and hears nothing.
+
+**Cause.** One decision is made in two places. `Topology::without_replicas` lends two slots, and `Mastered` goes by the map without them.
+
+**To try.** Give `Mastered` the map that each subscriber was shown, from one function.
+
+**Test.** `the-master-of-the-last-slots-tells-of-no-expiry`, which is expected to fail.
