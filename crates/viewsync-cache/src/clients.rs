@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -13,6 +14,10 @@ use viewsync_resp::{Conversation, Flow, Handshake};
 use viewsync_router::{ClientId, Router};
 
 use crate::clock;
+
+/// The longest that a stop waits for blocking pops, and how often it looks.
+const LAST_POPS: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 /// A group, what the mover told it, and its reply.
 pub type Exchange = (Name, Box<(Instruction, Report)>);
@@ -56,6 +61,18 @@ impl SharedRouter {
         let mut driven = self.lock();
         give(&mut driven.router);
         driven.poller.wake_by_ref();
+    }
+
+    /// Before a stop. What a blocking pop has taken is only in its reply.
+    pub async fn finish_pops(&self) {
+        let finished = async {
+            while !self.lock().router.end_pops() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        };
+        if tokio::time::timeout(LAST_POPS, finished).await.is_err() {
+            tracing::warn!("stopping with a blocking pop unanswered, which may lose what it took");
+        }
     }
 
     pub fn open(&self, handshake: Handshake) -> Client {

@@ -200,6 +200,11 @@ impl Router {
         self.clients.close(client);
     }
 
+    /// Starts no more blocking pops, for good. Returns whether all that the earlier ones took is written or put back.
+    pub fn end_pops(&mut self) -> bool {
+        self.clients.end_pops()
+    }
+
     /// Whether the calls for clients have left anything for [`Router::poll`] to do.
     pub fn needs_poll(&self) -> bool {
         self.clients.needs_poll

@@ -61,6 +61,8 @@ pub struct Context<'a> {
     pub feeds: &'a mut Feeds,
     pub stats: &'a mut Stats,
     pub texts: &'a mut Texts,
+    /// The server is about to stop, so the reply to a new pop might find it gone.
+    pub is_stopping: bool,
     /// Connections that have begun to have requests for a group.
     pub ready: &'a mut Vec<(GroupId, ClientId)>,
     /// All but the present one.
@@ -108,6 +110,8 @@ pub struct Connection {
     /// A command that has started, and that waits for something to take. Nothing after it starts.
     pub waiting: Option<Box<Waiting>>,
     presence: Presence,
+    /// Whether its output has ever held what such a command popped.
+    pub has_popped: bool,
     /// Its driver has closed it, and it lasts only until it has put back what it took.
     pub is_closed: bool,
     pub lag: Lag,
@@ -174,6 +178,7 @@ impl Connection {
             held_since,
             waiting: None,
             presence: Presence::default(),
+            has_popped: false,
             is_closed: false,
             lag,
             place: Place::default(),

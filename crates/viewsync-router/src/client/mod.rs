@@ -43,6 +43,7 @@ pub struct Clients {
     redirecting: BTreeSet<ClientId>,
     /// Those that something has happened to since the last poll.
     touched: Vec<ClientId>,
+    is_stopping: bool,
     next_tick: Time,
     pub needs_poll: bool,
 }
@@ -71,6 +72,13 @@ impl Clients {
         } else {
             self.remove(id);
         }
+    }
+
+    pub fn end_pops(&mut self) -> bool {
+        self.is_stopping = true;
+        let owes =
+            |it: &Connection| it.may_hold_a_pop() || it.has_popped && it.outbox.awaits_client();
+        !self.connections.values().any(|it| owes(it))
     }
 
     fn remove(&mut self, id: ClientId) {
@@ -408,8 +416,9 @@ impl Clients {
 
     fn advance(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
+        let is_stopping = self.is_stopping;
         let Clients { stats, texts, ready, connections: others, .. } = self;
-        let mut cx = Context { net, feeds, stats, texts, ready, others };
+        let mut cx = Context { net, feeds, stats, texts, is_stopping, ready, others };
         match self.memory.may_start_commands(&connection) && connection.advance(&mut cx) {
             true => self.blocked.remove(&id),
             false => self.blocked.insert(id),

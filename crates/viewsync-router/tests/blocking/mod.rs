@@ -236,3 +236,21 @@ fn after_a_flood_a_try_waits_until_the_rest_of_the_input_has_come() {
         assert_eq!(it.play(1).len, usize::from(has_hung_up));
     }
 }
+
+#[test]
+fn a_stop_waits_for_the_reply_to_a_pop_and_starts_no_other() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\nBLPOP jobs 0\n");
+    it.tell_of_jobs();
+    it.measure_sockets(false);
+    assert!(!it.router.end_pops());
+    assert_eq!(it.play(2).len, 1);
+    assert!(!it.router.end_pops());
+    assert_eq!(it.heard(), JOB);
+    it.router.handle_written(1, JOB.len());
+    assert!(it.router.end_pops());
+
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
+    assert!(it.router.end_pops());
+    it.tell_of_jobs();
+    assert_eq!(it.play(1).tries, 0);
+}

@@ -126,7 +126,7 @@ impl Connection {
             Cue::Sleep => cx.feeds.waiters.sleep(client, now, waiting.ends_at),
             Cue::Try => {
                 waiting.state = State::MustTry;
-                self.await_presence(cx)?;
+                self.await_leave_to_try(cx, &waiting.wait)?;
                 waiting.state = self.look_again(cx, waiting, cue)?;
                 self.presence.spend();
             }
@@ -135,10 +135,19 @@ impl Connection {
         Ok(())
     }
 
+    /// Succeeds once whatever a try takes can be expected to reach the client.
+    pub(super) fn await_leave_to_try(&mut self, cx: &mut Context, wait: &Wait) -> Outcome {
+        if cx.is_stopping && wait.pops() && self.stage == Stage::Open {
+            return Err(Halt::Later);
+        }
+        self.await_presence(cx)
+    }
+
     fn hand_over(&mut self, cx: &mut Context, wait: &Wait, reply: &[u8]) -> Outcome<State> {
         if self.stage == Stage::Open {
             self.await_presence(cx)?;
             self.outbox.answer(reply);
+            self.has_popped = true;
             return Ok(State::Answered);
         }
         self.give_up();
@@ -183,13 +192,17 @@ impl Connection {
         self.read_at = now;
     }
 
-    /// Its driver has closed it. Returns whether it must last, since it may have something to put back.
-    pub fn outlast_client(&mut self) -> bool {
-        let may_hold = |it: &Waiting| {
+    /// Whether something may have been popped for it, and be neither answered nor put back.
+    pub fn may_hold_a_pop(&self) -> bool {
+        self.waiting.as_ref().is_some_and(|it| {
             it.wait.pops()
                 && matches!(it.state, State::Trying(_) | State::Holding(_) | State::PuttingBack(_))
-        };
-        self.is_closed = self.waiting.as_deref().is_some_and(may_hold);
+        })
+    }
+
+    /// Its driver has closed it. Returns whether it must last, since it may have something to put back.
+    pub fn outlast_client(&mut self) -> bool {
+        self.is_closed = self.may_hold_a_pop();
         (self.input, self.parser) = Default::default();
         self.give_up();
         self.is_closed

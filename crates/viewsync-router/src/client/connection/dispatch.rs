@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use viewsync_engine::{CROSS_SLOT, Command, Route, Wait};
+use viewsync_engine::{CROSS_SLOT, Category, Command, Route, Wait};
 use viewsync_replica::{Piece, request};
 use viewsync_resp::{Handshake, Step};
 
@@ -66,7 +66,9 @@ impl Connection {
         if matches!(command.name, "ping" | "echo") && !self.transaction.is_open() {
             return self.ping(cx, words);
         }
-        self.scripts.note_command(cx.texts, command, words);
+        if self.rules().is_none_or(|it| it.allows(Category::Script)) {
+            self.scripts.note_command(cx.texts, command, words);
+        }
         self.check_permitted(cx, command, words)?;
         self.orders.check_not_barred(&self.handshake)?;
         // A request that still waits for a piece's last group could run after this one, once the piece is back.
@@ -154,8 +156,8 @@ impl Connection {
             _ => {
                 let (id, kind) = (span.group(cx)?, Kind::Command(command));
                 let wait = Wait::of(command, words);
-                if wait.is_some() && command.writes {
-                    self.await_presence(cx)?;
+                if let Some(wait) = wait.as_ref().filter(|_| command.writes) {
+                    self.await_leave_to_try(cx, wait)?;
                 }
                 let spelling = self.spell_scripts(cx, id, [words].into_iter())?.pop();
                 let spelled = spelling.as_ref().map(|it| it.1.in_place_of(words));
