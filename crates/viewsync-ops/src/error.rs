@@ -52,6 +52,9 @@ pub enum Error {
     /// A managed fleet's record cannot be used, or its directory has not made a change.
     #[error("{0}")]
     Directory(String),
+    /// A change to a managed fleet has not been seen to finish. It may have taken effect, or may yet.
+    #[error("{0}")]
+    InDoubt(String),
     /// Nothing is left of a local cluster.
     #[error("every server has ended")]
     AllServersEnded,
@@ -66,6 +69,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The same failure, of a command that may have had an effect by then.
+    pub(crate) fn in_doubt_if(self, may_have_acted: bool) -> Error {
+        if may_have_acted { Error::InDoubt(self.to_string()) } else { self }
+    }
+
     pub(crate) fn io(action: impl Into<String>) -> impl FnOnce(io::Error) -> Error {
         |cause| Error::Io { action: action.into(), cause }
     }

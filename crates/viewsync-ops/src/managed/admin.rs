@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use viewsync::directory::Version;
 use viewsync::{Name, toml};
 
 use super::keeper::Keeper;
@@ -39,10 +40,36 @@ impl GroupAdmin {
     }
 
     /// Destroys the group and all its data. Returns the servers that have yet to delete their files, as dead ones have.
+    /// It spares a group that is newer than this server's record was at the call.
     pub async fn remove_group(&self, group: &Name) -> Result<BTreeSet<Name>, Error> {
+        self.remove_group_as_of(group, self.version()).await
+    }
+
+    /// The same for a request that may have been held up, and was made no earlier than this [version](GroupAdmin::version).
+    pub async fn remove_group_as_of(
+        &self,
+        group: &Name,
+        known: Option<Version>,
+    ) -> Result<BTreeSet<Name>, Error> {
         let mut fleet = self.fleet()?;
         fleet.wait_until(PATIENCE, |_, _| true).await;
+        let record = fleet.record();
+        // Counts of different generations cannot be compared, since an adoption may lose entries.
+        let known = known.filter(|it| it.generation == record.version().generation);
+        let is_live = record.description().groups.contains_key(group);
+        let life = record.lives().get(group).filter(|it| is_live && it.mark != 0);
+        if life.is_some_and(|life| known.is_none_or(|it| life.ordered_at > it.count)) {
+            return Err(Error::Directory(format!(
+                "{group} may be newer than this request, so it stays: to remove it, ask again"
+            )));
+        }
+        // That names the mark in this record, so the controller spares any later group.
         fleet.remove_group(group).await
+    }
+
+    /// The version of this server's record, if the fleet is managed.
+    pub fn version(&self) -> Option<Version> {
+        self.0.record().map(|it| it.version())
     }
 
     fn fleet(&self) -> Result<ManagedFleet, Error> {

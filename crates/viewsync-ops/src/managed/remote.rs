@@ -274,7 +274,9 @@ impl ManagedFleet {
                             self.controller = Some((port, summary));
                             break version;
                         }
-                        Ok(Outcome::Refused(why)) => return Err(Error::Directory(why)),
+                        Ok(Outcome::Refused(why)) => {
+                            return Err(Error::Directory(why).in_doubt_if(is_unsure));
+                        }
                         Ok(Outcome::NotYet(reason)) => why = reason,
                         Err(error) => {
                             (is_unsure, why) = (true, format!("{}: {error}", port.address))
@@ -289,7 +291,7 @@ impl ManagedFleet {
             }
             if Instant::now() >= deadline {
                 let doubt = if is_unsure { ". The change may have been made" } else { "" };
-                return Err(Error::Directory(why + doubt));
+                return Err(Error::Directory(why + doubt).in_doubt_if(is_unsure));
             }
             sleep(LONGEST_REST).await;
         };
@@ -298,7 +300,7 @@ impl ManagedFleet {
         };
         match self.wait_until(PATIENCE, is_published).await {
             true => Ok(version),
-            false => Err(Error::Directory(
+            false => Err(Error::InDoubt(
                 "the change is made, but is not known to have reached most servers: see `viewsync status`".into(),
             )),
         }
@@ -329,10 +331,10 @@ impl ManagedFleet {
                 _ => Some(format!("{group} has been removed meanwhile")),
             };
         match few(names.iter().filter_map(problem), 5) {
-            problems if !problems.is_empty() => return Err(Error::Directory(problems)),
+            problems if !problems.is_empty() => return Err(Error::InDoubt(problems)),
             _ => self.wait_until(SPREADS_WITHIN, |_, it| it.have_followed(version)).await,
         };
-        self.await_creation(&names, within).await
+        self.await_creation(&names, within).await.map_err(|it| it.in_doubt_if(true))
     }
 
     /// What to say of a group that has been created, and has not been seen running.
@@ -383,23 +385,26 @@ impl ManagedFleet {
                 .iter()
                 .all(|server| summary.silent.contains(server) || it.record.is_parked(server))
         };
-        let deadline = Instant::now() + PATIENCE;
+        let (deadline, mut may_have_acted) = (Instant::now() + PATIENCE, false);
         // A controller of release 0.4.0 ignores the basis, so the look is as late as it can be.
         self.refresh().await;
         // A group that was just starting may have files that the first tombstone does not name.
         loop {
             if self.record.description().groups.contains_key(group) {
-                check(&self.record).map_err(Error::Directory)?;
+                check(&self.record)
+                    .map_err(|it| Error::Directory(it).in_doubt_if(may_have_acted))?;
             }
             let basis = self.record.basis_of(group);
             let removal = Command::Remove(group.clone(), mark, Some(basis.clone()));
             if let Err(error) = self.change(removal).await {
+                may_have_acted |= matches!(error, Error::InDoubt(_));
                 self.refresh().await;
                 if self.record.basis_of(group) == basis || Instant::now() >= deadline {
-                    return Err(error);
+                    return Err(error.in_doubt_if(may_have_acted));
                 }
                 continue;
             }
+            may_have_acted = true;
             if self.wait_until(SPREADS_WITHIN / 2, is_over).await || Instant::now() >= deadline {
                 return Ok(awaited(self));
             }

@@ -56,6 +56,10 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
     let mut missed: BTreeSet<_> = group.roster.into_iter().collect();
     // The notes that answer may be from before a move, so any silent server may still run it.
     missed.extend(client.fleet().servers().iter().map(|it| it.name.clone()));
+    // So may one that the file has dropped, unless the group is seen to run without it.
+    if !group.has_primary {
+        missed.extend(survey.past_servers.get(&name).into_iter().flatten().cloned());
+    }
     missed.retain(|server| !survey.answers.contains_key(server));
     for (server, reply) in client.remove(&holders, &name).await {
         match reply {
@@ -75,6 +79,15 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
         let servers = few(&missed, 8);
         say(format_args!(
             "no answer from {servers}, where it may remain: repeat this when they are back"
+        ));
+    }
+    let unlisted = few(
+        missed.iter().filter(|it| client.fleet().servers().iter().all(|spec| spec.name != **it)),
+        8,
+    );
+    if !unlisted.is_empty() {
+        say(format_args!(
+            "this file does not list {unlisted}: put them back, unless they have been erased"
         ));
     }
     Ok(match (refused.is_empty(), missed.is_empty()) {

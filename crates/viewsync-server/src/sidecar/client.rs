@@ -21,7 +21,7 @@ const SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Client {
     slots: Arc<MemberSlots>,
     channels: Arc<Channels>,
-    admin: GroupAdmin,
+    admin: admin::Admin,
     account: Arc<Account>,
     streams: HashMap<Name, Stream>,
     cursors: HashMap<Name, Cursor>,
@@ -62,7 +62,7 @@ impl Client {
         account: Arc<Account>,
     ) -> Client {
         let (streams, cursors, left) = Default::default();
-        Client { slots, channels, admin, account, streams, cursors, left }
+        Client { slots, channels, admin: admin::Admin::new(admin), account, streams, cursors, left }
     }
 
     async fn call_on_group(&mut self, command: Command) -> Result<Reply, Value> {

@@ -52,6 +52,12 @@ fn the_sidecars_operator_creates_and_removes_groups() {
     assert_eq!(call(&mut client, &["REMOVE", "news"]), Ok(redis::Value::Array(Vec::new())));
     assert!(call(&mut other, &["SEND", "news", "hello"]).is_err());
     assert!(!format!("{:?}", call(&mut other, &["GROUPS"])).contains("directory"));
+
+    // Another connection's group is removed only at the second asking.
+    call(&mut other, &["AUTH", "operator", "a-secret-of-the-operators"]).unwrap();
+    call(&mut client, &["CREATE", "later", "a,b", "app.channel = true"]).unwrap();
+    assert!(call(&mut other, &["REMOVE", "later"]).unwrap_err().contains("ask again"));
+    assert_eq!(call(&mut other, &["REMOVE", "later"]), Ok(redis::Value::Array(Vec::new())));
 }
 
 #[test]
