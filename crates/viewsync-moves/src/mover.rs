@@ -117,6 +117,12 @@ impl Mover {
         self.report(group).filter(|it| it.awaits_pieces.is_none())
     }
 
+    /// Whether the record says that it serves whatever a loss leaves, and it has not said otherwise.
+    fn carries_on(&self, facts: &Facts, group: &Name) -> bool {
+        let says_so = |it: &Report| !it.halts_on_loss.unwrap_or(it.is_halted);
+        !facts.set_to_halt.contains(group) && self.report(group).is_none_or(says_so)
+    }
+
     /// Epochs have no order, so word of one counts only if it was asked for after the last answer. A group that has
     /// been asked by this generation no longer takes an earlier one's answer.
     fn unanswered(&self, ledger: &Ledger, group: &Name) -> Option<Epoch> {
@@ -147,7 +153,10 @@ impl Mover {
         let is_set_to_halt = facts.set_to_halt.contains(group);
         let is_ready = match report.halts_on_loss {
             Some(halts) => report.is_movable && (halts || !is_set_to_halt),
-            None => holding.needs_refill.is_none(),
+            // An owner of 0.4.0 cannot be told to halt, but refuses to resume while it awaits its pieces.
+            None => {
+                holding.needs_refill.is_none() || report.is_halted && report.awaits_pieces == due
+            }
         };
         if let Some(epoch) = due.filter(|_| is_ready) {
             tracing::info!(%group, "the directory tells a group which pieces it holds");
@@ -174,7 +183,7 @@ impl Mover {
             let why = lost.map(|it| format!("{it} may have lost data"));
             why.or_else(|| self.trouble(now, from, plan)).inspect(|why| next.cancel(from, why));
             match plan.open {
-                Some(open) => self.close_if_over(ledger, next, from, open, serial),
+                Some(open) => self.close_if_over(facts, next, from, open, serial),
                 None => self.open_if_ready(ledger, next, from, serial),
             }
         }
@@ -213,7 +222,7 @@ impl Mover {
 
     fn close_if_over(
         &self,
-        ledger: &Ledger,
+        facts: &Facts,
         next: &mut Ledger,
         from: &Name,
         open: Serial,
@@ -226,13 +235,14 @@ impl Mover {
             .and_then(|it| it.record.under_way.as_ref())
             .is_some_and(|it| it.progress.serial == open && matches!(it.role, Role::Given(_)));
         let has_moved = target.is_some_and(|it| it.record.gained == open)
-            || has_given && self.unanswered(ledger, &plan.to).is_some();
+            || has_given && self.unanswered(&facts.ledger, &plan.to).is_some();
         if !has_moved && !source.into_iter().chain(target).any(|it| it.record.closed >= open) {
             return;
         }
         // The target may have opened the piece and sold from it, before both forgot.
         let may_have_sold = target.is_some_and(|it| it.awaits_pieces.is_some())
-            && source.is_none_or(|it| it.record.closed < open);
+            && source.is_none_or(|it| it.record.closed < open)
+            && !(self.carries_on(facts, from) && self.carries_on(facts, &plan.to));
         let (to, piece) = (plan.to.clone(), plan.pieces.remove(0));
         tracing::info!(%from, %to, has_moved, "the directory ends the move of {piece}");
         next.groups.entry(to).and_modify(|target| {

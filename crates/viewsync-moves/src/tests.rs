@@ -211,6 +211,33 @@ fn a_source_that_may_have_lost_data_gets_the_piece_only_once_the_target_can_neve
 }
 
 #[test]
+fn two_losses_in_a_move_halt_the_source_unless_both_groups_carry_on() {
+    for (set_to_halt, target_halts) in [(None, false), (Some("b"), false), (None, true)] {
+        let (mut fleet, open) = Fleet::moving();
+        fleet.facts.set_to_halt.extend(set_to_halt.map(name));
+        let after_loss =
+            |it, halts| Report { halts_on_loss: Some(halts), is_halted: halts, ..lost(it) };
+        fleet.hear(after_loss(serving(0), false), after_loss(closed(open, idle()), target_halts));
+        assert_eq!(fleet.assignment("a").halts.is_some(), set_to_halt.is_some() || target_halts);
+    }
+}
+
+#[test]
+fn an_old_owner_that_needs_a_refill_is_told_its_pieces_only_if_it_is_halted_already() {
+    let mut fleet = Fleet::new();
+    let old = |it, is_halted| Report { halts_on_loss: None, is_halted, ..it };
+    fleet.hear(old(serving(0), false), idle());
+    fleet.facts.ledger.groups.get_mut("a").unwrap().needs_refill = Some(serial(1));
+    for report in [old(serving(0), true), old(lost(serving(0)), false)] {
+        fleet.hear(report, idle());
+        assert!(fleet.told.is_empty());
+    }
+    fleet.hear(old(lost(serving(0)), true), idle());
+    assert_eq!(fleet.assignment("a").pieces, [piece()]);
+    assert!(fleet.facts.ledger.groups["a"].needs_refill.is_some());
+}
+
+#[test]
 fn a_needed_refill_outlasts_another_loss_and_ends_once_the_group_is_seen_resumed() {
     let mut fleet = Fleet::new();
     fleet.facts.ledger.groups.get_mut("a").unwrap().needs_refill = Some(fleet.facts.version);

@@ -9,7 +9,7 @@ mod oracle;
 mod views;
 
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
 use viewsync::directory::{Controller, Edit, GroupEntry, Record, Stage, is_directory_group};
@@ -318,8 +318,18 @@ fn run(seed: u64) -> (u64, usize) {
         }
         fleet.recover();
     }));
-    assert!(outcome.is_ok(), "{}\nseed {seed} failed", fleet.oracle.story.join("\n"));
+    if let Err(panic) = outcome {
+        eprintln!("{}\nseed {seed} failed", fleet.oracle.story.join("\n"));
+        resume_unwind(panic);
+    }
     (fleet.oracle.sales, fleet.oracle.doubted.len())
+}
+
+#[test]
+#[should_panic(expected = "and none can be created for that")]
+// known issue: A removal can leave half a prefix with no group
+fn known_issue_a_removal_leaves_half_a_prefix_with_no_group() {
+    run(2074);
 }
 
 #[test]
