@@ -48,3 +48,7 @@ The worst come first. A busy host explains several of these changes, but each gi
 | `import-is-shed-…`, `epoch-justified`, `stored-formats.sh`, the restarts model | Stricter |
 | `flushed-script-comes-back`, and the other waits for a state | As strict for their bugs |
 | Planted mistakes | Two went with the audit, and eleven new ones break the roll call. The others plant what they did |
+
+## What was mended
+
+Every mend in the first table was made but the last, and each changed test passed once on a busy host. The simulator passed 200 seeds with `--moves`, 100 with `--durable` too, and 60 with `--workers`. The three `an-audit-*` scripts keep their immediate buyers beside the later ones, and the crowd must now also make a sale. None of the mended tests was run against a build that has its bug. Two things are owed: the mend of `# shows: by chance`, and a soak that plays `dead-peers-replies-are-kept` with `CASE=promptly`, which judges speed and so far runs only by hand.

@@ -27,6 +27,7 @@ fn assert_stays_unconnected(fleet: &Fleet, servers: std::ops::Range<usize>) {
         fleet.connections(server, (0..fleet.listed).filter(|it| it / 3 != server / 3))
     };
     let total = || servers.clone().map(spare).sum::<usize>();
+    eventually("connections to close", || total() == 0);
     // A server whose peer stalls for 50 ms rightly calls others, in search of a relay, and is not idle.
     let mut connected_at = Instant::now();
     let wait = Wait { limit: 3 * GENEROUS, pause: Duration::from_millis(250) };

@@ -241,7 +241,7 @@ fn the_copies_of_a_command_for_every_group_wait_for_room() {
         }
     }
     assert!(fleet.peak_memory_mib(1) < 400, "{} MiB", fleet.peak_memory_mib(1));
-    let digest = digest.or_else(|| is_late().then(|| clients[0].say(&script))).unwrap();
+    let digest = digest.expect("one of them finds room");
     clients[0].transcript(&format!("EVALSHA {digest} 0 => :1 \n SCRIPT KILL => NOTBUSY..."));
 }
 
@@ -256,11 +256,12 @@ fn news_that_is_too_large_to_send_is_a_gap_and_later_news_arrives() {
     events.say("PSUBSCRIBE __keyevent@0__:*");
     let pairs = String::from_iter((0..1200).map(|it| format!(" {it:08000} v")));
     // A slow machine may refuse so large a write, which then has no effect and makes no news.
-    // One that it leaves in doubt may make a gap of its own.
+    // It may leave one in doubt, which may make a gap of its own.
     let (mut reply, mut doubts) = (String::new(), 0);
     eventually("the write to fit its time", || {
         reply = writer.say(&format!("MSETEX 1200{pairs} EX 600"));
         doubts += usize::from(reply.starts_with("INDOUBT"));
+        assert!(doubts <= 1, "{reply}");
         !reply.starts_with(TOO_LONG) && !reply.starts_with("INDOUBT")
     });
     assert_eq!(reply, ":1");

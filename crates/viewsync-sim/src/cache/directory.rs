@@ -194,7 +194,7 @@ impl Directory {
         }
         let given = self.pieces_of(group).filter(is_the_buyers);
         let given = Vec::from_iter(given.flat_map(|it| it.without(kept.clone())));
-        if last.is_some_and(|it| it < serial) && !given.is_empty() {
+        if has_cause && last.is_some_and(|it| it < serial) && !given.is_empty() {
             history.lose(|key| given.iter().any(|it| it.contains(key.as_bytes())));
         }
     }
