@@ -1,32 +1,36 @@
-# What is built of 0.4.0, and what is next
+# What is cured since 0.4.0, and what is next
 
-This replaces [the earlier list](2027-01-10-what-was-next-after-fronts.md). It names what is missing or unshown, so that nobody takes it for done.
+This replaces [the list at 0.4.0](2027-01-10-what-was-next-at-0.4.0.md), whose table of speed and size still holds. [The known issues](../docs/known-issues.md) have every open bug, and [the changelog](../CHANGELOG.md) every cure and its cost.
 
-## Do first
+## Lost data and wrong answers that are left, worst first
 
-1. **Recovery after keys have moved has not settled.** Testers have sold a seat twice there in eighteen ways, most after the directory was replaced without a quorum. Those are cured, each by a refusal with a script, but each new tester found more. [The entry](2027-01-10-recovery-after-a-move.md#what-is-left) lists what is still suspected. Model the audit, or replace it with a halt and a refill of every cache group.
-2. **Large forwarded writes may have regressed.** Their soak now fails on a busy host, where 0.3.0 failed less often. An owner should decline a request before it is sent.
-3. **Two runs of `deployed-churn` failed on a host that withheld half its CPU**, and their reports were not kept, so nobody knows which check failed. Repeat that under `tests/lib/busy-host`.
-4. **Perfect links are slower than in 0.3.0**, by [these figures](../docs/performance.md#in-memory-over-loopback).
-5. **Healthy members are evicted on small machines**, which keeps 1,000 from being tried.
+| Bug | What to try |
+| --- | --- |
+| [Three holes in the roll call](2027-01-10-testing-the-roll-call.md) | Nothing has been tried |
+| [`adopt` forgets a group whose servers left the file](2027-01-10-adopt-forgets-a-group-whose-servers-left-the-file.md) | See its entry |
+| [A disk from before the adoption](2027-01-10-one-disk-from-before-the-adoption-lets-a-source-restart.md) | Have `adopt` mark the operator's file |
+| [A full stream during an upgrade](2027-01-10-a-full-stream-loses-sales-in-a-fleet-that-is-rolling.md), [an old owner](2027-01-10-an-old-owner-confirms-a-seat-that-moved-and-was-lost.md), and [an abandoned import](2027-01-10-an-abandoned-import-undoes-a-flush-or-a-delete.md) | The first and last want format 9, which nothing has used yet |
+| [A pop that is not put back](2027-01-10-a-pop-for-a-client-that-has-gone-is-not-put-back.md), and [the last two slots](2027-01-10-the-master-of-the-last-slots-tells-of-no-expiry.md) | Cures caused the lost deadline in the first, and all of the second |
+| W628, W629, W630, W632, W633 and W639, of stock clients and near caches | Not begun |
+| [Java behind a proxy](2027-01-10-a-stall-behind-a-proxy-makes-java-members-drop-their-states.md) | A rejoin that brings its state |
 
-## Each part
+Then speed, from [the plan for lateness](2027-01-10-a-plan-for-lateness.md). Also open are H601 to H608, H610's large move, H615 to H617, P601, P602, P606 to P613, P616 to P618, P620 and P621.
 
-| Part | Where it stands | Missing or unshown |
-| --- | --- | --- |
-| The main job | [Its figures](../docs/performance.md), and [where its time goes](2027-01-10-where-the-time-goes.md) | The goal of 15 ms. [On 40 small machines](2027-01-10-the-main-job-on-40-machines.md) p99.9 is about 225 ms |
-| Many machines | Every promise held on 100 | [The cache's tail](2027-01-10-pacing-by-the-members.md) is 3.7 times that of bare servers. Three knobs together gave 0.9 to 1.8, but remove what lossy paths need, so try them as one state for a late machine. [At six servers to a core](2027-01-10-a-third-of-a-core.md), 17 healthy members were evicted |
-| Disks | [Commits](2027-01-10-what-a-commit-costs.md), and 1,070 simulated power cuts | A claim's median and three times Redis are missed. The rule for batches has no model. Real power was never cut |
-| Networks | [Dead, lossy and starved](2027-01-10-dead-lossy-and-starved.md) | The starved run, thin links, `slow-links`, libFuzzer and NAT. Nobody has timed the bound on needless evictions of frozen machines |
-| One hot event | [379,000 requests a second of 500,000](2027-01-10-where-a-hot-events-time-goes.md) | Parsing and reads are on the group's thread. Depth 16 loses to Valkey. The cost to writers, one core and 600 servers is unmeasured |
-| The directory, and moves | [What each has shown](2027-01-10-what-managed-fleets-and-moves-show.md) | 2 s at 6,000 servers. Splitting half a group stalls it for up to 0.7 s. A removed group's keys do not pass to a catch-all |
-| Moving in | [Import, export and who is hot](2027-01-10-moving-in-from-redis.md) | Large lists and streams are slow to copy. The check for room is only by the total. TLS to Redis is untried. [A look before each blocking pop](2027-01-10-waits-behind-other-commands.md) is untimed |
-| The manual | [A stranger followed it](2027-01-10-a-stranger-follows-the-manual.md) | Nobody new has tried the mended pages, or a real systemd. `certs --renew` does not keep a key's owner |
-| The tests | [Soaks have left CI](2027-01-10-a-ci-that-a-busy-host-cannot-fail.md) | CI takes about half an hour, against 18 minutes. Of the soaks, 47 passed at 26571e2c and one failed, which is the second item above |
+## Suspected, with no test
+
+- W625: keys that were merged into a second new group can still be missed by a router that has not heard of it.
+- One chain of move, removal, creation and merge between two backups passes unnoticed.
+- An owner of 0.4.0 that needs a refill and is not halted waits for its upgrade, and nothing says so.
+- Beside a heavy restricted reader, a buyer got a quarter as many seats after the rationing of permission checks, in single runs on a busy machine.
+- A TLS `close_notify` with no FIN hid a hang-up once in 34 rounds.
+- Pipelined `CREATE` and `REMOVE` run side by side. Beside a group that never started, `recover` exits with 1 and prints no refill.
+- Pops that are put back reverse their queue. A user who may run scripts can push out other users' script texts.
 
 ## Checks that are owed
 
-- [The last check](2027-01-10-the-last-check.md) came before the last cures. It had 134,800 seeds of 500,000, 107 planted mistakes of 294, and two minutes of each batch of the outside check, which has never passed in full.
-- [Five promises are weaker](2027-01-10-every-promise.md) than any decision allowed.
-- Of [an earlier review's](2027-01-10-a-review-of-changed-tests.md) weaker checks, these are still owed: a router that lacks both a group and the record, eras for each piece in `--moves`, and a story for `moves-gives-with-a-backlog`.
-- [Six older seeds](2027-01-10-what-was-next-after-fronts.md#seeds-that-failed-and-are-not-cured) and two new ones are late and not fully traced. None showed a wrong answer.
+- **No tester has tried** the wait for pops at a stop, the held-up `REMOVE`, or the mover's last two changes. One tester has tried the roll call, and sold a seat twice, so two clean ones in a row are still owed. Two scripts were changed after [the review of tests](2027-01-10-a-review-of-the-first-cures-tests.md), to adopt before the upgrade: `an-owner-of-the-last-release…` and `an-old-owner-confirms…`.
+- Of [the weakened tests](2027-01-10-tests-that-were-weakened.md): `large-forwarded-writes…` is still an expected failure, the bound of 30 MiB is not restored, since the files take 40, and [a copy's second](2027-01-10-one-second-on-slow-disks.md) holds only for syncs of up to 350 ms. `a-scan-skips-keys…` has 300 s and not 150 before it counts as hung, since it now plays all ten rounds.
+- `# shows: by chance` also excuses a script that cannot be played, which is only reported.
+- 500 real power cuts during moves, a loaded roll from 0.4.0 under the on-sale, the record of promises with fresh seeds, the planted mistakes as one run, and every row of the table of client settings.
+- The programs still call themselves 0.4.0, so `status` cannot tell which servers are upgraded. Raise the version before a release.
+- The manual is about 2,000 words longer than at 0.4.0, much of it in the known issues.

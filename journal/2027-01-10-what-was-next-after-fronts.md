@@ -1,6 +1,6 @@
 # What was next after fronts
 
-[A later list](2027-01-10-what-is-next.md) replaces this one. This replaces [the earlier list](2027-01-10-what-was-next-after-marks.md). Each part has its own entry. This names what is missing or unshown, so that nobody takes it for done.
+[A later list](2027-01-10-what-was-next-at-0.4.0.md) replaces this one. This replaces [the earlier list](2027-01-10-what-was-next-after-marks.md). Each part has its own entry. This names what is missing or unshown, so that nobody takes it for done.
 
 | Part | Built lately | Missing or unshown |
 | --- | --- | --- |
