@@ -6,7 +6,7 @@ This replaces [the list at 0.4.0](2027-01-10-what-was-next-at-0.4.0.md), whose t
 
 | Bug | What to try |
 | --- | --- |
-| [Three holes in the roll call](2027-01-10-testing-the-roll-call.md) | Nothing has been tried |
+| [Three holes in the roll call](2027-01-10-testing-the-roll-call.md) | See each entry. Nothing has been tried |
 | [`adopt` forgets a group whose servers left the file](2027-01-10-adopt-forgets-a-group-whose-servers-left-the-file.md) | See its entry |
 | [A disk from before the adoption](2027-01-10-one-disk-from-before-the-adoption-lets-a-source-restart.md) | Have `adopt` mark the operator's file |
 | [A full stream during an upgrade](2027-01-10-a-full-stream-loses-sales-in-a-fleet-that-is-rolling.md), [an old owner](2027-01-10-an-old-owner-confirms-a-seat-that-moved-and-was-lost.md), and [an abandoned import](2027-01-10-an-abandoned-import-undoes-a-flush-or-a-delete.md) | The first and last want format 9, which nothing has used yet |
@@ -14,7 +14,7 @@ This replaces [the list at 0.4.0](2027-01-10-what-was-next-at-0.4.0.md), whose t
 | W628, W629, W630, W632, W633 and W639, of stock clients and near caches | Not begun |
 | [Java behind a proxy](2027-01-10-a-stall-behind-a-proxy-makes-java-members-drop-their-states.md) | A rejoin that brings its state |
 
-Then speed, from [the plan for lateness](2027-01-10-a-plan-for-lateness.md). Also open are H601 to H608, H610's large move, H615 to H617, P601, P602, P606 to P613, P616 to P618, P620 and P621.
+[The cures cost](2027-01-10-what-the-first-cures-cost.md) the main job nothing that shows, and a hot event about 3%. Then speed, from [the plan for lateness](2027-01-10-a-plan-for-lateness.md). Also open are H601 to H608, H610's large move, H615 to H617, P601, P602, P606 to P613, P616 to P618, P620 and P621.
 
 ## Suspected, with no test
 

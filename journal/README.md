@@ -30,6 +30,23 @@ Each speaks of the code and the manual as they were then, so read [the protocol]
 
 The other entries follow by topic, with later days mostly first. [patches/](patches) has designs that were built and not chosen, and [results/](results) has raw runs.
 
+## Designs and checks since 0.4.0
+
+- [A plan for lateness](2027-01-10-a-plan-for-lateness.md)
+- [A run of the lab that does not drain](2027-01-10-a-run-that-does-not-drain.md)
+- [A saved file stands in for a lost record](2027-01-10-a-saved-file-stands-in-for-the-record.md)
+- [A copy of one second, on slow disks too](2027-01-10-one-second-on-slow-disks.md)
+- [One test of whether a change is done](2027-01-10-one-test-of-done.md)
+- [One way to learn the record, and servers that refuse a stale plan](2027-01-10-one-way-to-learn-the-record.md)
+- [A server proves the operator token before it is sent it](2027-01-10-proving-the-token.md)
+- [Testing the roll call](2027-01-10-testing-the-roll-call.md)
+- [Tests that failed by chance](2027-01-10-tests-that-failed-by-chance.md)
+- [Tests that were weakened after a failure](2027-01-10-tests-that-were-weakened.md)
+- [The roll call replaces the audit](2027-01-10-the-roll-call.md)
+- [What the first cures since 0.4.0 cost](2027-01-10-what-the-first-cures-cost.md)
+- [What is built of 0.4.0, and what is next](2027-01-10-what-was-next-at-0.4.0.md)
+- [Workers in the simulator](2027-01-10-workers-in-the-simulator.md)
+
 ## Broadcast and its speed
 
 - [Where the main job's time goes](2027-01-10-where-the-time-goes.md)
@@ -336,3 +353,104 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 ## Bugs
 
 [bugs/](bugs/README.md) has a file for each single bug: how it showed, its cause, its fix and test, and what the fix cost. See also [the last checks](2027-01-09-the-last-checks.md), and [what is still owed](2027-01-09-what-is-owed.md).
+
+Since 0.4.0:
+
+- [A backup replaced the only copy of a group that was made again](2027-01-10-a-backup-replaces-the-only-copy-of-a-group-that-was-made-again.md)
+- [A backup replaced the only copy of a removed group](2027-01-10-a-backup-replaces-the-only-copy-of-a-removed-group.md)
+- [A broken pipeline reordered a Java member's sends](2027-01-10-a-broken-pipeline-reorders-a-java-members-sends.md)
+- [A crash in a move halted sessions that carry on](2027-01-10-a-crash-in-a-move-halts-sessions-that-carry-on.md)
+- [A disk from before the adoption hides a move](2027-01-10-one-disk-from-before-the-adoption-lets-a-source-restart.md)
+- [A failed `WATCH` and a move gave `CROSSSLOT` (P614)](2027-01-10-a-failed-watch-and-a-move-give-crossslot.md)
+- [A full stream loses sales during an upgrade](2027-01-10-a-full-stream-loses-sales-in-a-fleet-that-is-rolling.md)
+- [A graceful stop lost the jobs of waiting workers](2027-01-10-a-graceful-stop-loses-the-jobs-of-waiting-workers.md)
+- [A group was created before the audit (W615)](2027-01-10-a-group-is-created-before-the-audit.md)
+- [A long pipeline hid a hang-up (W626)](2027-01-10-a-long-pipeline-hides-a-hang-up.md)
+- [A merge made `status` forget lost keys (H614)](2027-01-10-a-merge-makes-status-forget-lost-keys.md)
+- [A paused server confirmed a seat that had moved and been lost (W627)](2027-01-10-a-paused-server-confirms-a-seat-that-moved-and-was-lost.md)
+- [A pop for a client that has gone is not always put back (open)](2027-01-10-a-pop-for-a-client-that-has-gone-is-not-put-back.md)
+- [A reader's refused scripts closed other users' connections](2027-01-10-refused-scripts-of-a-reader-close-other-users-connections.md)
+- [A repeated `apply` succeeded for a group that had not moved](2027-01-10-a-repeated-apply-succeeds-for-a-group-that-has-not-moved.md)
+- [A repeated `apply` succeeded for a group that was cut off](2027-01-10-a-repeated-apply-succeeds-for-a-group-that-is-cut-off.md)
+- [A scan missed keys when a group was made (W624)](2027-01-10-a-scan-at-a-server-with-a-slow-disk-misses-keys.md)
+- [A script stopped half way, at a table keyed by time](2027-01-10-a-script-stops-half-way-at-a-table-keyed-by-time.md)
+- [A server of the last release drops another from the roll](2027-01-10-a-server-of-the-last-release-drops-another-from-the-roll.md)
+- [A server that missed a merge listed and flushed too few keys (W625)](2027-01-10-a-server-that-missed-a-merge-lists-and-flushes-too-few-keys.md)
+- [A server that the record has lost exits at its start](2027-01-10-a-server-that-the-record-has-lost-exits-at-its-start.md)
+- [A split answered one `BRPOP` twice, and confirmed a sold seat (W602)](2027-01-10-a-split-answers-one-brpop-twice-and-confirms-a-sold-seat.md)
+- [A stall behind a proxy ends Java members](2027-01-10-a-stall-behind-a-proxy-makes-java-members-drop-their-states.md)
+- [A stall made Java members drop their states](2027-01-10-a-stall-makes-java-members-drop-their-states.md)
+- [A transaction across a move was never invalidated (W623)](2027-01-10-a-transaction-across-a-move-is-never-invalidated.md)
+- [Adopt forgets a group whose servers left the file](2027-01-10-adopt-forgets-a-group-whose-servers-left-the-file.md)
+- [An abandoned REMOVE destroys a later group of that name](2027-01-10-an-abandoned-remove-destroys-a-later-group-of-that-name.md)
+- [An abandoned import creates a key late](2027-01-10-an-abandoned-import-undoes-a-flush-or-a-delete.md)
+- [An adoption stranded an assignment (H611)](2027-01-10-an-adoption-strands-an-assignment.md)
+- [An audit that was too large to record let no group resume (H610, in part)](2027-01-10-an-audit-too-large-to-record-lets-no-group-resume.md)
+- [An export of a halted group said nothing of the loss](2027-01-10-export-of-a-halted-group-says-nothing-of-the-loss.md)
+- [An idle timeout made a graceful stop lose Java's state](2027-01-10-an-idle-timeout-makes-a-graceful-stop-lose-javas-state.md)
+- [An import at a server of 0.4.0 said to run it again](2027-01-10-import-fails-for-ever-at-a-server-of-the-last-release.md)
+- [An import from a Redis with a slow clock ended holds early](2027-01-10-import-from-a-redis-with-a-slow-clock-ends-holds-early.md)
+- [An import of a file at a fast clock left out the holds](2027-01-10-import-of-a-file-at-a-fast-clock-leaves-out-the-holds.md)
+- [An old owner confirms a seat that moved and was lost](2027-01-10-an-old-owner-confirms-a-seat-that-moved-and-was-lost.md)
+- [An owner of the last release was never told its keys](2027-01-10-an-owner-of-the-last-release-is-never-told-its-keys.md)
+- [BullMQ confirmed jobs that were never added (W621)](2027-01-10-bullmq-confirms-jobs-that-were-never-added.md)
+- [CREATE and REMOVE say ERR and then take effect](2027-01-10-create-and-remove-say-err-and-then-take-effect.md)
+- [Draining a full stream lost confirmed sales (W601)](2027-01-10-draining-a-full-stream-loses-confirmed-sales.md)
+- [H612: two servers that were replaced long ago blocked the recovery of every group](2027-01-10-two-long-replaced-servers-block-the-recovery-of-every-group.md)
+- [H613: `recover` had no plan when a whole roster was gone](2027-01-10-recover-has-no-plan-when-a-whole-roster-is-gone.md)
+- [H618: a moving group of two waited for ever, and `status` exited with 0](2027-01-10-a-moving-group-of-two-waits-for-ever-and-status-exits-0.md)
+- [Old servers vouch for a revoked key](2027-01-10-old-servers-vouch-for-a-key-that-they-have-revoked.md)
+- [One stray message ended every tally](2027-01-10-one-stray-message-ends-every-python-tally.md)
+- [P603: `create` and `init` succeeded before a group was on disk](2027-01-10-create-succeeds-before-a-group-is-on-disk.md)
+- [P604: a crash in a move to one server halted the group](2027-01-10-a-cut-in-a-move-to-one-server-halts-the-group.md)
+- [P605: one garbled small file stopped a restart](2027-01-10-one-garbled-disk-stops-a-restart.md)
+- [P615: repeating an interrupted `split` moved three quarters](2027-01-10-repeating-an-interrupted-split-moves-three-quarters.md)
+- [P619: `check` refused the part that `apply` takes](2027-01-10-check-refuses-the-part-that-apply-takes.md)
+- [Remove says that no server has a group that is selling](2027-01-10-remove-says-that-no-server-has-a-group-that-is-selling.md)
+- [Replies to a waiting `CALL` have no memory limit](2027-01-10-replies-to-a-waiting-call-have-no-memory-limit.md)
+- [Routers kept a removed group's keys (H609)](2027-01-10-a-remove-beside-subscribers-breaks-a-server-for-good.md)
+- [S601. The steps for a stolen key sent the new operator token to that key](2027-01-10-a-restart-hands-the-new-token-to-a-revoked-key.md)
+- [S602. A server that was cut off for two seconds never learnt of a revocation](2027-01-10-a-server-that-was-cut-off-never-learns-of-a-revocation.md)
+- [S603. `revoke` succeeded before the list was on any disk](2027-01-10-a-power-cut-undoes-a-revocation.md)
+- [S604. A publisher forged a new owner, and got another user's token](2027-01-10-a-publisher-forges-a-new-owner-and-gets-a-token.md)
+- [S605. One script of a user who may only read evicted owner after owner](2027-01-10-one-script-of-a-reader-evicts-owner-after-owner.md)
+- [S606. A user who may only read filled a group by loading scripts](2027-01-10-a-reader-evicts-every-session-by-loading-scripts.md)
+- [S607. `reload` succeeded while a server kept a user's old rights](2027-01-10-reload-misses-a-server-that-keeps-a-users-rights.md)
+- [S608. `SCAN` told a user the names of others' keys](2027-01-10-scan-tells-a-user-the-keys-of-others.md)
+- [S609. A removed authority kept its open connections](2027-01-10-a-removed-authority-keeps-its-open-connections.md)
+- [S610. A client port opened to the network with no TLS](2027-01-10-a-client-port-is-open-without-tls.md)
+- [The audit gave a healthy group's keys to a stale one (W608)](2027-01-10-an-audit-gives-a-healthy-groups-keys-to-a-stale-one.md)
+- [The audit gave a reused prefix to an heir (W617)](2027-01-10-an-audit-gives-a-reused-prefix-to-an-heir.md)
+- [The audit overlooked a group that crashed after the `force` (W616)](2027-01-10-an-audit-overlooks-a-group-that-force-does-not-guard.md)
+- [The audit revived keys that were removed (H614)](2027-01-10-an-audit-revives-keys-that-were-removed.md)
+- [The last two slots tell of no event](2027-01-10-the-master-of-the-last-slots-tells-of-no-expiry.md)
+- [Two losses in an open move freed sold seats (W618)](2027-01-10-two-losses-in-an-open-move-free-sold-seats.md)
+- [W604: a power cut during a move lost sales with one empty disk](2027-01-10-a-cut-during-a-move-loses-sales-with-one-disk.md)
+- [W605: `merge` removed a group that had just got keys](2027-01-10-a-merge-removes-a-group-that-has-just-got-keys.md)
+- [W606: `show --save` let `recover` start a second primary](2027-01-10-show-save-lets-recover-start-a-second-primary.md)
+- [W607: `recover` passed over spares that were once parked](2027-01-10-recover-passes-over-spares-that-were-once-parked.md)
+- [W609: `apply` succeeded before a group was durable](2027-01-10-apply-succeeds-before-a-group-is-durable.md)
+- [W610: seats moved to a group that was not yet durable](2027-01-10-seats-move-to-a-group-that-is-not-yet-durable.md)
+- [W611: the steps for lost disks gave seats to sessions](2027-01-10-the-steps-for-lost-disks-give-seats-to-sessions.md)
+- [W612: a spare brought back the record of a lost fleet](2027-01-10-a-spare-brings-back-the-record-of-a-lost-fleet.md)
+- [W613: a backup after a new division replaced the only copy](2027-01-10-a-backup-after-a-new-division-replaces-the-only-copy.md)
+- [W614: `backup` omitted a group of the newest file](2027-01-10-backup-omits-a-group-of-the-newest-file.md)
+- [W619: `recover` restarted a source while every record was silent](2027-01-10-recover-restarts-a-source-while-every-record-is-silent.md)
+- [W620: an abandoned import overwrote sales](2027-01-10-an-abandoned-import-overwrites-sales.md)
+- [W622: one Java restart destroyed a large state](2027-01-10-one-java-restart-destroys-a-state-of-over-half-the-heap.md)
+- [W631: Redisson's near cache never heard of a sale](2027-01-10-redissons-near-cache-never-hears-of-a-sale.md)
+- [W634: a copy was verified that lacked every hold](2027-01-10-export-verifies-a-file-that-lacks-the-holds.md)
+- [W635: the Java example emptied itself, and forgot a loss](2027-01-10-one-stray-message-empties-the-java-map.md)
+- [W636: Java's `close` succeeded having saved nothing](2027-01-10-java-close-says-nothing-of-a-state-that-it-never-gave.md)
+- [W637: cluster clients heard each expiry once for every master](2027-01-10-cluster-clients-hear-each-expiry-once-for-every-master.md)
+- [W638. `AUTH` as another user dropped invalidations that were due](2027-01-10-a-change-of-user-leaves-a-near-cache-stale.md)
+- [`EXEC` missed a change of a thousand members (W603)](2027-01-10-exec-misses-a-change-of-a-thousand-members.md)
+- [`EXEC` ran after a `WATCH` of too many keys](2027-01-10-exec-runs-after-a-watch-of-too-many-keys.md)
+- [`apply` succeeded with one replica of three](2027-01-10-apply-succeeds-with-one-replica-of-three.md)
+- [`close` behind a backlog succeeded and saved nothing](2027-01-10-close-behind-a-backlog-succeeds-and-saves-nothing.md)
+- [`force` succeeds before a group is on disk](2027-01-10-force-succeeds-before-a-group-is-on-disk.md)
+- [`recover` overlooks a server that joined by itself](2027-01-10-recover-overlooks-a-paused-server-that-joined-by-itself.md)
+- [`remove` destroyed keys that arrived, under a controller of 0.4.0](2027-01-10-remove-destroys-keys-that-arrive-under-an-old-controller.md)
+- [`restore` could not start a group in a managed fleet](2027-01-10-restore-cannot-start-a-group-in-a-managed-fleet.md)
+- [`restore` opened a group from a file that had part of it](2027-01-10-restore-opens-a-group-from-a-file-that-has-part-of-it.md)
+- [`restore` understated the age of a backup](2027-01-10-restore-understates-the-age-of-a-backup.md)
