@@ -14,4 +14,4 @@ A model tester found three bugs in [the roll call](2027-01-10-the-roll-call.md).
 
 `a-roll-call-waits-for-a-server-that-the-record-has-lost` failed once in CI, and 13 times in 16 on a busy machine: its group of one did not restart. That needs consent from four fifths of the fleet, and the script's old disk was known for a copy, which gives none. Four of five sufficed only if the group asked before the roll call had added the silent sixth server. Starting the other copy's server first made it fail every time.
 
-That wait is [a stated rule](../docs/promises.md#what-the-rules-cost), so the scene was wrong. The disk is now rolled back in place, which is also the harder fault, and `CASE=late` plays the order that failed. The verdict is unchanged. What follows that wait, which `recover` says to end with `--absent`, has no test.
+That wait is [a stated rule](../docs/promises.md#what-the-rules-cost), so the scene was wrong. The disk is now rolled back in place, which is also the harder fault, and `CASE=late` plays the order that failed. The verdict is unchanged, and a model that did not write the change found it as strict. What follows that wait, which `recover` says to end with `--absent`, has no test.
