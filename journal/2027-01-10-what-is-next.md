@@ -29,8 +29,9 @@ This replaces [the list at 0.4.0](2027-01-10-what-was-next-at-0.4.0.md), whose t
 ## Checks that are owed
 
 - **No tester has tried** the wait for pops at a stop, the held-up `REMOVE`, or the mover's last two changes. One tester has tried the roll call, and sold a seat twice, so two clean ones in a row are still owed. Two scripts were changed after [the review of tests](2027-01-10-a-review-of-the-first-cures-tests.md), to adopt before the upgrade. A second checker found both as strict, although no script now begins that move under a new controller.
-- Of [the weakened tests](2027-01-10-tests-that-were-weakened.md): `large-forwarded-writes…` is still an expected failure, the bound of 30 MiB is not restored, since the files take 40, and [a copy's second](2027-01-10-one-second-on-slow-disks.md) holds only for syncs of up to 350 ms. `a-scan-skips-keys…` has 300 s and not 150 before it counts as hung, since it now plays all ten rounds.
+- Of [the weakened tests](2027-01-10-tests-that-were-weakened.md): `large-forwarded-writes…` is still an expected failure, the bound of 30 MiB is not restored, since the files take 40, and [a copy's second](2027-01-10-one-second-on-slow-disks.md) holds only for syncs of up to 350 ms. `a-scan-skips-keys…` has 300 s and not 150 before it counts as hung, since it now plays all ten rounds, and `restore-understates…`, which sleeps for 110 s, has 240. A checker found both as strict.
 - `# shows: by chance` also excuses a script that cannot be played, which is only reported.
 - 500 real power cuts during moves, a loaded roll from 0.4.0 under the on-sale, the record of promises with fresh seeds, the planted mistakes as one run, and every row of the table of client settings.
+- The 31 listed bugs that nobody has begun have no entry here yet. `redisson-stays-at-a-dead-sole-master` and several new Rust tests were never run without their cure.
 - The programs still call themselves 0.4.0, so `status` cannot tell which servers are upgraded. Raise the version before a release.
 - The manual is about 2,000 words longer than at 0.4.0, much of it in the known issues.
