@@ -25,6 +25,16 @@ const TIMERS_AVERAGED: u32 = 32;
 /// A timer counts as no later than this beyond twice the mean, so that one stall adds little.
 const MOST_SURPRISE: Duration = Duration::from_millis(1);
 
+/// Why things are late, if they are. Each server works it out alone, and safety rests on none of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pressure {
+    Calm,
+    /// This server is short of a processor.
+    Own,
+    /// Its peers' answers are late, as behind a queue that they share.
+    Common,
+}
+
 #[derive(Default)]
 pub(crate) struct Slowness {
     /// The worst lateness that has repeated, as of that time.
@@ -116,6 +126,8 @@ pub(crate) struct PeerLateness {
     /// As it last told us, and ours as we last told it.
     pub said: Duration,
     pub told: Duration,
+    /// Whether it stood out when the peers were last compared.
+    pub is_slow: bool,
     /// Of such pongs. Each is remembered for [`PAUSE_REMEMBERED_FOR`] after the one before has been.
     longest: Duration,
     forgotten_at: Uptime,

@@ -78,6 +78,12 @@ impl Health<'_> {
         self.peer.map_or_else(own, |it| it.lateness.at(self.now))
     }
 
+    /// Whether it is far later than most. This server may be so too.
+    #[allow(dead_code, reason = "its callers are being written")]
+    pub fn is_slow(self) -> bool {
+        self.peer.map_or(self.links.comparison.am_slow, |it| it.lateness.is_slow)
+    }
+
     /// Whether it says that it is stalled for about a tick or more, and this server is little better off.
     pub fn shares_stalls(self) -> bool {
         let alike = self.links.timing.tick * 9 / 10..4 * self.links.slowness.lateness(self.now);

@@ -1,0 +1,64 @@
+//! Whether this server is under pressure, which peers stand out as slow, and what repairs may cost meanwhile.
+//!
+//! A way that is slow is kept, and only one that is silent is replaced. Under pressure a repair may move load, and
+//! may add only what the budget allows.
+
+use std::time::Duration;
+
+use super::Links;
+use crate::slowness::{Pressure, STARVED_LATENESS};
+use crate::time::Uptime;
+use crate::timing::BORNE_LATENESS;
+
+/// How often the peers are compared. It causes no wake-up.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The outcome of the latest comparison, beyond what each peer's record holds.
+#[derive(Default)]
+pub(super) struct Comparison {
+    again_at: Uptime,
+    pub am_slow: bool,
+}
+
+impl Links {
+    pub fn lateness(&self, now: Uptime) -> Duration {
+        self.slowness.lateness(now)
+    }
+
+    pub fn pressure(&self, now: Uptime) -> Pressure {
+        if self.is_starved(now) {
+            Pressure::Own
+        } else if self.lateness(now) > BORNE_LATENESS {
+            Pressure::Common
+        } else {
+            Pressure::Calm
+        }
+    }
+
+    /// Whether so many bytes may be sent that a calm group would not send. If so, they are counted as spent.
+    #[allow(dead_code, reason = "its callers are being written")]
+    pub fn may_repair(&mut self, now: Uptime, bytes: usize) -> bool {
+        self.pressure(now) == Pressure::Calm || self.budget.spend(now, bytes)
+    }
+
+    /// A server must stand out from the median, and counts as slow until it is back at half of that limit.
+    pub(super) fn compare_peers(&mut self, now: Uptime) {
+        if now < self.comparison.again_at {
+            return;
+        }
+        self.comparison.again_at = now + REVIEW_INTERVAL;
+        let own = self.slowness.lateness(now);
+        let members = self.peers.values().filter(|it| !it.is_guest);
+        let mut all = Vec::from_iter(members.map(|it| it.lateness.at(now)).chain([own]));
+        let middle = all.len() / 2;
+        let limit = STARVED_LATENESS + 2 * *all.select_nth_unstable(middle).1;
+        let judge = |is_slow: &mut bool, late| {
+            *is_slow = late >= if *is_slow { limit / 2 } else { limit };
+        };
+        judge(&mut self.comparison.am_slow, own);
+        for peer in self.peers.values_mut() {
+            let late = peer.lateness.at(now);
+            judge(&mut peer.lateness.is_slow, late);
+        }
+    }
+}
