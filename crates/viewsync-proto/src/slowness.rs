@@ -112,11 +112,16 @@ impl Slowness {
     }
 
     fn raise(&mut self, now: Uptime, late: Duration) {
-        let late = late.saturating_sub(USUAL_LATENESS).min(MOST_LATENESS);
+        let late = beyond_the_usual(late);
         if !late.is_zero() && late > self.lateness(now) {
             self.peak = (late, now);
         }
     }
+}
+
+/// What a delay counts for.
+pub(crate) fn beyond_the_usual(late: Duration) -> Duration {
+    late.saturating_sub(USUAL_LATENESS).min(MOST_LATENESS)
 }
 
 /// How late one peer is. A machine whose packets queue now and then sees little of that in its own timers, and

@@ -59,7 +59,7 @@ impl Links {
             return Reach::Unreachable;
         }
         let timeout = self.call_timeout(now);
-        let (tick, is_brisk) = (self.timing.tick, self.slowness.lateness(now).is_zero());
+        let (tick, is_brisk) = (self.timing.tick, self.lateness(now).is_zero());
         let is_quiet = |peer: &Peer| {
             // A member that is called again and again may be holding up its whole group.
             let is_awaited =

@@ -6,23 +6,29 @@
 use std::time::Duration;
 
 use super::Links;
-use crate::slowness::{Pressure, STARVED_LATENESS};
+use super::peer::Peer;
+use crate::slowness::{Pressure, STARVED_LATENESS, beyond_the_usual};
 use crate::time::Uptime;
 use crate::timing::BORNE_LATENESS;
 
 /// How often the peers are compared. It causes no wake-up.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// A path in use is tested twice in this time.
+const PONG_LASTS: Duration = Duration::from_secs(2);
 
 /// The outcome of the latest comparison, beyond what each peer's record holds.
 #[derive(Default)]
 pub(super) struct Comparison {
     again_at: Uptime,
     pub am_slow: bool,
+    /// The delay that a quarter of the peers' latest pongs share.
+    queue: Duration,
 }
 
 impl Links {
+    /// What every timeout follows. Peers are told only the part that is remembered.
     pub fn lateness(&self, now: Uptime) -> Duration {
-        self.slowness.lateness(now)
+        self.slowness.lateness(now).max(self.comparison.queue)
     }
 
     pub fn pressure(&self, now: Uptime) -> Pressure {
@@ -41,12 +47,25 @@ impl Links {
         self.pressure(now) == Pressure::Calm || self.budget.spend(now, bytes)
     }
 
+    /// A queue may hold up only some paths, so that quick pongs come between the late ones. It is not
+    /// remembered: it ends with the first quick pongs.
+    fn common_queue(&self, now: Uptime) -> Duration {
+        let tested =
+            self.peers.values().filter(|it| !it.is_guest && now - it.pinged_at < PONG_LASTS);
+        let mut delays = Vec::from_iter(tested.filter_map(Peer::queued_for));
+        let Some(index) = delays.len().checked_sub(delays.len().div_ceil(4).max(2)) else {
+            return Duration::ZERO;
+        };
+        beyond_the_usual(*delays.select_nth_unstable(index).1)
+    }
+
     /// A server must stand out from the median, and counts as slow until it is back at half of that limit.
     pub(super) fn compare_peers(&mut self, now: Uptime) {
         if now < self.comparison.again_at {
             return;
         }
         self.comparison.again_at = now + REVIEW_INTERVAL;
+        self.comparison.queue = self.common_queue(now);
         let own = self.slowness.lateness(now);
         let members = self.peers.values().filter(|it| !it.is_guest);
         let mut all = Vec::from_iter(members.map(|it| it.lateness.at(now)).chain([own]));

@@ -35,14 +35,13 @@ impl Links {
     /// The timeout of a group whose farthest member has this round trip.
     pub fn timeout(&self, now: Uptime, timing: Timing, distance: Duration) -> Duration {
         let for_distance = distance + distance.min(3 * timing.tick);
-        let for_slowness =
-            timing.timeout(self.slowness.lateness(now), self.slowness.longest_pause(now));
+        let for_slowness = timing.timeout(self.lateness(now), self.slowness.longest_pause(now));
         for_slowness.max(for_distance.min(timing.longest_timeout()))
     }
 
     /// The silence that load alone may cause.
     pub(super) fn silence_of_load(&self, now: Uptime) -> Duration {
-        (LATENESSES_BORNE * self.slowness.lateness(now)).min(LONGEST_CALL_UNANSWERED)
+        (LATENESSES_BORNE * self.lateness(now)).min(LONGEST_CALL_UNANSWERED)
     }
 
     /// How long a server may be silent before direct messages for it fail.
@@ -65,7 +64,7 @@ impl Links {
 
     /// Whether so many peers owe a pong under load that a handshake with each would keep the load up.
     pub(super) fn is_swamped(&self, now: Uptime) -> bool {
-        self.slowness.lateness(now) > BORNE_LATENESS
+        self.lateness(now) > BORNE_LATENESS
             && self.peers.values().filter(|it| it.owed_since.is_some()).count()
                 > MOST_HANDSHAKES_UNDER_LOAD
     }

@@ -56,7 +56,7 @@ impl Node {
 
     /// How late this server's timers or its peers' answers have lately been, more than once in a row.
     pub fn lateness(&self, now: Time) -> Duration {
-        self.links.slowness.lateness(self.uptime(now))
+        self.links.lateness(self.uptime(now))
     }
 
     /// How long this server's wake-ups wait for a processor, on average. It is the sign to batch more.
