@@ -18,9 +18,10 @@ use self::stage::Stage;
 const ZONES: usize = 3;
 const BYTES_A_SECOND_IN_A_MBIT: u64 = 125_000;
 /// Each column of repairs, and a part of the event that it counts.
-const REPAIRS: [(&str, &str); 6] = [
+const REPAIRS: [(&str, &str); 7] = [
     ("late", "stopped waiting for a late"),
     ("way", "tried another"),
+    ("relay", "replaced a relay"),
     ("gap", "chunks that it had missed"),
     ("root", "turned to another root"),
     ("link", "began to relay"),

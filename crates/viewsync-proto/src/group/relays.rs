@@ -3,7 +3,12 @@
 //! Both take the same ways, so a flush finds its connections warm. A branch lies within one zone, so the bytes cross to a
 //! zone only once for each relay there.
 
+use super::context::Context;
 use crate::ranks::{Rank, Ranks};
+use crate::view::View;
+
+/// A relay then writes as many copies as the root of the largest view that has no relays.
+const LARGEST_FAR_BRANCH: usize = 9;
 
 #[derive(Clone)]
 pub(crate) struct Relays {
@@ -12,11 +17,22 @@ pub(crate) struct Relays {
     zones: Vec<Ranks>,
     /// Those that this view has admitted. They are busy, and their connections are cold.
     pub joiners: Ranks,
+    /// Those that are far later than most. They would hold up a branch, and are given no work that another can do.
+    pub slow: Ranks,
 }
 
 impl Relays {
     pub fn new(me: Rank, zones: Vec<Ranks>) -> Relays {
-        Relays { me, zones, joiners: Ranks::NONE }
+        Relays { me, zones, joiners: Ranks::NONE, slow: Ranks::NONE }
+    }
+
+    pub fn find_slow(&mut self, cx: &Context, view: &View) {
+        let is_slow = |&it: &Rank| cx.health(&view.members[it].server).is_slow();
+        self.slow = (0..view.members.len()).filter(is_slow).collect();
+    }
+
+    pub fn zone_of(&self, member: Rank) -> Ranks {
+        self.zones.iter().copied().find(|it| it.contains(member)).unwrap_or_default()
     }
 
     /// Whether any zone has so many members that a relay there would save crossings.
@@ -27,21 +43,32 @@ impl Relays {
 
     /// Chooses about `width` of these members, and gives each its share of the rest.
     pub fn among(&self, members: Ranks, width: usize) -> Vec<(Rank, Ranks)> {
-        let mut plan = Vec::with_capacity(width + 1);
+        let choose = |order: Vec<Rank>| {
+            let relay =
+                order.iter().copied().find(|&it| !self.slow.contains(it)).unwrap_or(order[0]);
+            (relay, Ranks::from_iter(order) - Ranks::only(relay))
+        };
+        self.deal(members, width).into_iter().map(choose).collect()
+    }
+
+    /// Deals these members into about `width` branches, each in the order in which they would be its relay.
+    pub fn deal(&self, members: Ranks, width: usize) -> Vec<Vec<Rank>> {
+        let mut branches = Vec::with_capacity(width + 1);
         for (district, relays) in districts(&self.zones, members, width) {
+            // Each relay in another zone is one more copy on the link to it, so there are no more than its size needs.
+            let is_far = width < members.len() && (district & self.zone_of(self.me)).is_empty();
+            let largest = LARGEST_FAR_BRANCH.min(members.len() / 2).max(1);
+            let relays = if is_far { relays.min(district.len().div_ceil(largest)) } else { relays };
             // They are counted down from this member, so that each root has others, and the first root's successors are none.
             let (joiners, old) = (district & self.joiners, district - self.joiners);
             let below = old & Ranks::all(self.me);
             let mut order =
                 Vec::from_iter([joiners, old - below, below].iter().flat_map(|it| it.iter()));
             order.reverse();
-            let first = plan.len();
-            plan.extend(order[..relays].iter().map(|&it| (it, Ranks::NONE)));
-            for (index, &leaf) in order[relays..].iter().enumerate() {
-                plan[first + index % relays].1.insert(leaf);
-            }
+            let branch = |first| order[first..].iter().copied().step_by(relays).collect();
+            branches.extend((0..relays).map(branch));
         }
-        plan
+        branches
     }
 }
 

@@ -514,9 +514,7 @@ fn a_member_of_a_busy_view_that_is_cut_off_from_its_relay_is_reached_within_twen
 }
 
 #[test]
-#[should_panic(expected = "it is waited for again")]
-// known issue: A cut relay link delays sends again and again
-fn known_issue_a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once() {
+fn a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once() {
     let (mut stage, ranks @ [.., relay]) = after_heavy_traffic::<16>(Delivery::OnReceipt);
     // Light traffic would go around the relays.
     let heavy_for = |stage: &mut Stage, millis| {

@@ -168,9 +168,7 @@ fn wide_uplinks_are_soon_as_empty_after_a_crash_as_before() {
 }
 
 #[test]
-#[should_panic(expected = "an uplink stays full")]
-// known issue: One crash fills the links between zones for good
-fn known_issue_narrow_uplinks_are_soon_as_empty_after_a_crash_as_before() {
+fn narrow_uplinks_are_soon_as_empty_after_a_crash_as_before() {
     let [before, after] = uplinks_around_a_crash(20);
     assert!(before < 35, "{before}% full with no fault");
     assert!(after < 50, "an uplink stays full: {after}%");

@@ -133,7 +133,9 @@ impl Root {
 
     /// What was written to this member may have been lost.
     pub fn repeat_to(&mut self, member: Rank) {
-        self.tree.repeat_to(member);
+        // Only a wave reaches one that is behind a relay.
+        self.is_pressed |=
+            !self.tree.repeat_to(member) && self.routes.is_any_owing(Ranks::only(member));
         self.told[member] = Default::default();
         self.untold = self.untold | (self.tree.senders & Ranks::only(member));
     }
@@ -225,11 +227,14 @@ impl Root {
         if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unreleased(streams)
         {
             let timeout = self.timeout(cx, batching);
-            let fails_at = self.routes.next_failure(timeout).max(self.crossed_by(cx.now, streams));
-            if cx.now >= fails_at {
-                self.routes.reroute(cx.now, timeout);
-                return true;
+            let crossed_by = self.crossed_by(cx.now, streams);
+            if cx.now >= self.routes.next_failure(timeout).max(crossed_by) {
+                // If no way has changed, the wave that is coming anyway will do.
+                if self.routes.reroute(cx.now, timeout) || !is_wanted {
+                    return true;
+                }
             }
+            let fails_at = self.routes.next_failure(timeout).max(crossed_by);
             // Where a late member holds up nobody else there is no hurry, which spares a timer for each send.
             let is_urgent = is_wanted || streams.len() > DIRECT_UP_TO || cx.now < self.shared_until;
             cx.wake_at(if is_urgent { fails_at } else { fails_at + 3 * LONG_BATCH_INTERVAL });
@@ -285,6 +290,7 @@ impl Root {
         absent: Ranks,
     ) {
         let is_settled = self.is_settled(streams);
+        self.routes.review(cx, view);
         let (now, me, tree) = (cx.now, self.tree.root, &mut self.tree);
         let (stamp, posters) = (now.as_micros().max(tree.header.stamp + 1), tree.posters());
         let is_shared = !(posters - std::mem::take(&mut self.adopted) - Ranks::only(me)).is_empty();

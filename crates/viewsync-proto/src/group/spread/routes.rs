@@ -1,19 +1,26 @@
 //! A root's choice of the way to each member.
 //!
-//! Members that answer in time are split into branches, each with one of them as its [relay](Relays). Any other member is
-//! *late*: nobody waits for it, and it relays for nobody. So when a relay stalls, its whole branch is late and is
-//! written to directly, and all but the relay come back with their next answer. A member that stays
-//! silent is tried through one relay after another, in case only a path is dead.
+//! A large view is dealt into branches once, and each has one of its members as its [relay](Relays). A member that does
+//! not answer in time is *late*: nobody waits for it, and it relays for nobody, but it keeps its way. So lateness adds no
+//! copy to a link that may be full already. Only silence changes a way:
+//!
+//! - A relay whose branch falls silent gives way to another member of that branch.
+//! - A member that stays silent behind a relay that answers is tried by one *detour* after another, in case only a path is
+//!   dead. Each branch has one detour at a time, within its zone if possible, and only there under pressure.
+//!
+//! Where the root writes to everyone, each member is a branch by itself, and a detour takes the place of that write.
 
 use std::time::Duration;
 
 use tracing::debug;
 
-use super::starved::Starved;
+use crate::group::context::Context;
 use crate::group::relays::Relays;
 use crate::ranks::{Rank, Ranks};
+use crate::slowness::Pressure;
 use crate::time::Time;
 use crate::timing::{DETOUR_LASTS, LONGEST_RETRY, SHORTEST_RETRY};
+use crate::view::View;
 use crate::wire::Branch;
 
 /// In a view no larger than this, a root writes to everyone itself.
@@ -40,18 +47,32 @@ struct Route {
     failures: u32,
     /// How long its latest answer took. A way is given longer than that, or a slow member could never ask for a gap to be filled.
     took: Duration,
-    /// Which way is tried, counting round through the relays and the direct path, and until when if it works.
+    /// How many detours have been tried, and until when the latest is kept if it works.
     detours: usize,
     detour_until: Option<Time>,
+    /// Until when it is passed over, since its branch fell silent while it was the relay.
+    deposed_until: Time,
+}
+
+/// The members of a branch, in the order in which they would be its relay, and the one that is.
+struct Subtree {
+    order: Vec<Rank>,
+    members: Ranks,
+    relay: Rank,
 }
 
 pub(super) struct Routes {
     me: Rank,
     routes: Vec<Route>,
     pub relays: Relays,
+    /// They are dealt for the first wave that has relays.
+    subtrees: Vec<Subtree>,
+    /// Whether the latest wave had them.
+    is_relayed: bool,
+    /// The slow are among these, even while they answer in time.
     late: Ranks,
-    /// These stay late even while they answer in time.
-    pub starved: Starved,
+    is_calm: bool,
+    review_at: Time,
     /// The latest wave, and those who have yet to answer it.
     stamp: u64,
     owing: Ranks,
@@ -66,10 +87,32 @@ impl Routes {
             took: Duration::ZERO,
             detours: 0,
             detour_until: None,
+            deposed_until: Time::default(),
         };
-        let (late, starved, stamp, owing) = Default::default();
+        let (subtrees, is_relayed, late, review_at, stamp, owing) = Default::default();
         let (routes, relays) = (vec![route; size], Relays::new(me, zones));
-        Routes { me, routes, relays, late, starved, stamp, owing }
+        Routes {
+            me,
+            routes,
+            relays,
+            subtrees,
+            is_relayed,
+            late,
+            is_calm: true,
+            review_at,
+            stamp,
+            owing,
+        }
+    }
+
+    /// Returns the members that are slow, which may include this one.
+    pub fn review(&mut self, cx: &Context, view: &View) -> Ranks {
+        if cx.now >= self.review_at {
+            self.review_at = cx.now + cx.tick() / 2;
+            self.is_calm = cx.pressure() == Pressure::Calm;
+            self.relays.find_slow(cx, view);
+        }
+        self.relays.slow
     }
 
     fn others(&self) -> Ranks {
@@ -125,8 +168,8 @@ impl Routes {
                 self.owing.remove(member);
             }
             route.took = took;
-            let is_starved = self.starved.members.contains(member);
-            if took < timeout && route.detour_until.is_none() && !is_starved {
+            if took < timeout && route.detour_until.is_none() && !self.relays.slow.contains(member)
+            {
                 self.late.remove(member);
             }
             route.detour_until.take_if(|until| *until <= now);
@@ -142,8 +185,8 @@ impl Routes {
         if !self.late.contains(member) {
             return owed_since + timeout;
         }
-        let is_starved = self.starved.members.contains(member);
-        let least = if is_starved { LONGEST_RETRY } else { SHORTEST_RETRY };
+        // A new way would only send a slow member again what is waiting in its socket.
+        let least = if self.relays.slow.contains(member) { LONGEST_RETRY } else { SHORTEST_RETRY };
         let wait = timeout.max(least) * (1 << (failures / 2).min(8));
         owed_since + wait.min(LONGEST_RETRY).max(timeout).max(3 * took)
     }
@@ -154,22 +197,88 @@ impl Routes {
         members.map(|it| self.fails_at(it, timeout)).min().unwrap_or(Time::NEVER)
     }
 
-    /// Picks another way to each member that has had its time.
-    pub fn reroute(&mut self, now: Time, timeout: Duration) {
-        for member in self.owing.iter() {
-            if now < self.fails_at(member, timeout) {
-                continue;
-            }
+    /// Deals with each member that has had its time. Returns whether any is to have another way.
+    pub fn reroute(&mut self, now: Time, timeout: Duration) -> bool {
+        let failed =
+            Ranks::from_iter(self.owing.iter().filter(|&it| now >= self.fails_at(it, timeout)));
+        let mut silent = failed & self.late;
+        for member in failed.iter() {
             let route = &mut self.routes[member];
             (route.owed_since, route.failures) = (now, route.failures + 1);
             if !self.late.contains(member) {
                 debug!(member, "stopped waiting for a late member");
-                self.late.insert(member);
                 route.detours = 0;
-            } else {
-                debug!(member, "tried another relay to a silent member");
-                (route.detours, route.detour_until) = (route.detours + 1, Some(now + DETOUR_LASTS));
             }
+        }
+        self.mark_late(failed);
+        let mut is_any_deposed = false;
+        for index in 0..if self.is_relayed { self.subtrees.len() } else { 0 } {
+            let Subtree { members, relay, .. } = self.subtrees[index];
+            if members.len() == 1 {
+                continue;
+            }
+            if self.is_relay_to_blame(index, failed - silent, silent) {
+                self.depose(now, index);
+                is_any_deposed = true;
+            }
+            if self.late.contains(relay) {
+                silent = silent - members;
+            }
+        }
+        for member in silent.iter() {
+            debug!(member, "tried another relay to a silent member");
+            let route = &mut self.routes[member];
+            (route.detours, route.detour_until) = (route.detours + 1, Some(now + DETOUR_LASTS));
+        }
+        is_any_deposed || !silent.is_empty()
+    }
+
+    /// These members have just become `late`, or were so already and have stayed `silent`.
+    fn is_relay_to_blame(&self, index: usize, late: Ranks, silent: Ranks) -> bool {
+        let Subtree { members, relay, .. } = self.subtrees[index];
+        // A leaf may only be cut off from this relay. That is rare, so under pressure it is not suspected.
+        let suspects = if self.is_calm { members - self.relays.slow } else { Ranks::only(relay) };
+        // If no majority has answered the same wave, the trouble is more likely a queue that all ways share.
+        let stands_out = |it: Rank| self.has_majority_seen(self.routes[it].answered + 1);
+        silent.contains(relay) || (late & suspects).iter().any(stands_out)
+    }
+
+    fn depose(&mut self, now: Time, index: usize) {
+        let Subtree { order, members, relay } = &mut self.subtrees[index];
+        debug!(member = *relay, "replaced a relay whose branch was silent");
+        self.routes[*relay].deposed_until = now + DETOUR_LASTS;
+        (*members & self.owing).iter().for_each(|it| self.routes[it].owed_since = now);
+        let unfitness = |&it: &Rank| {
+            let Route { failures, deposed_until, detour_until, .. } = self.routes[it];
+            (
+                self.relays.slow.contains(it),
+                detour_until.is_some(),
+                deposed_until.max(now),
+                failures,
+            )
+        };
+        let others = order.iter().copied().filter(|it| it != relay);
+        *relay = others.min_by_key(unfitness).unwrap_or(*relay);
+    }
+
+    /// Gives each branch its first member that is fit. One that has none keeps its relay, unless that is slow.
+    fn choose_relays(&mut self, now: Time, prompt: Ranks) {
+        if self.subtrees.is_empty() {
+            let dealt = self.relays.deal(self.others(), self.others().len().isqrt());
+            self.subtrees.extend(dealt.into_iter().map(|order| Subtree {
+                members: order.iter().copied().collect(),
+                relay: order[0],
+                order,
+            }));
+        }
+        let slow = self.relays.slow;
+        for Subtree { order, relay, .. } in &mut self.subtrees {
+            let is_fit = |&it: &Rank| prompt.contains(it) && self.routes[it].deposed_until <= now;
+            let order = order.iter().copied();
+            let mut others = [*relay].into_iter().chain(order.clone());
+            let chosen =
+                order.clone().find(is_fit).or_else(|| others.find(|&it| !slow.contains(it)));
+            *relay = chosen.unwrap_or(*relay);
         }
     }
 
@@ -183,26 +292,66 @@ impl Routes {
         shape: Shape,
     ) -> Vec<(Rank, Branch)> {
         (self.stamp, self.owing) = (stamp, self.others());
-        self.mark_late(self.starved.members & self.owing);
+        self.mark_late(self.relays.slow & self.owing);
         for member in self.owing.iter() {
             self.routes[member].owed_since = now.min(self.routes[member].owed_since);
         }
+        self.is_relayed = self.routes.len() > DIRECT_UP_TO && shape != Shape::Star;
         let prompt = self.others() - self.late - absent;
-        let branch = Branch { answers_root: shape == Shape::Loop, ..Branch::default() };
-        let is_direct = self.routes.len() <= DIRECT_UP_TO || shape == Shape::Star;
-        let width = if is_direct { prompt.len() } else { prompt.len().isqrt() };
-        let branches = self.relays.among(prompt, width).into_iter();
-        let mut plan =
-            Vec::from_iter(branches.map(|(it, awaited)| (it, Branch { awaited, ..branch })));
-        let relays = plan.len();
-        for member in (self.others() - prompt).iter() {
-            let Route { detours, detour_until, .. } = self.routes[member];
-            match detour_until.map(|_| detours % (relays + 1)).and_then(|it| it.checked_sub(1)) {
-                Some(relay) => plan[relay].1.late.insert(member),
+        let is_astray = |&it: &Rank| self.routes[it].detour_until.is_some();
+        let astray = Ranks::from_iter(self.late.iter().filter(is_astray));
+        let answers_root = shape == Shape::Loop;
+        // Each member that leaves its branch, and the relay of that.
+        let (mut plan, mut strays) = (Vec::new(), Vec::new());
+        if self.is_relayed {
+            self.choose_relays(now, prompt);
+            for &Subtree { members, relay, .. } in &self.subtrees {
+                let leaves = members - Ranks::only(relay);
+                let wanting =
+                    if prompt.contains(relay) { leaves & (astray | absent) } else { Ranks::NONE };
+                let stray = wanting.iter().min_by_key(|&it| self.routes[it].failures);
+                strays.extend(stray.map(|it| (it, relay)));
+                let leaves = leaves - stray.into_iter().collect();
+                // Where everyone answers the root, no relay waits, and a late member's answers keep their way too.
+                let awaited = if answers_root { leaves - astray } else { leaves & prompt };
+                match members.len() == 1 && astray.contains(relay) {
+                    true => strays.push((relay, self.me)),
+                    false => {
+                        plan.push((relay, Branch { awaited, late: leaves - awaited, answers_root }))
+                    }
+                }
+            }
+        } else {
+            let branch = Branch { answers_root, ..Branch::default() };
+            let direct =
+                self.relays.deal(self.others() - astray, self.routes.len() - 1 - astray.len());
+            plan.extend(direct.into_iter().flatten().map(|it| (it, branch)));
+            strays.extend(astray.iter().map(|it| (it, self.me)));
+        }
+        let hosts = Vec::from_iter(plan.iter().map(|it| it.0).filter(|&it| prompt.contains(it)));
+        for (member, home) in strays {
+            let host =
+                if astray.contains(member) { self.detour(member, home, &hosts) } else { self.me };
+            match plan.iter_mut().find(|it| it.0 == host) {
+                Some((_, branch)) => branch.late.insert(member),
                 None => plan.push((member, Branch::default())),
             }
         }
         plan
+    }
+
+    /// Who is to write to a member in place of its `home`: one of these `relays`, or the root. The count goes round
+    /// through those that add no crossing between zones, then the others, and then its home again.
+    fn detour(&self, member: Rank, home: Rank, relays: &[Rank]) -> Rank {
+        let zone = self.relays.zone_of(member);
+        let hosts = relays.iter().copied().filter(|&it| it != home);
+        let hosts = [self.me].into_iter().filter(|&it| it != home).chain(hosts);
+        let (mut ways, far): (Vec<_>, Vec<_>) = hosts.partition(|&it| zone.contains(it));
+        if self.is_calm || !zone.contains(home) {
+            ways.extend(far);
+        }
+        ways.insert(0, home);
+        ways[self.routes[member].detours % ways.len()]
     }
 }
 

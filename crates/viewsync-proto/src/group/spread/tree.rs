@@ -116,9 +116,10 @@ impl Tree {
         self.children.iter().all(|it| !it.is_due)
     }
 
-    /// A frame shows this member whether it has missed any.
-    pub fn repeat_to(&mut self, member: Rank) {
-        self.children.iter_mut().for_each(|it| it.is_due |= it.cursor.to == member);
+    /// A frame shows this member whether it has missed any. Returns whether it is a child.
+    pub fn repeat_to(&mut self, member: Rank) -> bool {
+        let child = self.children.iter_mut().find(|it| it.cursor.to == member);
+        child.map(|it| it.is_due = true).is_some()
     }
 
     pub fn handle_answer(&mut self, streams: &Streams, from: Rank, answer: &Answer) {
