@@ -17,6 +17,8 @@ pub(crate) const EVICT_AFTER: Duration = Duration::from_millis(200);
 pub(crate) const SHORTEST_EVICT_AFTER: Duration = Duration::from_millis(1);
 pub(crate) const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
 
+/// Over a shorter round trip, a frame takes longer to write and read than to travel.
+pub(crate) const SHORT_PATH: Duration = Duration::from_micros(500);
 /// How long an operator's `init` or `force` stays in effect.
 pub const ORDER_LASTS: Duration = Duration::from_secs(10);
 /// How long members retain what a dropped member has missed, if they have the room.

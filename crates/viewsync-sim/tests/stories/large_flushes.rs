@@ -34,6 +34,23 @@ fn a_send_is_stable_nineteen_hops_after_the_ballot_begins() {
     }
 }
 
+/// The view's first wave, with every barrier's chunk, is behind the sends that waited.
+#[test]
+fn a_busy_durable_view_is_taken_before_its_first_wave_is_on_disk() {
+    const SYNC: Micros = 20 * HOP;
+    let mut layout = Layout { durable: true, ..Layout::plain(SIZE, Delivery::OnReceipt) };
+    (layout.wiring.latency, layout.records_between_checkpoints) = (HOP, usize::MAX);
+    let (mut stage, ranks) = Stage::from::<SIZE>(layout);
+    ranks.into_iter().for_each(|it| stage.set_sync_time(it, SYNC));
+    stage.set_load(Some(Load { gap: MS, burst: 1, bytes: 400 }));
+    stage.wait(200 * MS);
+    stage.crash(ranks[SIZE - 1]);
+    stage.until_anyone("decided");
+    let decided_at = stage.now();
+    stage.until_view_of(&ranks[..SIZE - 1]);
+    assert!(stage.now() - decided_at < 2 * SYNC, "{} µs", stage.now() - decided_at);
+}
+
 #[test]
 fn a_relay_that_fails_at_any_step_of_a_flush_costs_only_its_own_place() {
     let faults: [fn(&mut Stage, usize); 2] =
