@@ -110,7 +110,13 @@ impl Layout {
             timeouts: vec![EVICT_AFTER],
             starts_by_itself: true,
             has_wrong_clocks: false,
-            wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
+            wiring: Wiring {
+                latency: MS,
+                jitter: 0,
+                buffer_bytes: 256 << 10,
+                backs_off: false,
+                doubled_per_mille: 0,
+            },
             zones: 1,
             turn_delay: 0,
             snapshot_ballast: 0,
@@ -245,6 +251,7 @@ impl Layout {
                 jitter: latency * dice.pick(&[0, 1, 1, 3]),
                 buffer_bytes: dice.pick(&[4 << 10, 64 << 10, 1 << 20]).max(latency as usize * 8),
                 backs_off: dice.one_in(2),
+                doubled_per_mille: 0,
             },
             zones: 1 + latency as usize % 4,
             // The second throw is unused. Without it, every recorded seed would play another run.

@@ -31,6 +31,8 @@ pub struct Wiring {
     pub buffer_bytes: usize,
     /// Whether a connection takes a while to notice that a cut has healed, as TCP does.
     pub backs_off: bool,
+    /// So many segments in a thousand arrive twice, which only the kernel's counts show.
+    pub doubled_per_mille: u64,
 }
 
 /// The state of one direction between two servers.
@@ -222,7 +224,9 @@ impl Network {
             || end.congestion.is_retransmitting();
         viewsync_proto::TcpCounts {
             sent: end.congestion.counts.segments as u32,
-            lost: end.congestion.counts.retransmissions as u32,
+            retransmitted: end.congestion.counts.retransmissions as u32,
+            duplicates: (end.congestion.counts.segments * self.wiring.doubled_per_mille / 1000)
+                as u32,
             in_flight: is_unacknowledged.into(),
             last_acknowledged: Duration::from_secs(is_unacknowledged.into()),
             is_retransmitting: is_unacknowledged,

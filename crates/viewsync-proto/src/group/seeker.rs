@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tracing::warn;
+
 use super::context::Context;
 use super::join::Learner;
 use super::recovery::Survey;
@@ -10,7 +12,7 @@ use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::{Member, View};
-use crate::wire::{Stage, Standing};
+use crate::wire::{PathFault, Stage, Standing};
 
 #[derive(Default)]
 pub(super) struct Seeker {
@@ -19,6 +21,7 @@ pub(super) struct Seeker {
     rest_until: Time,
     /// Whether the group's traffic has outrun any of those attempts.
     was_outrun: bool,
+    has_warned_of_loss: bool,
 }
 
 impl Seeker {
@@ -68,6 +71,14 @@ impl Seeker {
         apart.iter().for_each(|it| cx.need_direct(&it.server));
         cx.wake_at(self.rest_until);
         if cx.now < self.rest_until || knows_better || !reaches_all || !apart.is_empty() {
+            return None;
+        }
+        let members = survey.answers().filter(|it| view.rank_of_server(&it.server).is_some());
+        let faults = members.filter_map(|it| it.path_to_asker);
+        if PathFault::bar_from_view(faults, view.members.len() + 1) {
+            if !std::mem::replace(&mut self.has_warned_of_loss, true) {
+                warn!(group = %cx.group(), "stays out while its paths to most members lose packets");
+            }
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());

@@ -1,7 +1,7 @@
 //! One connection.
 
 use super::datagrams::state::Datagrams;
-use super::loss::TcpCounts;
+use super::loss::{Tally, Totals};
 use super::output::Output;
 use crate::format::Format;
 use crate::name::Name;
@@ -39,8 +39,9 @@ pub(super) struct Connection {
     pub greeted_at: Option<Uptime>,
     /// When it is closed, unless it is open by then.
     pub deadline: Uptime,
-    /// The kernel's totals at the last sample, and when the next may be taken.
-    pub counted: TcpCounts,
+    pub tally: Tally,
+    /// Its totals at the last sample, and when the next may be taken.
+    pub counted: Totals,
     pub sample_at: Uptime,
     pub deframer: Deframer,
     pub output: Output,

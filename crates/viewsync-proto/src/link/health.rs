@@ -13,11 +13,13 @@ use crate::name::Name;
 use crate::slowness::STARVED_LATENESS;
 use crate::time::Uptime;
 use crate::timing::{LONGEST_ROUND_TRIP, SETTLES_IN, Timing};
+use crate::wire::PathFault;
 
 /// How long a peer that is behind a relay, or lately was, may take to answer: time to lose that and connect by a slow path.
 const RELAYED_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A path that has lost nothing for this long has stopped.
 const LOSS_STOPPED_AFTER: Duration = Duration::from_secs(2);
+const FINDING_LASTS: Duration = Duration::from_secs(10);
 
 /// One peer as of one moment. A server that is no peer has nothing wrong with it.
 #[derive(Clone, Copy)]
@@ -62,6 +64,13 @@ impl Health<'_> {
                 && peer.owed_for(self.now) < LONGEST_ROUND_TRIP;
             peer.loss.quality != Quality::Sound && !has_stopped
         })
+    }
+
+    /// What a server that asks to return is told. A relayed path is not tested, so its last finding lasts only so long.
+    pub fn path_fault(self) -> Option<PathFault> {
+        let is_fresh = self.now - self.peer?.loss.lost_at < FINDING_LASTS;
+        let unproven = (self.is_relayed() || !self.is_cleared()).then_some(PathFault::Unproven);
+        (is_fresh && self.is_losing()).then_some(PathFault::Lossy).or(unproven)
     }
 
     /// Whether the path is sound, and has had every test that was asked for.

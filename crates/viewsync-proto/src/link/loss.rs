@@ -8,8 +8,11 @@
 //! stands out is **tested** with a few large pings, so a verdict needs no other traffic. Then it is **watched** with
 //! bare ones until it is sound. Those cannot overfill a queue, and so cause the loss that they find.
 
+mod tally;
+
 use std::time::Duration;
 
+pub(super) use self::tally::{Tally, Totals};
 use super::Links;
 use super::peer::Peer;
 use super::quality::{Loss, Quality};
@@ -41,8 +44,10 @@ const BORNE_LOSS: f32 = 0.04;
 pub struct TcpCounts {
     /// Segments of data that this end has sent, retransmissions included.
     pub sent: u32,
-    /// Retransmissions, less those that the peer has reported as needless. So it may fall.
-    pub lost: u32,
+    /// The retransmissions among them.
+    pub retransmitted: u32,
+    /// Segments that the peer has reported as having come twice.
+    pub duplicates: u32,
     /// Segments that have been sent and not yet acknowledged.
     pub in_flight: u32,
     /// How long ago the peer's kernel last acknowledged anything.
@@ -104,12 +109,12 @@ impl Links {
         connection.sample_at = now + SAMPLE_INTERVAL + 2 * peer.fastest.unwrap_or_default();
         let is_wanted = peer.current == Some(id) && is_compared(peer);
         let Some(counts) = is_wanted.then(read).flatten() else { return };
-        let sent = counts.sent.wrapping_sub(connection.counted.sent);
+        let totals = connection.tally.add(counts);
         // Only a new high counts, so a retransmission that proves needless pays for the next.
-        let lost = counts.lost.wrapping_sub(connection.counted.lost).cast_signed().max(0) as u32;
+        let (sent, lost) = totals.since(connection.counted);
         if sent > 0 {
             connection.counted =
-                TcpCounts { lost: connection.counted.lost.wrapping_add(lost), ..counts };
+                Totals { lost: connection.counted.lost.wrapping_add(lost), ..totals };
             peer.loss.count(now, sent, lost);
             self.judge_path(now, &server);
         }
@@ -231,12 +236,13 @@ mod tests {
             Paths { links, now, ends }
         }
 
-        /// Adds so much to the totals of one path, and takes a sample.
+        /// Adds so much to the totals of one path, and takes a sample. Less than no loss is a report of duplicates.
         fn count(&mut self, path: usize, sent: u32, lost: i32) -> Quality {
             let (server, id, counts) = &mut self.ends[path];
             *counts = TcpCounts {
                 sent: counts.sent.wrapping_add(sent),
-                lost: counts.lost.wrapping_add_signed(lost),
+                retransmitted: counts.retransmitted + lost.max(0).unsigned_abs(),
+                duplicates: counts.duplicates + lost.min(0).unsigned_abs(),
                 ..*counts
             };
             self.now = self.now + SAMPLE_INTERVAL;

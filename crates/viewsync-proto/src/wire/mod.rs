@@ -5,6 +5,7 @@ mod durable;
 mod frame;
 mod hello;
 mod message;
+mod path;
 mod recovery;
 #[cfg(test)]
 mod samples;
@@ -21,6 +22,7 @@ pub(crate) use frame::{
 pub use hello::MAGIC;
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES, probe_bytes};
 pub(crate) use message::*;
+pub(crate) use path::PathFault;
 pub(crate) use recovery::*;
 pub(crate) use standing::*;
 pub use standing::{Standing, UNVERIFIED_CALLER};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::Ballot;
 use super::durable::{Backings, Reach, Span};
+use super::{Ballot, PathFault};
 use crate::configuration::{Configuration, Identity, MAX_MEMBERS};
 use crate::name::Name;
 use crate::note::{Note, SavedNote};
@@ -94,6 +94,10 @@ pub struct Standing {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[n(19)]
     pub(crate) is_synced: Option<bool>,
+    /// What is wrong with its path to the server that has asked, if that one may have been evicted for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[n(24)]
+    pub(crate) path_to_asker: Option<PathFault>,
 }
 
 impl Standing {

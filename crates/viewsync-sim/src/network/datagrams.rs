@@ -34,7 +34,13 @@ mod tests {
     use crate::network::Wiring;
 
     fn fates(path: Path, bytes: usize) -> Vec<Vec<Micros>> {
-        let wiring = Wiring { latency: MS, jitter: 0, buffer_bytes: 0, backs_off: false };
+        let wiring = Wiring {
+            latency: MS,
+            jitter: 0,
+            buffer_bytes: 0,
+            backs_off: false,
+            doubled_per_mille: 0,
+        };
         let mut network = Network::new(2, wiring, Dice::new(1));
         network.set_path(0, 1, path);
         (0..10_000).map(|_| network.datagram_arrivals(0, 1, bytes)).collect()

@@ -25,7 +25,7 @@ impl World {
         let first_loss = u32::from(self.layout.lossy && socket.index() & 2 == 0);
         process.node.look_for_loss(process.clock(now), handle.connection, || {
             let kernel = self.network.tcp_info(socket);
-            Some(TcpCounts { lost: kernel.lost + first_loss, ..kernel })
+            Some(TcpCounts { retransmitted: kernel.retransmitted + first_loss, ..kernel })
         });
         if !process.node.wants_datagrams(handle.connection) {
             return;

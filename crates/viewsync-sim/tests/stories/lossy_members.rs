@@ -189,3 +189,36 @@ fn a_member_whose_loss_comes_back_leaves_again() {
         assert_eq!(stage.views().last().unwrap(), &all);
     }
 }
+
+#[test]
+fn packets_that_the_network_doubles_hide_no_lossy_member() {
+    let (mut stage, all @ [a, b, c]) = Stage::with_wiring(|it| it.doubled_per_mille = 500);
+    let before = stage.views().len();
+    longest_wait(&mut stage, &[a, b], 5 * SECOND);
+    assert_eq!(stage.views().len(), before);
+    stage.set_paths(&[c], &all, Path::Lossy(130));
+    longest_wait(&mut stage, &[a, b], 2 * SECOND);
+    assert_eq!(stage.views()[before..], [[a, b]]);
+}
+
+/// The member whose path is sound would take it back, and the rest would evict it again.
+#[test]
+fn a_member_that_is_lossy_to_all_but_a_few_leaves_once() {
+    assert_it_leaves_once::<6>(5, |stage, lossy, all| stage.set_paths(&[lossy], &all[..4], BAD));
+    assert_it_leaves_once::<7>(0, |stage, lossy, all| stage.set_paths(&[lossy], &all[3..], BAD));
+}
+
+/// It is the members who know, so it stays out though it has forgotten everything.
+#[test]
+fn a_lossy_server_returns_when_too_few_paths_are_left_to_evict_it() {
+    let (mut stage, all @ [a, b, c, d, e, f]) = Stage::of();
+    let before = stage.views().len();
+    stage.set_paths(&[f], &[a, b, c, d], BAD);
+    longest_wait(&mut stage, &[a], 10 * SECOND);
+    stage.restart(f, Disk::Empty);
+    longest_wait(&mut stage, &[a], 30 * SECOND);
+    assert_eq!(stage.views()[before..], [[a, b, c, d, e]]);
+    stage.set_paths(&[f], &[a, b], Path::Open);
+    longest_wait(&mut stage, &[a], 15 * SECOND);
+    assert_eq!(stage.views()[before + 1..], [all]);
+}

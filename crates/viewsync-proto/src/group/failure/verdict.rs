@@ -3,7 +3,7 @@
 
 use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
-use crate::wire::{HealthReport, Lag};
+use crate::wire::{HealthReport, Lag, PathFault};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Verdict {
@@ -37,8 +37,10 @@ impl Verdict {
             }
         }
         let doubted = reports.iter().flatten().fold(Ranks::NONE, |all, o| all | o.lossy);
-        let is_lossy =
-            |&rank: &Rank| count(&|o| (o.lossy | o.silent | o.relayed).contains(rank)) >= majority;
+        let is_lossy = |&rank: &Rank| {
+            let faults = reports.iter().flatten().filter_map(|it| fault_of_path(it, rank));
+            PathFault::bar_from_view(faults, reports.len())
+        };
         verdict.lossy = ((doubted & everyone) - verdict.crashed).iter().filter(is_lossy).collect();
         // When most are behind, that is overload, and dropping some would not help.
         if count(&|o| o.lag == Lag::KeepingUp) >= majority {
@@ -88,6 +90,11 @@ impl Verdict {
         ];
         reasons.into_iter().find(|(ranks, _)| ranks.contains(rank)).map(|(_, change)| change)
     }
+}
+
+fn fault_of_path(report: &HealthReport, to: Rank) -> Option<PathFault> {
+    let unproven = (report.silent | report.relayed).contains(to).then_some(PathFault::Unproven);
+    report.lossy.contains(to).then_some(PathFault::Lossy).or(unproven)
 }
 
 fn accused_by(report: &HealthReport) -> Ranks {

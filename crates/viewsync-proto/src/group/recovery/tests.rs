@@ -49,6 +49,7 @@ fn blank(server: &str, file: &str) -> Standing {
         has_met_a_gap: None,
         has_run_for_ms: None,
         is_synced: None,
+        path_to_asker: None,
     }
 }
 

@@ -67,9 +67,10 @@ impl Links {
     ) {
         if self.is_inspection_due(id) {
             self.inspect(now, id, read());
-        } else if let Some(Connection { datagrams, output, .. }) = self.connections.get_mut(&id)
+        } else if let Some(Connection { datagrams, output, tally, .. }) =
+            self.connections.get_mut(&id)
             && output.has_waves()
-            && datagrams.trigger.finds_loss(now, read)
+            && datagrams.trigger.finds_loss(now, || read().map(|it| tally.add(it)))
         {
             datagrams.has_lost = true;
             datagrams.channel.iter_mut().for_each(|it| it.handle_tcp_loss(now));

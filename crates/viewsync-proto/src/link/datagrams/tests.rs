@@ -136,7 +136,11 @@ impl Pair {
             *sent += 1;
         }
         links.look_for_loss(self.now, *id, || {
-            Some(TcpCounts { sent: 1000 * self.lost.max(1), lost: self.lost, ..Default::default() })
+            Some(TcpCounts {
+                sent: 1000 * self.lost.max(1),
+                retransmitted: self.lost,
+                ..Default::default()
+            })
         });
         links.offer_datagrams(self.now, *id, [0; 2], 1448);
         links.poll(self.now);

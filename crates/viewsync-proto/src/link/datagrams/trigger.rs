@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::link::TcpCounts;
+use crate::link::loss::Totals;
 use crate::time::Uptime;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -16,18 +16,18 @@ pub(super) struct Trigger {
     sample_at: Uptime,
     outage_until: Uptime,
     /// The totals in the last sample.
-    last: TcpCounts,
+    last: Totals,
     /// And when a loss was last found in two samples running.
-    confirmed: TcpCounts,
+    confirmed: Totals,
 }
 
 impl Trigger {
-    pub fn finds_loss(&mut self, now: Uptime, read: impl FnOnce() -> Option<TcpCounts>) -> bool {
+    pub fn finds_loss(&mut self, now: Uptime, read: impl FnOnce() -> Option<Totals>) -> bool {
         let Some(counts) = (now >= self.sample_at).then(read).flatten() else { return false };
         self.sample_at = now + SAMPLE_INTERVAL;
-        let (sent, lost) = growth(self.last, counts);
+        let (sent, lost) = counts.since(self.last);
         // A needless retransmission counts as a loss until the peer has said so, which it has once it acknowledges later data.
-        if growth(self.confirmed, self.last).1 > 0 && sent.saturating_sub(lost) < counts.in_flight {
+        if self.last.since(self.confirmed).1 > 0 && sent.saturating_sub(lost) < counts.in_flight {
             return false;
         }
         let last = std::mem::replace(&mut self.last, counts);
@@ -39,16 +39,11 @@ impl Trigger {
             self.confirmed = counts;
             return false;
         }
-        let (sent, lost) = growth(self.confirmed, counts);
-        let lost @ 1.. = lost.min(growth(self.confirmed, last).1) else { return false };
-        self.confirmed = TcpCounts { lost: self.confirmed.lost.wrapping_add(lost), ..counts };
+        let (sent, lost) = counts.since(self.confirmed);
+        let lost @ 1.. = lost.min(last.since(self.confirmed).1) else { return false };
+        self.confirmed = Totals { lost: self.confirmed.lost.wrapping_add(lost), ..counts };
         sent / lost <= MOST_SEGMENTS_FOR_A_LOSS
     }
-}
-
-/// How many more segments have been sent, and lost.
-fn growth(from: TcpCounts, to: TcpCounts) -> (u32, u32) {
-    (to.sent.wrapping_sub(from.sent), to.lost.wrapping_sub(from.lost).cast_signed().max(0) as u32)
 }
 
 #[cfg(test)]
@@ -59,7 +54,7 @@ mod tests {
         let (mut trigger, mut now) = (Trigger::default(), Uptime::default());
         totals.map(|(sent, lost)| {
             now = now + OUTAGE_LASTS * 2 / 3;
-            trigger.finds_loss(now, || Some(TcpCounts { sent, lost, ..Default::default() }))
+            trigger.finds_loss(now, || Some(Totals { sent, lost, ..Default::default() }))
         })
     }
 
@@ -78,7 +73,7 @@ mod tests {
             [(100, 0, 0), (110, 1, 9), (115, 1, 14), (120, 1, 11), (125, 0, 2)]
         {
             now = now + SAMPLE_INTERVAL;
-            let counts = TcpCounts { sent, lost, in_flight, ..Default::default() };
+            let counts = Totals { sent, lost, in_flight };
             assert!(!trigger.finds_loss(now, || Some(counts)));
         }
     }
