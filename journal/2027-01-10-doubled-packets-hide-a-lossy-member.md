@@ -9,7 +9,7 @@
 **Fix.** The driver hands over both counts, and `link/loss/tally.rs` makes one total for both users.
 
 - A report cancels only a retransmission that is still open. It is open until the peer acknowledges data that was sent later, since its report comes before that.
-- A report that no open retransmission explains is the network's. Each discredits the next eight, and that doubt halves in 128 segments.
+- A report that no open retransmission explains is the network's. Each discredits the next 16, up to 64, and that doubt halves in 256 segments.
 
 On a network that doubles nothing, the total is what it was.
 
@@ -19,8 +19,14 @@ On a network that doubles nothing, the total is what it was.
 | Subtract none while reports outnumber retransmissions | With 10% doubled and 13% lost they do not, and 3% is left |
 | Believe no report for a while after any unexplained one | One doubled packet in a thousand would make a stalling machine lossy |
 
-These were reckoned, and not built. In the unit test, 13% of loss counts as over 9% at each of nine rates of doubling. The worst is near 3%, where too few reports are unexplained.
+These were reckoned, and not built. The constants come from a model of the counts, in samples of ten segments. The worst rate of doubling is near 6%, where few reports are unexplained. A path is lossy from 8%.
 
-**Cost.** A machine that stalls *and* is behind a network that doubles many packets has its needless retransmissions counted as loss. The kernel's counts cannot tell the two apart.
+| reports discredited, half-life | 13% lost counts as, at the worst rate | 20% sent again needlessly counts as, with 0.1% and 1% doubled |
+| --- | --- | --- |
+| 8, 128 | 8.5% | 0.8%, 7.2% |
+| **16, 256** | 10.1% | 1.7%, 13.6% |
+| 32, 512 | 11.0% | 3.4%, 18.0% |
+
+**Cost.** A machine that stalls *and* is behind a network that doubles about 1% of packets or more has its needless retransmissions counted as loss. The kernel's counts cannot tell the two apart.
 
 **Tests.** `tests/bugs/progress/duplicated-packets-hide-a-lossy-member` now spends 0.1 s of 25 in long waits. The story `packets_that_the_network_doubles_hide_no_lossy_member` fails with the planted mistake `loss-duplicates-cancel`. The tally has three unit tests.

@@ -43,6 +43,8 @@ pub(super) struct Connection {
     /// Its totals at the last sample, and when the next may be taken.
     pub counted: Totals,
     pub sample_at: Uptime,
+    /// How many segments had been sent again when the peer was last pinged.
+    pub retransmitted_before_ping: u32,
     pub deframer: Deframer,
     pub output: Output,
     pub datagrams: Datagrams,

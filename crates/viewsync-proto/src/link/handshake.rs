@@ -130,6 +130,7 @@ impl Links {
             hello: None,
             greeted_at: None,
             deadline,
+            retransmitted_before_ping: 0,
             tally: Default::default(),
             counted: Default::default(),
             sample_at: Default::default(),

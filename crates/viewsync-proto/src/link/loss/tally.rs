@@ -6,8 +6,9 @@
 use super::TcpCounts;
 
 /// A duplicate that no retransmission explains is the network's. So are then the next few, for all that is known.
-const DISBELIEVED_FOR_EACH: f32 = 8.0;
-const DISBELIEF_HALVES_IN_SEGMENTS: f32 = 128.0;
+const DISBELIEVED_FOR_EACH: f32 = 16.0;
+const MOST_DISBELIEVED: f32 = 64.0;
+const DISBELIEF_HALVES_IN_SEGMENTS: f32 = 256.0;
 
 /// Running totals, which may wrap.
 #[derive(Debug, Clone, Copy, Default)]
@@ -40,6 +41,11 @@ pub(in crate::link) struct Tally {
 }
 
 impl Tally {
+    /// The kernel's total at the last sample.
+    pub fn retransmitted(&self) -> u32 {
+        self.last.retransmitted
+    }
+
     pub fn add(&mut self, counts: TcpCounts) -> Totals {
         let TcpCounts { sent, retransmitted, duplicates, in_flight, .. } = counts;
         let last = std::mem::replace(&mut self.last, counts);
@@ -56,6 +62,7 @@ impl Tally {
             self.disbelief *= (-halvings).exp2();
         }
         self.disbelief += DISBELIEVED_FOR_EACH * (reported - explained) as f32;
+        self.disbelief = self.disbelief.min(MOST_DISBELIEVED);
         let disbelieved = explained.min(self.disbelief as u32);
         self.disbelief -= disbelieved as f32;
         self.lost = self.lost.wrapping_add(resent).wrapping_sub(explained - disbelieved);
@@ -99,7 +106,10 @@ mod tests {
     fn needless_retransmissions_are_no_loss_however_late_they_are_reported() {
         for late in [0, 1, 2, 50] {
             assert_eq!(found(&mut Tally::default(), [0, 200, 0], late), 0);
-            assert!(found(&mut Tally::default(), [0, 200, 1], late) < 10);
+            assert!(
+                found(&mut Tally::default(), [0, 200, 1], late) < 30,
+                "it would be in doubt from 40"
+            );
         }
     }
 
