@@ -32,7 +32,8 @@ const PACKETS_IN_A_TEST: u8 = 128;
 const LARGE_FOR: Duration = Duration::from_secs(2);
 const GENTLE_FOR: Duration = Duration::from_secs(30);
 /// A server may send so many large pings at once, and earns one more in this time. Past that its tests are as gentle as
-/// its watching, or the paths that share a link would keep each other lossy.
+/// its watching, or the paths that share a link would keep each other lossy. A short queue drops packets without
+/// making anybody late, so this holds in calm too. Under pressure they also draw on the budget for repairs.
 const MOST_LARGE_PINGS: u32 = 96;
 const LARGE_PING_EARNED_IN: Duration = Duration::from_millis(500);
 /// A path is sound below this share of loss, or below one and a half times that of the median path.
@@ -184,16 +185,20 @@ impl Links {
 
     /// Sends the next ping that tests or watches a path, if that is due. Returns when it will be.
     pub(super) fn test_path(&mut self, now: Uptime, server: &Name, pace: Pace) -> Uptime {
-        let Some(peer) = self.peers.get_mut(server) else { return Uptime::NEVER };
+        let Some(peer) = self.peers.get(server) else { return Uptime::NEVER };
         let due_at = next_test(peer, pace);
         if now < due_at {
             return due_at;
         }
         let mut packets = 0;
-        if is_due_a_large_ping(peer, pace) {
+        // The pong is as long.
+        if is_due_a_large_ping(peer, pace)
+            && self.may_repair(now, 2 * TEST_PACKETS * self.packet_bytes(server))
+        {
             self.tests_paid_at = self.tests_paid_at.max(now) + LARGE_PING_EARNED_IN;
             packets = TEST_PACKETS;
         }
+        let Some(peer) = self.peers.get_mut(server) else { return Uptime::NEVER };
         peer.loss.packets_due = peer.loss.packets_due.saturating_sub(packets.max(1) as u8);
         self.ping_with(now, server, packets);
         Uptime::NEVER
@@ -280,6 +285,23 @@ mod tests {
         for _ in 0..100 {
             assert_eq!([paths.count(0, 10, 2), paths.count(1, 10, 2)], [Quality::Sound; 2]);
         }
+    }
+
+    #[test]
+    fn under_pressure_a_test_has_large_pings_only_while_the_budget_lasts() {
+        let packets_of_a_ping = [false, true].map(|is_spent| {
+            let Paths { mut links, mut now, ends: [(server, ..), _] } = Paths::new();
+            for _ in 0..5 {
+                now = now + Duration::from_millis(100);
+                links.slowness.record_timer(now, Duration::from_millis(40));
+            }
+            assert!(links.may_repair(now, usize::from(is_spent) << 20));
+            links.peers.get_mut(&server).unwrap().owed_since = None;
+            links.doubt_path(&server);
+            links.test_path(now, &server, FULL_PACE);
+            usize::from(PACKETS_IN_A_TEST - links.peers[&server].loss.packets_due)
+        });
+        assert_eq!(packets_of_a_ping, [TEST_PACKETS, 1]);
     }
 
     #[test]

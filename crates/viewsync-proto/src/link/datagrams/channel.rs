@@ -8,6 +8,7 @@ use super::receiver::{REPORT_WAITS, Receiver};
 use super::sender::Sender;
 use crate::link::output::Output;
 use crate::time::Uptime;
+use crate::timing::BORNE_LATENESS;
 
 /// A path that has lost nothing for this long goes back to TCP, which costs less.
 const LOSS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
@@ -15,6 +16,25 @@ const LOSS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 const LEAST_PACKET_BYTES: usize = 512;
 /// A datagram that has no parity is sent so many times.
 const COPIES: usize = 2;
+
+/// What the connection shows of the path.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Path {
+    /// With no load.
+    pub round_trip: Duration,
+    /// Of either end.
+    pub lateness: Duration,
+    /// Datagrams never stand in for a connection that is not in good order.
+    pub is_in_order: bool,
+    pub is_under_pressure: bool,
+}
+
+impl Path {
+    /// How long an answer may take. More means that datagrams have stopped, or that they wait in a queue.
+    fn timeout(self) -> Duration {
+        2 * (REPORT_WAITS + self.round_trip + 2 * self.lateness)
+    }
+}
 
 pub(super) struct Channel {
     pub sender: Sender,
@@ -27,10 +47,8 @@ pub(super) struct Channel {
     lost_at: Uptime,
     /// When the connection last lost one of this end's.
     tcp_lost_at: Uptime,
-    /// How long an answer may take. More means that datagrams have stopped, or that they wait in a queue.
-    timeout: Duration,
-    /// Whether the connection itself is in good order. Datagrams never stand in for one that is not.
-    is_allowed: bool,
+    /// Set before [`Channel::poll`].
+    pub path: Path,
 }
 
 impl Channel {
@@ -44,8 +62,7 @@ impl Channel {
             echo: None,
             lost_at: now,
             tcp_lost_at: now,
-            timeout: Duration::ZERO,
-            is_allowed: false,
+            path: Path::default(),
         }
     }
 
@@ -53,16 +70,11 @@ impl Channel {
         (self.lost_at, self.tcp_lost_at) = (now, now);
     }
 
-    /// Call before [`Channel::poll`]. A `round_trip` includes what load may add to it.
-    pub fn set_path(&mut self, round_trip: Duration, is_in_order: bool) {
-        (self.timeout, self.is_allowed) = (2 * (REPORT_WAITS + round_trip), is_in_order);
-    }
-
     /// When it must be polled, unless more frames come.
     pub fn due_at(&self, output: &Output) -> Uptime {
         match self.echo.is_some() || self.sender.has_block(output) {
             true => Uptime::default(),
-            false => self.receiver.report_at.min(self.sender.waits_since() + self.timeout),
+            false => self.receiver.report_at.min(self.sender.waits_since() + self.path.timeout()),
         }
     }
 
@@ -84,17 +96,28 @@ impl Channel {
                 self.receiver.handle_probe();
                 self.echo = Some(at);
             }
-            Body::Echo(at) => self.sender.handle_echo(now, Uptime(at), self.timeout, output),
+            Body::Echo(at) => self.handle_echo(now, Uptime(at), output),
             Body::Shard(shard) => self.receiver.handle_shard(now, shard),
         }
     }
 
+    fn handle_echo(&mut self, now: Uptime, probed_at: Uptime, output: &mut Output) {
+        let mut timeout = self.path.timeout();
+        if self.path.is_under_pressure && !output.is_diverted {
+            timeout = 2 * self.path.round_trip + BORNE_LATENESS;
+            if now - probed_at >= timeout {
+                self.sender.give_up(now);
+            }
+        }
+        self.sender.handle_echo(now, probed_at, timeout, output);
+    }
+
     /// Appends datagrams of one length, and returns that.
     pub fn poll(&mut self, now: Uptime, output: &mut Output, out: &mut Vec<u8>) -> Option<usize> {
-        let is_wanted = self.is_allowed
+        let is_wanted = self.path.is_in_order
             && now - self.lost_at < LOSS_REMEMBERED_FOR
             && self.tcp_lost_at >= self.sender.loss_counts_from;
-        if now >= self.sender.waits_since() + self.timeout {
+        if now >= self.sender.waits_since() + self.path.timeout() {
             self.sender.stop(now, "a report was late", output);
         } else if !is_wanted {
             self.sender.stop(now, "the connection is stalled, or loses nothing", output);

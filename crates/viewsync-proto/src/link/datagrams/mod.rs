@@ -5,6 +5,9 @@
 //! are cut into numbered **blocks**, which the sender keeps until they are reported. A block that parity cannot
 //! mend is written to the connection, and so is everything once datagrams stop, queue or lose too much.
 //!
+//! Parity adds to the load. So under pressure it begins only on a path whose probe meets no queue, and what a queue has
+//! dropped is no reason to begin later. Pressure alone cannot forbid it, since TCP's repairs of mere loss cause that too.
+//!
 //! A datagram is no sign of life, and its loss accuses nobody. Only the connection's pings and counts judge a path.
 
 mod channel;
@@ -20,7 +23,7 @@ mod trigger;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::channel::Channel;
+use self::channel::{Channel, Path};
 pub use self::packet::{NUMBER_BYTES, TAG_BYTES};
 pub use self::parity::prepare;
 pub use self::state::Salt;
@@ -29,6 +32,7 @@ use super::quality::Quality;
 use super::{Deliver, Links, Source, TcpCounts};
 use crate::action::{Action, ConnectionId};
 use crate::format::Format;
+use crate::slowness::Pressure;
 use crate::status::Transport;
 use crate::time::Uptime;
 use crate::wire::{self, Frame, Head, Malformed, Pieces};
@@ -168,11 +172,16 @@ impl Links {
         let peer = self.peers.get(server)?;
         let is_in_order = peer.loss.quality != Quality::Lossy && !self.is_overdue(server);
         let lateness = self.slowness.lateness(now).max(peer.lateness.said);
-        let round_trip = peer.fastest.unwrap_or(peer.round_trip) + 2 * lateness;
+        let path = Path {
+            round_trip: peer.fastest.unwrap_or(peer.round_trip),
+            lateness,
+            is_in_order,
+            is_under_pressure: self.pressure(now) != Pressure::Calm,
+        };
 
         let Connection { datagrams, output, .. } = self.connections.get_mut(&id)?;
         let channel = datagrams.channel.as_mut()?;
-        channel.set_path(round_trip, is_in_order);
+        channel.path = path;
         let bytes = channel.poll(now, output, out);
         if bytes.is_none() {
             datagrams.announced = false;

@@ -146,7 +146,7 @@ impl Sender {
     }
 
     /// Parity may be what overfills the path. So it is not tried again unless TCP loses packets without it.
-    fn give_up(&mut self, now: Uptime) {
+    pub fn give_up(&mut self, now: Uptime) {
         self.loss_counts_from = now + TRIAL_LASTS;
     }
 

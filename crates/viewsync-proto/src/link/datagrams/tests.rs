@@ -357,6 +357,26 @@ fn datagrams_that_were_lost_heavily_are_not_tried_again_until_tcp_loses_a_packet
     assert_eq!(pair.transport(), Transport::Datagrams);
 }
 
+/// The transport after a loss under pressure, and again once the pressure and any queue have gone.
+fn transports_after_pressure(queue: Duration) -> [Transport; 2] {
+    let mut pair = Pair::new(1, 0);
+    for millis in 0..500 {
+        pair.lost = if millis > 200 { 2 } else { 0 };
+        pair.ends[0].wire_free_at = pair.now + queue;
+        pair.ends[0].links.slowness.record_timer(pair.now, 20 * MS);
+        pair.run(MS, |rng| (rng.u8(..8) == 0).then_some((0, 100)));
+    }
+    let under_pressure = pair.transport();
+    pair.run(10_000 * MS, |rng| (rng.u8(..) == 0).then_some((0, 100)));
+    [under_pressure, pair.transport()]
+}
+
+#[test]
+fn under_pressure_what_a_queue_drops_brings_no_parity_and_other_loss_does() {
+    assert_eq!(transports_after_pressure(10 * MS), [Transport::Tcp; 2]);
+    assert_eq!(transports_after_pressure(Duration::ZERO), [Transport::Datagrams; 2]);
+}
+
 #[test]
 fn a_datagram_is_taken_once_however_late_it_comes_again() {
     let mut receiver = receiver::Receiver::new();
