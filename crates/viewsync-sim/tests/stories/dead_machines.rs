@@ -67,3 +67,18 @@ fn only_the_first_short_cut_costs_an_eviction() {
         assert_eq!(Vec::from_iter(stage.views().iter().map(Vec::len)), [12, 11, 12]);
     }
 }
+
+#[test]
+fn machines_that_return_one_by_one_are_admitted_a_few_at_a_time() {
+    let (stage, members) = Stage::of::<20>();
+    let mut stage = busy::<20>(stage);
+    time_to_drop(&mut stage, &members[14..]);
+    let before = stage.views().len();
+    for &server in &members[14..] {
+        stage.start(server, Disk::Empty);
+        stage.wait(12 * MS);
+    }
+    stage.until_view_of(&members);
+    let sizes = Vec::from_iter(stage.views()[before..].iter().map(Vec::len));
+    assert!(sizes.len() <= 3, "{sizes:?}");
+}
