@@ -120,6 +120,8 @@ struct Server {
     pub clock_error: i64,
     /// The least that an append to one of its logs takes.
     pub sync_takes: Micros,
+    /// The same for a request on a checkpoint or a saved file.
+    pub write_takes: Micros,
     /// The orders that it has recorded on its disk.
     pub fences: viewsync_proto::Fences,
     /// The simulator's own account of those: a group, a mark, and a server that was passed over.
@@ -223,6 +225,7 @@ impl World {
                 has_held_in_memory: false,
                 clock_error: 0,
                 sync_takes: 0,
+                write_takes: 0,
                 fences: Default::default(),
                 passed_over: BTreeSet::new(),
                 majority: MajorityWatch::default(),

@@ -17,7 +17,7 @@ use super::{Context, Group, Role};
 use crate::action::{SnapshotError, SnapshotId};
 use crate::storage::FileRequest;
 use crate::time::Time;
-use crate::timing::FILE_RETRY_INTERVAL;
+use crate::timing::{FILE_RETRY_INTERVAL, Timing};
 use crate::view::ViewId;
 use crate::wire::{Ballot, Extent, HeldState, StateMark};
 
@@ -35,6 +35,8 @@ pub(super) struct Logging {
     /// `None` while the log does not follow on to this server's state.
     logged_view: Option<LoggedView>,
     checkpoint: Option<Box<Saver>>,
+    /// Whether the log had no other when that was begun.
+    is_first: bool,
     checkpoints: u64,
     retry_at: Time,
     /// What the member held as each position was reached, and when that was.
@@ -375,7 +377,7 @@ impl Group {
         };
         debug!(group = %cx.group(), "began a checkpoint");
         let logging = &mut self.logging;
-        logging.checkpoints += 1;
+        (logging.checkpoints, logging.is_first) = (logging.checkpoints + 1, !cx.is_log_whole());
         let saver = Saver::checkpoint(cx, &mut self.app.inbox, logging.checkpoints, head, records);
         logging.checkpoint = Some(Box::new(saver));
         logging.logged_view.get_or_insert(logged_view);
@@ -384,9 +386,18 @@ impl Group {
     fn poll_checkpoint(&mut self, cx: &mut Context) {
         let Some(saver) = &mut self.logging.checkpoint else { return };
         let has_application = !self.departure.is_abandoned();
-        let Some(outcome) = saver.poll(cx, &mut self.app.inbox, has_application, true) else {
-            return;
-        };
+        let outcome = saver.poll(cx, &mut self.app.inbox, has_application, true);
+        if let Role::Member(member) = &self.role
+            && let Some(began) = member.unsynced_since().filter(|_| self.logging.is_first)
+        {
+            let is_written = outcome == Some(Ok(()));
+            self.app.inbox.disk_excused_until = cx.timing().first_checkpoint_excused_until(
+                began,
+                saver.progressed_at(),
+                is_written,
+            );
+        }
+        let Some(outcome) = outcome else { return };
         self.drop_checkpoint(cx);
         let Err(why) = outcome else { return debug!(group = %cx.group(), "wrote a checkpoint") };
         warn!(group = %cx.group(), %why, "could not write a checkpoint");
@@ -406,5 +417,15 @@ impl Group {
     fn drop_checkpoint(&mut self, cx: &mut Context) {
         (self.logging.checkpoint, self.app.inbox.checkpoint_request) = (None, None);
         cx.offer_room();
+    }
+}
+
+impl Timing {
+    /// Every member of a new epoch must write the whole state before it acknowledges anything, so a slower machine is
+    /// seconds behind the rest with nothing wrong. A checkpoint that has got somewhere is given as long again, for up to
+    /// 5 s in all. So is one that is written, since the sends that have waited for it then come all at once.
+    fn first_checkpoint_excused_until(self, began: Time, moved_at: Time, is_written: bool) -> Time {
+        let cap = if is_written { moved_at } else { began } + 50 * self.tick;
+        cap.min(moved_at + (moved_at - began))
     }
 }

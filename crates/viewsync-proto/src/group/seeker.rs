@@ -92,14 +92,15 @@ impl Seeker {
             .answers()
             .filter(|it| it.place.primary && !it.is_at(Stage::Resumed) && welcomes(it));
         let ranks = willing.filter_map(|it| view.rank_of(it.place.me.as_ref()?));
-        // Each donor gets a turn before any gets a second. The younger half has the least other work, and a
-        // snapshot from the same zone comes sooner and costs less.
+        // Each donor gets a turn before any gets a second. A slow machine has no time to spare, the younger half has the
+        // least other work, and a snapshot from the same zone comes sooner and costs less.
         let donor = ranks.min_by_key(|&rank| {
             let tried = self.tried.iter().position(|tried| *tried == view.members[rank].server);
             let lacks_retained_log =
                 returns_from.is_some_and(|it| !it.members.contains(&view.members[rank]));
             let is_far = cx.zones().are_apart(cx.server(), &view.members[rank].server);
-            (tried, lacks_retained_log, rank < view.members.len() / 2, is_far, cx.random())
+            let is_slow = cx.health(&view.members[rank].server).is_slow();
+            (tried, lacks_retained_log, is_slow, rank < view.members.len() / 2, is_far, cx.random())
         })?;
         Some(view.members[donor].clone())
     }

@@ -17,6 +17,11 @@ impl World {
         self.servers[server].sync_takes = takes;
     }
 
+    /// The same for each write of a checkpoint.
+    pub fn set_write_time(&mut self, server: usize, takes: crate::Micros) {
+        self.servers[server].write_takes = takes;
+    }
+
     /// Whether the server's disk has a log of the group with a checkpoint in it.
     pub fn has_log(&self, server: usize, group: usize) -> bool {
         self.servers[server].slots[group].drive.log.has_state()

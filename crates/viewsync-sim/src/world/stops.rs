@@ -102,9 +102,11 @@ impl World {
 
     pub(super) fn spin_drive(&mut self, server: usize, group: usize) {
         self.spin_log(server, group);
+        // A request takes two steps.
+        let least = self.servers[server].write_takes / 2;
         let (now, slot) = (self.now(), &mut self.servers[server].slots[group]);
         if slot.drive_at.is_none() && !slot.drive.is_idle() {
-            let due = now + self.disk_dice.spread(1, self.layout.disk_delay);
+            let due = now + self.disk_dice.spread(1, self.layout.disk_delay).max(least);
             slot.drive_at = Some(due);
             self.agenda.at(due, Task::Drive { server, group });
         }

@@ -51,6 +51,7 @@ mod rosters;
 mod saving;
 mod shares;
 mod slow_disks;
+mod slow_machines;
 mod slow_steps;
 mod stage;
 mod starvation;

@@ -4,8 +4,11 @@
 
 use std::time::Duration;
 
+use tracing::info;
+
 use crate::group::app::Inbox;
 use crate::group::context::Context;
+use crate::slowness::Pressure;
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::wire::Lag;
@@ -17,26 +20,29 @@ pub(crate) struct Progress {
     pub lag: Duration,
     /// Whether that is a wait for the disk.
     pub is_the_disks: bool,
-    /// What that will be at least, once the gate opens that it is waiting at.
+    /// Whether it is one that a log's first checkpoint explains.
+    pub is_excused: bool,
+    /// What the lag will be at least, once the gate opens that it is waiting at.
     pub lag_at_gate: Option<Duration>,
     /// How many events it has ever acknowledged.
     pub acknowledged: u64,
     /// How long it has ever spent capturing snapshots.
     pub captures: Duration,
-    /// Whether flow control is holding a sender back, and so keeps the lag from growing.
-    pub is_window_full: bool,
+    /// Whether its backlog is holding a sender back, which keeps the lag from growing.
+    pub fills_window: bool,
 }
 
 impl Progress {
     pub fn of(inbox: &Inbox, now: Time) -> Progress {
-        let (lag, lag_at_gate) = (inbox.lag(now), inbox.lag_at_gate(now));
+        let is_the_disks = inbox.lags_by_its_disk();
         Progress {
-            lag,
-            is_the_disks: inbox.lags_by_its_disk(),
-            lag_at_gate,
+            lag: inbox.lag(now),
+            is_the_disks,
+            is_excused: is_the_disks && now < inbox.disk_excused_until,
+            lag_at_gate: inbox.lag_at_gate(now),
             acknowledged: inbox.acknowledged(),
             captures: inbox.time_in_captures(),
-            is_window_full: false,
+            fills_window: false,
         }
     }
 }
@@ -44,9 +50,10 @@ impl Progress {
 #[derive(Default)]
 pub(crate) struct LagMeter {
     behind_since: Option<Time>,
-    /// Whether it has reached the limit, and has been behind ever since.
+    /// When it first and last was at the limit, in a spell with no long break, and behind throughout.
+    at_limit: Option<(Time, Time)>,
+    /// Whether that spell has come to count against it.
     is_lagging: bool,
-    at_limit_at: Time,
     /// How many events the application had acknowledged at the last review, and since when it has
     /// been behind with no more than that.
     acknowledged: u64,
@@ -56,6 +63,7 @@ pub(crate) struct LagMeter {
     reviewed_at: Option<Time>,
     /// As of that review.
     lag: Duration,
+    found: Lag,
 }
 
 impl LagMeter {
@@ -63,7 +71,8 @@ impl LagMeter {
     /// to spare, quick views leave one a few events behind the rest for long. Only a real backlog counts on.
     pub fn handle_view(&mut self, now: Time, timing: Timing) {
         if self.lag < timing.lag_limit() {
-            (self.behind_since, self.is_lagging) = (self.behind_since.map(|_| now), false);
+            self.behind_since = self.behind_since.map(|_| now);
+            (self.at_limit, self.is_lagging) = (None, false);
         }
     }
 
@@ -76,7 +85,8 @@ impl LagMeter {
             .flatten()
             .for_each(|it| *it = *it + excused);
         let has_moved = std::mem::replace(&mut self.acknowledged, acknowledged) != acknowledged;
-        let stuck_since = self.stuck_since.filter(|_| !has_moved).unwrap_or(now);
+        let stuck_since =
+            self.stuck_since.filter(|_| !has_moved && !progress.is_excused).unwrap_or(now);
         // One that is behind has not caught up by reaching a gate. Whether a review fell in that moment
         // would otherwise decide who seems to outpace whom. But a gate that stays shut is not its fault.
         let is_passing = self.behind_since.is_some() && now - stuck_since < timing.held_up_after();
@@ -94,25 +104,51 @@ impl LagMeter {
         self.lag = lag;
         self.behind_since = (lag > timing.behind_lag()).then(|| self.behind_since.unwrap_or(now));
         self.stuck_since = self.behind_since.map(|_| stuck_since);
-        // A starved server often catches up, and to rejoin would cost it more than its backlog does.
-        let borne = timing.behind_borne() + timing.streak_borne() * cx.is_starved().into();
-        let has_lasted = self.behind_since.is_some_and(|since| now - since >= borne);
-        let is_at_limit = lag >= timing.lag_limit() || progress.is_window_full && excused.is_zero();
-        if is_at_limit {
-            self.at_limit_at = now;
-        }
-        // A slow disk is always behind, but has no backlog. So one long sync must not mark it out among its equals for good.
-        let is_over = progress.is_the_disks && now - self.at_limit_at >= timing.lag_limit();
-        self.is_lagging = has_lasted && (self.is_lagging && !is_over || is_at_limit);
-        match self.behind_since {
-            Some(_) if now - stuck_since >= timing.behind_borne() => Lag::Hung,
+        let fills_window = progress.fills_window && excused.is_zero();
+        self.review_limit(cx, Progress { lag, fills_window, ..progress });
+        let (found, rule) = match self.behind_since {
+            Some(_) if now - stuck_since >= timing.behind_borne() => (Lag::Hung, "stands still"),
             // What waits for such a server waits in its sockets, where no lag is measured.
-            _ if cx.hardly_runs() => Lag::Lagging,
-            None if now < self.strained_until => Lag::Strained,
-            None => Lag::KeepingUp,
-            Some(_) if self.is_lagging => Lag::Lagging,
-            Some(_) => Lag::Behind,
+            _ if cx.hardly_runs() => (Lag::Lagging, "hardly runs"),
+            None if now < self.strained_until => (Lag::Strained, ""),
+            None => (Lag::KeepingUp, ""),
+            Some(_) if !self.is_lagging => (Lag::Behind, ""),
+            Some(_) if lag >= timing.lag_limit() => (Lag::Lagging, "beyond the lag limit"),
+            Some(_) => (Lag::Lagging, "holds a sender back"),
+        };
+        if found > std::mem::replace(&mut self.found, found).max(Lag::Behind) {
+            let ms_since = |since: Option<Time>| since.map_or(0, |it| (now - it).as_millis());
+            info!(
+                group = %cx.group(),
+                rule,
+                waits_for = if progress.is_the_disks { "disk" } else { "application" },
+                lag_ms = lag.as_millis(),
+                behind_for_ms = ms_since(self.behind_since),
+                at_limit_for_ms = ms_since(self.at_limit.map(|it| it.0)),
+                still_for_ms = ms_since(self.stuck_since),
+                pressure = ?cx.pressure(),
+                lateness_ms = cx.lateness().as_millis(),
+                "this member lags, and may be evicted"
+            );
         }
+        found
+    }
+
+    /// A slow machine often catches up, and to rejoin would cost it more than its backlog does. So one that is short
+    /// of a processor may be at the limit for seconds. A disk may fill the window for as long, if its lag stays small.
+    fn review_limit(&mut self, cx: &Context, progress: Progress) {
+        let (now, timing) = (cx.now, cx.timing());
+        let is_beyond = progress.lag >= timing.lag_limit();
+        let is_at_limit = (is_beyond || progress.fills_window) && !progress.is_excused;
+        // A slow machine is always behind. So one bad moment must not mark it out among its equals for good.
+        let spell = self.at_limit.filter(|&(_, last)| now - last < timing.lag_limit());
+        let first = spell.map_or(now, |(first, _)| first);
+        self.at_limit = self.behind_since.and(if is_at_limit { Some((first, now)) } else { spell });
+        let is_brief = now - first < timing.streak_borne();
+        let counts = is_at_limit && !(is_brief && progress.is_the_disks && !is_beyond);
+        self.is_lagging = (counts || self.is_lagging && spell.is_some())
+            && self.behind_since.is_some_and(|since| now - since >= timing.behind_borne())
+            && !(is_brief && cx.pressure() == Pressure::Own);
     }
 }
 

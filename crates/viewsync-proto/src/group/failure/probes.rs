@@ -3,7 +3,7 @@
 //! In calm a member asks only the next in rank, and those that hold up its chunks. One that sees trouble
 //! raises the alarm: it asks everyone, and names those who are overdue. The others then ask only those,
 //! and the first few in rank, who may have to coordinate, ask everyone. So a failure costs a few frames
-//! for each member. Everyone asks everyone only if the alarm outlasts the timeout.
+//! for each member. Everyone asks everyone only if the alarm outlasts the timeout, and is about more than slowness.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::clock::Since;
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::wire::{InView, ProbeKind};
+use crate::wire::{HealthReport, InView, Lag, ProbeKind};
 
 /// How many members gather every health report from the start of an alarm.
 const FIRST_TO_JUDGE: usize = 3;
@@ -23,6 +23,8 @@ const FIRST_TO_JUDGE: usize = 3;
 pub(super) struct Alarm {
     /// Those whom others have named since the last review, if any has raised it.
     heard: Option<Ranks>,
+    /// Whether any of them had more to say than that somebody is slow.
+    is_grave: bool,
     /// Those whom others have lately named, and until when that spares this member from naming them.
     named: Ranks,
     heard_until: Time,
@@ -37,7 +39,11 @@ pub(super) struct Alarm {
 }
 
 impl Alarm {
-    pub fn hear(&mut self, overdue: Ranks) {
+    pub fn hear(&mut self, report: HealthReport, overdue: Ranks) {
+        let HealthReport { lag, relayed, .. } = report;
+        let is_only_slowness = report == HealthReport { lag, relayed, ..HealthReport::default() }
+            && (lag >= Lag::Behind || !overdue.is_empty());
+        self.is_grave |= !is_only_slowness;
         self.heard = Some(self.heard.unwrap_or_default() | overdue);
     }
 
@@ -110,8 +116,10 @@ impl Detector {
             (self.alarm.named | named, cx.now + 2 * interval);
         let has_lasted = cx.uptime() - self.alarm.period.observe(cx.uptime(), true)
             > self.timeout + cx.tick() / 2;
-        let ahead = Ranks::all(self.me) - named - self.suspects();
-        let judges = has_lasted || ahead.len() < FIRST_TO_JUDGE;
+        let laggards = self.who(cx, |report| report.lag >= Lag::Lagging);
+        let ahead = Ranks::all(self.me) - named - self.suspects() - laggards;
+        let is_grave = std::mem::take(&mut self.alarm.is_grave);
+        let judges = has_lasted && is_grave || ahead.len() < FIRST_TO_JUDGE;
         self.ask(cx, if judges { self.others() } else { named }, interval / 2);
     }
 

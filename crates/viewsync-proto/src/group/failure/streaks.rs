@@ -25,12 +25,34 @@ struct Streak {
 pub(super) struct Streaks(BTreeMap<Rank, Streak>);
 
 impl Streaks {
+    /// The finding holds for those `found`, and not for those `cleared`. Returns those whose streak is long enough.
+    ///
+    /// It counts against nobody if it holds for most, or `is_shared` by the rest. If the rest `is_close` to it, a streak
+    /// from an earlier view does not grow.
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        view: &View,
+        [found, cleared]: [Ranks; 2],
+        is_shared: bool,
+        is_close: bool,
+    ) -> Ranks {
+        let is_overloaded = is_shared || view.members.len() - found.len() < view.majority();
+        self.0.retain(|&rank, _| !cleared.contains(rank));
+        // Otherwise too few have been heard to tell, as when this server has just woken.
+        if is_overloaded || cleared.len() >= view.majority() {
+            let is_close = is_close && self.0.values().any(|it| it.spans_views);
+            self.observe(cx, found, is_overloaded || is_close);
+        }
+        if is_overloaded { Ranks::NONE } else { self.complete(cx) }
+    }
+
     /// While the group `is_overloaded`, a streak goes on but does not grow.
     ///
     /// A streak outlasts a short gap, since a throttled server may have no fresh health reports when it
     /// wakes. It outlasts a stall too, but a long one adds no more than a short gap would, since
     /// everyone may have shared it.
-    pub fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) {
+    fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) {
         let short_gap = cx.timing().health_report_lasts(Duration::ZERO);
         self.0.retain(|_, it| cx.uptime() < it.lapses_at);
         for rank in found.iter() {
@@ -40,11 +62,6 @@ impl Streaks {
             streak.lapses_at = cx.uptime() + cx.timing().health_report_lasts(cx.lateness());
             streak.counted += if is_overloaded { Duration::ZERO } else { gap };
         }
-    }
-
-    /// These members have said that the finding no longer holds.
-    pub fn end(&mut self, cleared: Ranks) {
-        self.0.retain(|&rank, _| !cleared.contains(rank));
     }
 
     /// The streaks of those who are in the `next` view, under their ranks there. They count again
@@ -60,13 +77,11 @@ impl Streaks {
         Streaks(self.0.into_iter().filter_map(inherit).collect())
     }
 
-    /// Whether any streak began in an earlier view.
-    pub fn spans_views(&self) -> bool {
-        self.0.values().any(|it| it.spans_views)
+    pub fn counted(&self, rank: Rank) -> Duration {
+        self.0.get(&rank).map_or(Duration::ZERO, |it| it.counted)
     }
 
-    /// Those whose streak is long enough.
-    pub fn complete(&self, cx: &Context) -> Ranks {
+    fn complete(&self, cx: &Context) -> Ranks {
         let is_complete = |it: &Streak| {
             !it.is_inherited
                 && cx.now - it.last < cx.timing().health_report_lasts(Duration::ZERO)

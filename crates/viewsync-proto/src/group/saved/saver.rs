@@ -86,6 +86,10 @@ impl Saver {
         self.attempt.as_ref().is_some_and(|it| it.snapshot == Some(id))
     }
 
+    pub fn progressed_at(&self) -> Time {
+        self.progressed_at
+    }
+
     pub fn has_place(&self) -> bool {
         self.head.has_place
     }

@@ -73,9 +73,13 @@ impl Shares {
         (self.base_bytes + self.granted[sender].1) as usize
     }
 
-    /// Whether some sender may be waiting for room. Half of its share can be on the way to this member.
-    pub fn may_be_full(&self, streams: &Streams) -> bool {
-        (0..streams.len()).any(|it| 2 * streams.unreleased_bytes(it) >= self.allowed(it))
+    /// Whether some sender may be waiting for room, and mostly for this member. Any slower member fills a share too,
+    /// and a quarter of it can be on the way here.
+    pub fn holds_a_sender_back(&self, streams: &Streams) -> bool {
+        (0..streams.len()).any(|it| {
+            4 * streams.unreleased_bytes(it) >= 3 * self.allowed(it)
+                && 2 * streams.unfinished_bytes(it) >= self.allowed(it)
+        })
     }
 
     /// Returns what the sender is granted.
