@@ -9,6 +9,7 @@
 //! courier.rs  takes the instructions of moves to groups' owners
 //! client/     connections: their commands, their replies in order, and the memory that they share
 //! feed/       subscriptions and tracking, and the changes that owners send for them
+//! topology.rs the fleet as a cluster client is shown it
 //! net/        which group holds a key, who owns it, and the way to that server
 //! ```
 
@@ -24,6 +25,7 @@ mod router;
 mod slow_log;
 mod stats;
 mod timing;
+mod topology;
 #[doc(hidden)]
 pub mod wire;
 #[cfg(test)]

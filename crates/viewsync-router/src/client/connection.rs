@@ -20,7 +20,6 @@ mod scatter;
 pub mod scripts;
 pub mod sentinel;
 mod stamps;
-mod topology;
 mod transaction;
 pub mod turns;
 mod watching;

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 pub use keyspace::EventFilter;
-use mastered::Mastered;
+use mastered::{Maps, Mastered};
 pub use source::{Audience, Source};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
 use tracking::Tracking;
@@ -153,7 +153,7 @@ impl Feeds {
     pub fn forget(&mut self, client: ClientId) {
         self.track(client, None);
         self.deaf.remove(&client);
-        self.mastered.subscribers.remove(&client);
+        self.mastered.remove(client);
         self.waiters.remove(client);
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
             for topic in self.topics.of(client, kind) {
@@ -289,11 +289,9 @@ impl Feeds {
                 self.tracking.note_change(id, &key, author, *decision, sink)
             }
             Event::Keyspace(event, key) => {
-                let is_elsewhere = self.mastered.is_elsewhere(&key);
+                let elsewhere = self.mastered.placing_elsewhere(&key);
                 return self.topics.publish_event(event, key, &mut |client, push| {
-                    let is_for_another =
-                        is_elsewhere && self.mastered.subscribers.contains(&client);
-                    if is_for_another { 0 } else { sink(client, push) }
+                    if self.mastered.goes_by(client, elsewhere) { 0 } else { sink(client, push) }
                 });
             }
             Event::Given => {}
@@ -472,11 +470,11 @@ impl Feeds {
 
     /// Call it whenever an owner may have changed.
     pub fn follow_masters(&mut self, net: &Net, sink: Sink) {
-        if !self.mastered.revise(net) {
+        let changed = self.mastered.revise(net);
+        if changed == Maps::default() {
             return;
         }
-        let only_those = &mut |client, push: Push| match self.mastered.subscribers.contains(&client)
-        {
+        let only_those = &mut |client, push: Push| match self.mastered.goes_by(client, changed) {
             true => sink(client, push),
             false => 0,
         };

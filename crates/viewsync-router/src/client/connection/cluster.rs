@@ -9,10 +9,10 @@ use std::ops::Range;
 use viewsync_engine::{CROSS_SLOT, Command, slot};
 use viewsync_resp::Value;
 
-use super::topology::{Node, Topology, UNMOVED_SLOTS, node_id};
 use super::{Connection, Context, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
 use crate::timing::OWNER_IS_STEADY_AFTER;
+use crate::topology::{Node, Topology, UNMOVED_SLOTS, node_id};
 
 /// What a connection to the cluster port remembers.
 #[derive(Default)]
@@ -140,7 +140,6 @@ impl Connection {
     fn topology(&self, cx: &mut Context) -> Outcome<Topology> {
         let shown = Vec::from_iter(cx.net.groups.slots().ranges().map(|(_, id)| id));
         self.confirm_owners(cx, &shown)?;
-        let topology = Topology::of(cx.net);
-        Ok(if self.may_read_at_replicas() { topology } else { topology.without_replicas() })
+        Ok(Topology::shown(cx.net, self.may_read_at_replicas()))
     }
 }

@@ -107,7 +107,7 @@ impl Connection {
         self.last_command = name;
         self.check_own_permitted(name, args)?;
         if self.handshake.is_cluster && matches!(name, "subscribe" | "psubscribe") {
-            cx.feeds.mastered.add(cx.net, self.id());
+            cx.feeds.mastered.add(cx.net, self.id(), self.may_read_at_replicas());
         }
         let reply = match name {
             "subscribe" => return self.subscribe(cx, name, Kind::Channel, args),

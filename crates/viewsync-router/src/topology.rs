@@ -84,7 +84,18 @@ fn ends(range: &RangeInclusive<u16>) -> [Value; 2] {
 }
 
 impl Topology {
-    pub fn of(net: &Net) -> Topology {
+    /// What a client is told, and so also [where it listens](crate::feed) for each slot's events.
+    pub fn shown(net: &Net, has_replicas: bool) -> Topology {
+        let whole = Topology::of(net);
+        if has_replicas { whole } else { whole.without_replicas() }
+    }
+
+    pub fn into_slots_of(self, master: &Name) -> Vec<RangeInclusive<u16>> {
+        let shard = self.shards.into_iter().find(|it| it.master.server == *master);
+        shard.map(|it| it.ranges).unwrap_or_default()
+    }
+
+    fn of(net: &Net) -> Topology {
         let (mut shards, mut by_master, mut groups) = (Vec::new(), BTreeMap::new(), Vec::new());
         for (range, id) in net.groups.slots().ranges() {
             let Some(master) = Node::master_of(net, id) else { continue };
@@ -107,7 +118,7 @@ impl Topology {
     }
 
     /// Redisson asks for the map only where there are slots. So a sole master shares a few, in case it dies.
-    pub fn without_replicas(mut self) -> Topology {
+    fn without_replicas(mut self) -> Topology {
         let others = Vec::from_iter(self.shards.iter_mut().flat_map(|it| it.replicas.drain(..)));
         let is_sole = self.shards.iter().filter(|it| !it.ranges.is_empty()).count() == 1;
         let mut shared = UNMOVED_SLOTS.rev().filter(|_| is_sole);
