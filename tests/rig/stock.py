@@ -15,6 +15,9 @@ from .replicas import App
 
 # The row for ioredis in "Clients that resend" of docs/cache.md. Change it here if the page changes.
 IOREDIS = "autoResendUnfulfilledCommands: false, commandTimeout: 2000, failoverDetector: true, sentinelCommandTimeout: 2000"
+# What that section says to give `duplicate`.
+IOREDIS_WATCHING = "retryStrategy: null"
+IOREDIS_BLOCKING = "retryStrategy: null, commandTimeout: undefined"
 IOREDIS_PACKAGE = "ioredis@" + os.environ.get("IOREDIS", "6.1.0")
 
 _SERVE = """
