@@ -1,4 +1,4 @@
-# A pop for a client that has gone is not always put back (open)
+# A pop for a client that has gone is not always put back
 
 **Found by** a model tester of [the cure for hang-ups](2027-01-10-a-long-pipeline-hides-a-hang-up.md).
 
@@ -11,7 +11,29 @@
 | `noack` | `XREADGROUP NOACK` has no inverse. | Loses them too | Read without `NOACK`, and acknowledge at the hand-over. |
 | `deadline` | The pop deleted the key, and the push makes one with no deadline. | Loses the job, and leaves no key | Have the owner return the deadline with the pop, and push and set it in one transaction. |
 
-So the last is new, and takes the place of a lost job. The first and the last need a new kind of request, which owners of 0.4.0 lack.
-None of the cures has been tried. A fifth case, a stop of the worker's server, [is cured](2027-01-10-a-graceful-stop-loses-the-jobs-of-waiting-workers.md).
+So the last was new, and took the place of a lost job. Several pops also came back in reverse. A fifth case, a stop of the worker's server, [was cured earlier](2027-01-10-a-graceful-stop-loses-the-jobs-of-waiting-workers.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Cause.** The owner could not tell that a push was undoing a pop, and the router knew only the reply.
+
+**Fix.** A pop's reply begins with a *receipt*, which the router takes off: the group's version, and the key's deadline. The router sends plain commands as before, in parts, with the receipt beside them. An owner that sees it (`putting_back.rs`):
+
+- lets the write use the sixteenth beyond the limit, [if every member consents](2027-01-10-a-full-stream-loses-sales-in-a-fleet-that-is-rolling.md);
+- gives a key that it creates the old deadline, or drops it if that has passed;
+- marks each element with its pop's version, in the score that lists did not use, and puts it behind those of earlier pops;
+- for `NOACK`, whose inverse is an `XCLAIM` with no deliveries, moves the group back over such entries at its end.
+
+A part that surely did nothing is sent again for a minute.
+
+| Option | Why not |
+| --- | --- |
+| A new command | Owners of 0.4.0 would need a second path, and any client could use it to pass the limit |
+| Read without `NOACK`, and acknowledge at the hand-over | It adds a write to every read, and leaves the entries pending, where such consumers never look |
+| Always move the group back | Entries that another consumer has had since would be delivered twice |
+| Have the router put back in reverse order | It knows only its own clients |
+| A table of returned elements at the owner | It needs a bound, and hashes each element again at every push |
+
+**Cost.** About 20 bytes more in each pop's stored reply. `XREADGROUP BLOCK NOACK` now pays for the look at its socket, as pops do.
+
+**What is left.** An owner of 0.4.0 ignores receipts, so there the deadline and the order are lost, and `NOACK` entries stay pending. A job is lost if its server dies, or if the group refuses it for a minute, as a full one does if the job is over a sixteenth of its limit. The marks are not in snapshots, and are not comparable across a move, so the order can then differ.
+
+**Tests.** The script of this name in its four cases, the engine's `tests/engine/putting_back.rs`, and the router's `a_job_goes_back_with_its_receipt_and_is_offered_to_a_full_group_for_a_minute`.

@@ -44,6 +44,8 @@ pub struct Call {
     /// A request has been refused by [`Call::require_owner`].
     pub needs_owner: bool,
     pub copy: Option<PieceCopy>,
+    /// See [`Engine::voidings`](crate::Engine::voidings).
+    pub voidings: u64,
     /// The encoded [`Rules`](crate::Rules) of the present requests' user, if it has any.
     pub rules: Option<Vec<u8>>,
 
@@ -54,7 +56,7 @@ pub struct Call {
     pub random: fastrand::Rng,
     /// The request is one command, and that one [can wait](crate::Wait).
     pub may_wait: bool,
-    /// How much it has added to the data by delivering entries of streams.
+    /// How much it has added to the data by delivering entries of streams, or by putting a pop back.
     pub delivery_bytes: usize,
     unsealed_before: usize,
     /// That of the edits which are being made.
@@ -73,6 +75,7 @@ impl Call {
             scripting: Scripting::default(),
             needs_owner: false,
             copy: None,
+            voidings: 0,
             rules: None,
             context: Context::at(0),
             reply: Reply::default(),
@@ -129,7 +132,8 @@ impl Call {
     /// How large this request may leave the data, which was so large before.
     fn allowed_bytes(&self, before: usize) -> usize {
         let limit = self.context.max_memory_bytes;
-        before.max(limit).saturating_add(self.delivery_bytes).min(memory_ceiling(limit, before))
+        let beyond = if self.context.has_reserve { self.delivery_bytes } else { 0 };
+        before.max(limit).saturating_add(beyond).min(memory_ceiling(limit, before))
     }
 
     /// Runs a command and writes its reply, which may be an error. It fails only if the request is refused.

@@ -10,11 +10,13 @@ use smallvec::SmallVec;
 
 pub use self::pieces::HeldPiece;
 use crate::call::{Call, KEPT_BUFFER_BYTES};
+use crate::commands::put_back;
 use crate::data::{Holding, Keyspace, Undo};
 use crate::format::edit::Edit;
 use crate::format::{append, check_sequence, decision};
 use crate::{
-    Command, Context, Error, FormatError, Host, Loader, Pages, Rules, Snapshot, SweepCursor,
+    Command, Context, Error, FormatError, Host, Loader, Pages, Receipt, Rules, Snapshot,
+    SweepCursor,
 };
 
 /// One call of [`Engine::expire`] stops at this many bytes of edits, which is about a millisecond of work.
@@ -74,6 +76,16 @@ impl Engine {
         words: &[&[u8]],
     ) -> &[u8] {
         self.answer(context, |call| run_alone(call, command, words))
+    }
+
+    /// Likewise, for one of the commands that [undo a pop](crate::Wait::undoing).
+    pub fn put_back(&mut self, context: &Context, words: &[&[u8]], receipt: Receipt) -> &[u8] {
+        self.answer(context, |call| put_back(call, words, receipt))
+    }
+
+    /// How often this copy has been asked to flush, or sent `VOIDSTAMPS`, as the owner. That need make no edit.
+    pub fn voidings(&self) -> u64 {
+        self.call.voidings
     }
 
     /// Until the next call, scripts can do only what these rules allow, and listings leave out other keys. What a
@@ -307,6 +319,11 @@ impl Engine {
             Err(_) => self.discard(),
         }
         outcome
+    }
+
+    /// Whether this decision was made from a state that lacks some of the edits which are settled here.
+    pub fn is_ahead_of(&self, decision: &[u8]) -> bool {
+        decision::start(decision).is_ok_and(|it| it < self.settled.version)
     }
 
     /// The data as the settled decisions left it. This takes time for each unsettled edit, but none for each key.

@@ -35,6 +35,10 @@ pub struct Context {
     pub is_owner: bool,
     /// Whether every member can read a stream. If not, a request that would make one is refused.
     pub allows_streams: bool,
+    /// Whether every member takes data up to the [ceiling](crate::memory_ceiling). If not, nothing passes the limit.
+    pub has_reserve: bool,
+    /// Whether the reply to a blocking pop begins with a [`Receipt`](crate::Receipt).
+    pub gives_receipts: bool,
 }
 
 /// Whether a request that does not fit deletes keys that have deadlines.
@@ -61,6 +65,8 @@ impl Context {
             author: None,
             is_owner: true,
             allows_streams: true,
+            has_reserve: true,
+            gives_receipts: false,
             time_limit: Duration::from_millis(80),
             step_limit: MAX_STEPS,
         }

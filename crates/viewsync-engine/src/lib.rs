@@ -17,7 +17,7 @@ mod script;
 mod slot;
 mod text;
 
-pub use commands::{COMMANDS, Command, Route, Wait, parse_digest, takes_the_time};
+pub use commands::{COMMANDS, Command, Receipt, Route, Wait, parse_digest, takes_the_time};
 pub use copy::PieceCopy;
 pub use data::{
     Block, CURSOR_BITS, Digest, PREFETCH_BATCH, Pages, SweepCursor, digest, order_of_name,

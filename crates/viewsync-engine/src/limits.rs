@@ -20,7 +20,7 @@ pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// The most that a running script may add to Lua's heap, garbage included.
 pub const MAX_SCRIPT_MEMORY_BYTES: usize = 32 << 20;
 
-/// Pending entries may pass the limit on memory by one part in so many. A full group could not otherwise be drained.
+/// Pending entries, and pops that are put back, may pass the limit on memory by one part in so many. A full group could not otherwise be drained.
 const DELIVERY_RESERVE: usize = 16;
 
 /// The most that data of this size may take after any number of requests. An owner keeps within it, and other

@@ -172,7 +172,7 @@ impl<'a> Rules<'a> {
         // A listing leaves out the keys of others. The rest of those for every group cannot.
         if command.route == Route::EveryGroup
             && !command.reaches_unnamed_keys()
-            && name != "script"
+            && !matches!(name, "script" | "voidstamps")
             && !self.has_all_keys()
         {
             return Err(self.refusal(name));
@@ -192,8 +192,9 @@ impl Command {
 
     /// Whether it removes all keys, or all scripts.
     pub fn flushes(&self, words: &Words) -> bool {
-        self.route == Route::EveryGroup
-            && self.writes
-            && (self.name != "script" || words[1].eq_ignore_ascii_case(b"flush"))
+        match self.name {
+            "script" => words[1].eq_ignore_ascii_case(b"flush"),
+            name => matches!(name, "flushdb" | "flushall"),
+        }
     }
 }

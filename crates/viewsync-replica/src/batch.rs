@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use viewsync_engine::Receipt;
 use viewsync_owners::Term;
 use viewsync_proto::ViewId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -57,7 +58,7 @@ pub struct Batch {
     #[n(9)]
     pub gained: Option<Serial>,
     /// Its router has been paused since it made the batch. The keys may meanwhile have moved to a group that lost them,
-    /// so only a group that has kept them repeats its replies.
+    /// so only a group that has kept them repeats its replies. Release 0.4.0 does not say, which counts as yes.
     #[n(10)]
     pub spans_a_pause: Option<bool>,
     /// How long the owner's own router kept it back for a round, after the last of its requests had come.
@@ -131,7 +132,7 @@ impl Batch {
             follows: None,
             process: None,
             gained: None,
-            spans_a_pause: None,
+            spans_a_pause: Some(false),
             kept_back,
             local_replies,
         }
@@ -156,6 +157,15 @@ impl Batch {
     /// replies, none has changed anything, and none can any longer.
     pub fn withdraw(&mut self) {
         self.runs.clear();
+    }
+
+    /// Whether this answer repeats replies without saying that it has heeded [the pause](Batch::spans_a_pause), as an
+    /// owner of release 0.4.0 does. It then counts as [`Answer::Forgotten`], if the group's keys can move.
+    pub fn is_answered_blindly(&self, answer: &Answer) -> bool {
+        let is_unchecked =
+            |it: &Replies| it.count() > 0 && it.edits.is_none() && it.is_checked.is_none();
+        self.spans_a_pause == Some(true)
+            && matches!(answer, Answer::Replies(it, _) if is_unchecked(it))
     }
 
     /// Makes this the next attempt.
@@ -190,6 +200,15 @@ pub struct Caller {
     /// Whether its replies should begin with [`Touched`](crate::Touched).
     #[n(3)]
     pub wants_touched_keys: Option<bool>,
+    /// Whether the reply to a blocking pop should begin with a [`Receipt`]. Release 0.4.0 ignores this and the next two.
+    #[n(4)]
+    pub wants_receipts: Option<bool>,
+    /// Its one command puts back what the pop with this receipt took.
+    #[n(5)]
+    pub puts_back: Option<Receipt>,
+    /// Whether its watches are *stamps*. Those also fail after a change of owner, a flush of nothing or `VOIDSTAMPS`.
+    #[n(6)]
+    pub wants_stamps: Option<bool>,
 }
 
 impl Caller {
@@ -228,6 +247,13 @@ pub(crate) enum Outcome {
 }
 
 impl Outcome {
+    pub fn checked(self) -> Outcome {
+        match self {
+            Outcome::Replies(it) => Outcome::Replies(Replies { is_checked: Some(true), ..it }),
+            local => local,
+        }
+    }
+
     pub fn into_answer(self, era: EraAge) -> Answer {
         match self {
             Outcome::Replies(replies) => Answer::Replies(replies, era),
@@ -255,6 +281,9 @@ pub struct Replies {
     /// Likewise. Some request got no reply because its router is out of date about pieces.
     #[n(8)]
     pub(crate) has_turned_back: Option<bool>,
+    /// Likewise. They are repeated for a batch that [spans a pause](Batch::spans_a_pause), whose keys have stayed.
+    #[n(9)]
+    pub(crate) is_checked: Option<bool>,
 }
 
 /// The replies to one run.

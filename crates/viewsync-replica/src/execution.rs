@@ -69,7 +69,7 @@ enum Bar {
     Refused(String),
     /// It gets no reply, since its router has yet to hear of the group's era.
     OtherEra,
-    /// It is the operator's, and this is not the owner.
+    /// It is the operator's or has to do with stamps, and this is not the owner.
     NotOwner,
     /// It gets none either, while its piece is paused for a move.
     Paused,
@@ -160,7 +160,14 @@ impl<'a> Execution<'a> {
         self.state.engine.act_as(None);
         let (lengths, bytes) = (self.lengths, self.bytes.into());
         let has_turned_back = self.has_turned_back.then_some(true);
-        let replies = Replies { counts, lengths, bytes, edits: Some(edits), has_turned_back };
+        let replies = Replies {
+            counts,
+            lengths,
+            bytes,
+            edits: Some(edits),
+            has_turned_back,
+            is_checked: None,
+        };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
         let took = self.state.host.stopwatch().saturating_sub(began);
         Executed {
@@ -183,14 +190,15 @@ impl<'a> Execution<'a> {
         let (version, start) = (self.state.engine.version(), self.bytes.len());
         self.context.protocol = if caller.speaks_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         self.context.author = caller.author;
+        self.context.gives_receipts = caller.wants_receipts == Some(true);
         match self.check(caller, request) {
             Ok(command) if caller.wants_touched_keys == Some(true) => {
                 *self.state.host.touched() = Some(Touched::default());
-                self.carry_out(request, command);
+                self.carry_out(caller, request, command);
                 let touched = self.state.host.touched().take().unwrap_or_default();
                 self.bytes.splice(start..start, touched.encode());
             }
-            Ok(command) => self.carry_out(request, command),
+            Ok(command) => self.carry_out(caller, request, command),
             Err(Bar::Refused(why)) if self.context.is_owner => self.write_error(&why),
             Err(bar) => {
                 self.has_turned_back |= matches!(bar, Bar::Elsewhere);
@@ -250,7 +258,9 @@ impl<'a> Execution<'a> {
         caller: &Caller,
         request: &Request,
     ) -> Result<Option<&'static Command>, Bar> {
-        if caller.operator.is_some() && !self.context.is_owner {
+        if !self.context.is_owner
+            && (caller.operator.is_some() || self.may_use_stamps(caller, request))
+        {
             return Err(Bar::NotOwner);
         }
         let is_unassigned = self.state.awaits_pieces().is_some();
@@ -367,27 +377,57 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn carry_out(&mut self, request: &Request, command: Option<&Command>) {
+    /// What a watch has for its nonce.
+    fn nonce_of_watches(&self) -> u64 {
         // Groups that were started together may have the same nonce, and a watched key may move between them.
-        let mut epoch_nonce = self.state.epoch.unwrap_or_default().nonce;
-        if self.state.is_movable
-            && matches!(request, Request::Watch(_) | Request::Transaction { .. })
-        {
-            epoch_nonce = xxh3_64_with_seed(self.group.as_bytes(), epoch_nonce);
+        let nonce = self.state.epoch.unwrap_or_default().nonce;
+        if self.state.is_movable { xxh3_64_with_seed(self.group.as_bytes(), nonce) } else { nonce }
+    }
+
+    /// Likewise for a stamp. Only this owner knows it, so to void stamps needs no edit: no other would take them.
+    fn nonce_of_stamps(&self) -> u64 {
+        let owner = minicbor::to_vec((self.group, self.state.owned_term));
+        xxh3_64_with_seed(
+            &owner.expect("writing to a Vec cannot fail"),
+            self.state.engine.voidings(),
+        )
+    }
+
+    fn may_use_stamps(&self, caller: &Caller, request: &Request) -> bool {
+        match request {
+            Request::Watch(_) => caller.wants_stamps == Some(true),
+            Request::Transaction { watched, .. } => {
+                watched.iter().any(|(_, it)| it.epoch_nonce != self.nonce_of_watches())
+            }
+            _ => false,
         }
+    }
+
+    fn carry_out(&mut self, caller: &Caller, request: &Request, command: Option<&Command>) {
+        let is_void = |watch: &Watch| {
+            watch.epoch_nonce != self.nonce_of_watches()
+                && watch.epoch_nonce != self.nonce_of_stamps()
+        };
+        let has_void_watch = matches!(request, Request::Transaction { watched, .. } if watched.iter().any(|it| is_void(&it.1)));
+        let epoch_nonce = match request {
+            Request::Watch(_) if caller.wants_stamps == Some(true) => self.nonce_of_stamps(),
+            Request::Watch(_) => self.nonce_of_watches(),
+            _ => 0,
+        };
         let (engine, context) = (&mut self.state.engine, &self.context);
         let reply = match request {
-            Request::Command(words) | Request::InPiece(_, words) => match command {
-                Some(command) => engine.execute_resolved(context, command, words),
-                None => engine.execute(context, words),
-            },
+            Request::Command(words) | Request::InPiece(_, words) => {
+                match (caller.puts_back, command) {
+                    (Some(receipt), _) => engine.put_back(context, words, receipt),
+                    (None, Some(command)) => engine.execute_resolved(context, command, words),
+                    (None, None) => engine.execute(context, words),
+                }
+            }
             Request::Watch(keys) => match engine.watch(context, keys) {
                 Ok(version) => &Watch { epoch_nonce, version }.to_reply(),
                 Err(error) => return self.write_error(&error.to_string()),
             },
-            Request::Transaction { watched, .. }
-                if watched.iter().any(|(_, watch)| watch.epoch_nonce != epoch_nonce) =>
-            {
+            Request::Transaction { .. } if has_void_watch => {
                 if context.protocol == Protocol::Resp3 { &b"_\r\n"[..] } else { b"*-1\r\n" }
             }
             Request::Transaction { watched, commands } => {

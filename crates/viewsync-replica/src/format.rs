@@ -126,6 +126,9 @@ pub enum Part<'a> {
         /// Only in a managed group, and so from format 8 on.
         #[n(14)]
         unsure_since: Option<Epoch>,
+        /// Set in a state that has skipped something, unless it [may lack sales](crate::state::State::may_lack_sales).
+        #[n(15)]
+        has_no_better_copy: Option<bool>,
     },
     #[n(1)]
     Record(#[n(0)] ViewId, #[n(1)] Record),

@@ -14,6 +14,7 @@
 //! marks.rs       how another member learns that its state is recent enough to answer from
 //! reach.rs       whether a request's keys are this group's
 //! handover/      moving a piece to another group, by the instructions in moves.rs
+//! reserve.rs     whether every member lets the owner pass the limit on memory
 //! state.rs       what is the same on every member, and applying a decision to it
 //! reply_cache.rs the replies to each session's latest write, so that a batch happens once
 //! format.rs      decisions and snapshots, as they are sent and stored
@@ -42,6 +43,7 @@ pub mod refusal;
 mod replica;
 mod reply_cache;
 pub mod request;
+mod reserve;
 mod route;
 mod settings;
 mod share;

@@ -164,8 +164,10 @@ impl Owner {
     }
 
     pub fn submit(&mut self, token: u64, batch: Batch) {
-        let takes_the_time =
-            batch.runs.iter().any(|run| Request::all(&run.requests).any(|it| it.takes_the_time()));
+        let takes_the_time = batch.runs.iter().any(|run| {
+            run.caller.puts_back.is_some_and(|it| it.deadline_ms.is_some())
+                || Request::all(&run.requests).any(|it| it.takes_the_time())
+        });
         self.waiting.push_back(Waiting { token, batch, takes_the_time, seen_at: None });
     }
 
@@ -394,13 +396,8 @@ impl Owner {
         if let Some(earlier) = self.earlier_attempt(batch) {
             return earlier.token.replace(token).map_or((), |it| answer(it, Answer::InDoubt));
         }
-        let outcome = match turn.state.reply_cache.fate(batch) {
+        let outcome = match fate(turn.state, batch) {
             Fate::Forgotten => return answer(token, Answer::Forgotten),
-            Fate::Happened(_)
-                if batch.spans_a_pause == Some(true) && !has_kept_keys(turn.state, batch) =>
-            {
-                return answer(token, Answer::Forgotten);
-            }
             // A connection that keeps breaking may never outlast a round.
             Fate::Happened(outcome) if self.has_settled_a_round => {
                 return answer(token, outcome.into_answer(turn.state.era.age(turn.now.steady())));
@@ -570,6 +567,20 @@ impl Owner {
     }
 }
 
+/// As far as its router may be told.
+fn fate(state: &mut State, batch: &Batch) -> Fate {
+    match state.reply_cache.fate(batch) {
+        Fate::Happened(outcome) if batch.spans_a_pause != Some(false) => {
+            if has_kept_keys(state, batch) {
+                Fate::Happened(outcome.checked())
+            } else {
+                Fate::Forgotten
+            }
+        }
+        fate => fate,
+    }
+}
+
 /// Whether the batch's keys have been here ever since it was made. It errs only towards no.
 fn has_kept_keys(state: &mut State, batch: &Batch) -> bool {
     let serves = |request: Request| {
@@ -600,6 +611,7 @@ impl Turn<'_> {
             expired_before_ms: time.earliest_ms.max(0) as u64,
             seed: self.seed,
             allows_streams: self.state.allows_streams,
+            has_reserve: self.state.has_reserve,
             max_memory_bytes: self.state.max_memory_bytes.unwrap_or_default(),
             eviction: self.state.eviction(),
             ..Context::at(time.latest_ms.max(0) as u64)

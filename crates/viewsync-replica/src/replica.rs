@@ -18,6 +18,7 @@ use crate::interface::{Config, Output, Summary, Trouble};
 use crate::marks::{self, Notice, Tickets};
 use crate::moves::{Claim, Report, Serial};
 use crate::owner::{Owner, Turn};
+use crate::reserve::Consents;
 use crate::route::{Placement, Route};
 use crate::settings::GroupSettings;
 use crate::state::{State, Unreadable};
@@ -28,6 +29,8 @@ const TICK_US: u64 = 250_000;
 const PAUSE: Duration = Duration::from_micros(2 * TICK_US);
 /// A group with less room than this is reported to be full.
 const LEAST_ROOM_BYTES: usize = 128 << 10;
+const MAY_LACK_SALES: &str = "its donor skipped writes under release 0.4.0, and this server's files may have the \
+    only copy. Keep them, and see \"Upgrading from 0.4.0\" in the changelog";
 
 /// One member of one group.
 ///
@@ -40,6 +43,7 @@ pub struct Replica {
     /// As agreed in the latest view.
     settings: GroupSettings,
     clocks: Clocks,
+    consents: Consents,
     route: Route,
     /// While the term is this member's.
     owner: Option<Owner>,
@@ -81,6 +85,7 @@ impl Replica {
             config,
             settings: GroupSettings::default(),
             clocks: Clocks::new(now),
+            consents: Consents::default(),
             route: Route::Loading,
             owner: None,
             asks: marks::Asks::default(),
@@ -160,6 +165,7 @@ impl Replica {
             Some(Notice::Ask(ticket)) => self.asks.add(from, ticket),
             Some(Notice::Reply(ticket, mark)) => self.tickets.hear(ticket, mark),
             None if self.clocks.handle_notice(network, now, from, notice) => {}
+            None if self.consents.handle_notice(from, notice) => {}
             None => self.ownership.handle_notice(network, now.steady(), from, notice, is_behind),
         }
     }
@@ -194,6 +200,9 @@ impl Replica {
         self.answer(steady);
         // Its router judges a listing by the pieces that it has heard of when the answer comes.
         self.tell_of_pieces();
+        if let Route::Primary(placement) = &self.route {
+            self.consents.poll(network, steady, &self.config.server, placement, &mut self.state);
+        }
         let giver_of_marks = self.giver_of_marks().cloned();
         let turn = &mut Turn {
             group: &self.config.group,
@@ -395,6 +404,9 @@ impl Replica {
             }
             Update::SnapshotPart(part) => {
                 let mut restored = self.state.restore(&part, now);
+                if self.state.may_lack_sales && !self.is_from_disk {
+                    restored = restored.and(Err(MAY_LACK_SALES.into()));
+                }
                 if self.state.skipped.may_differ_from_others() && !self.is_from_disk {
                     restored =
                         restored.and(Err("its donor has skipped what another may have".into()));
@@ -428,6 +440,9 @@ impl Replica {
 
     fn apply(&mut self, network: &mut dyn Network, view: ViewId, decision: &Bytes, now: Time) {
         let own = self.owner.as_mut().and_then(|owner| owner.recognise(decision));
+        if self.route.rank_of_owner().is_some_and(|it| self.state.passes_over(decision, it)) {
+            return;
+        }
         // Only a faulty member decides beside an owner.
         if own.is_none() && self.state.engine.version().0 != self.state.position().edits {
             self.stand_down(now);
@@ -471,6 +486,7 @@ impl Replica {
         if self.owner.as_ref().map(|owner| owner.term) != own.map(Placement::term) {
             self.stand_down(now);
             self.owner = own.map(|it| Owner::new(it.term(), it.view().members.len()));
+            self.state.owned_term = own.map(Placement::term);
         }
         let route = match placement {
             Some(_) if self.is_in_minority => Route::Minority,

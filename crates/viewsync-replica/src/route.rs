@@ -22,6 +22,11 @@ pub enum Route {
 }
 
 impl Route {
+    pub(crate) fn rank_of_owner(&self) -> Option<usize> {
+        let Route::Primary(it) = self else { return None };
+        it.view().members.iter().position(|member| member.server == *it.owner())
+    }
+
     /// Whether this server's messages may be decisions, or say whose are.
     pub(crate) fn depends_on(&self, server: &Name) -> bool {
         matches!(self, Route::Primary(it) if it.owner() == server || it.successor() == Some(server))

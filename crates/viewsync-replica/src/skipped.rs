@@ -33,6 +33,11 @@ impl Skipped {
         self.digest != self.agreed
     }
 
+    /// Whether the member with this rank has said that it skipped something else than this one has.
+    pub fn is_other_at(&self, rank: usize) -> bool {
+        self.heard.get(rank).is_some_and(|it| ![0, self.digest].contains(it))
+    }
+
     pub fn enter_view(&mut self, members: usize) {
         self.heard = vec![0; members];
         // A lone founder may be unable to say anything until another server has joined it.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use viewsync_engine::{Engine, Eviction, HeldPiece, Loader, Piece, Version, memory_ceiling};
+use viewsync_owners::Term;
 use viewsync_proto::{Epoch, Format, Name, Origin, Time, View, ViewId};
 
 use crate::era::Era;
@@ -27,6 +28,10 @@ pub struct State {
     pub is_movable: bool,
     /// Whether every member of the present view can read them.
     pub allows_streams: bool,
+    /// At the owner, whether they have all [consented](crate::reserve) to that.
+    pub has_reserve: bool,
+    /// While it is this member's.
+    pub owned_term: Option<Term>,
     /// The latest epoch in which, being movable, it began or may have lost data.
     unsure_since: Option<Epoch>,
     /// The engine's note, and what that says.
@@ -46,6 +51,11 @@ pub struct State {
     /// At the owner, the number of the last `HALT` that it has carried out.
     pub ordered_halt: u64,
     pub skipped: Skipped,
+    /// It is halted for something that release 0.4.0 has skipped. That went on acknowledging, so the only copy of later
+    /// sales may be on the disk of a server that has left. No joiner takes it until it has been resumed or forced.
+    pub may_lack_sales: bool,
+    /// The last edits that it was given came from an owner that is behind it.
+    has_stale_owner: bool,
     /// That of the latest decision.
     pub stamp: Option<Stamp>,
     /// That of the latest view.
@@ -72,6 +82,8 @@ impl State {
             group,
             is_movable: false,
             allows_streams: false,
+            has_reserve: false,
+            owned_term: None,
             unsure_since: None,
             move_record: Default::default(),
             paused_piece: None,
@@ -83,6 +95,8 @@ impl State {
             exclusive_halt: None,
             ordered_halt: 0,
             skipped: Skipped::default(),
+            may_lack_sales: false,
+            has_stale_owner: false,
             stamp: None,
             epoch: None,
             applied: Version(0),
@@ -170,6 +184,7 @@ impl State {
         let previous = self.epoch.replace(view.id.epoch);
         let recovered = previous != Some(view.id.epoch);
         self.allows_streams = view.configuration.format >= Format::V8;
+        self.has_reserve = false;
         // A directory that has gone back may take the setting away.
         let is_movable = settings.is_some_and(|it| it.is_movable) || self.engine.note().is_some();
         self.is_movable = is_movable && view.configuration.format >= Format::V8;
@@ -184,6 +199,7 @@ impl State {
             // Also with no halt, or a state that is empty again would be back in its first era.
             self.era = Era::of_loss(view.id.epoch, now);
             (self.uncounted_era, self.exclusive_halt) = (None, None);
+            self.may_lack_sales = false;
         }
         if recovered && view.origin != Origin::NothingLost {
             self.reply_cache.begin_at(view.id);
@@ -191,6 +207,19 @@ impl State {
             self.reply_cache.inherit(previous);
         }
         self.skipped.enter_view(view.members.len());
+    }
+
+    /// Whether to pass over a decision of the member with this rank, which is halted for something that it has skipped.
+    /// It confirms no write, but removes expired keys as the operator reads them. It is the one that needs another state.
+    pub fn passes_over(&mut self, encoded: &Bytes, owner: usize) -> bool {
+        if !self.skipped.is_other_at(owner) {
+            self.has_stale_owner = false;
+        } else if let Ok(Decision { edits: Some(edits), .. }) = format::decode(encoded) {
+            // Its own edits may bring its count up to this one's.
+            self.has_stale_owner |= self.engine.is_ahead_of(edits);
+            return self.has_stale_owner;
+        }
+        false
     }
 
     /// `own` is where the decision ends, if it is the oldest that this engine has in flight.
@@ -223,6 +252,7 @@ impl State {
         self.exclusive_halt.take_if(|number| Some(*number) != exclusive_halt);
         if order == Some(Order::Resume) {
             self.is_halted &= self.skipped.may_differ_from_others();
+            self.may_lack_sales &= self.is_halted;
             let era = self.uncounted_era.take().unwrap_or(self.era);
             self.era = era.next(now);
         }
@@ -267,6 +297,8 @@ impl State {
             ancestors: Some(self.reply_cache.ancestors.clone()).filter(|it| !it.is_empty()),
             stamp: self.stamp,
             unsure_since: self.unsure_since,
+            has_no_better_copy: (self.skipped.digest().is_some() && !self.may_lack_sales)
+                .then_some(true),
         };
         let records = self.reply_cache.records().into_iter().map(|(view, record)| {
             let bytes = reply_bytes(&record);
@@ -293,6 +325,7 @@ impl State {
                 counts_halts,
                 stamp,
                 unsure_since,
+                has_no_better_copy,
             } => {
                 if let Some(share) = share {
                     let share = Some(share).filter(|it| it.is_possible());
@@ -305,6 +338,8 @@ impl State {
                     self.allow_for_an_uncounted_halt(now);
                 }
                 self.skipped.inherit(&skipped);
+                self.may_lack_sales =
+                    is_halted && skipped.digest().is_some() && has_no_better_copy.is_none();
                 self.reply_cache.covers_from = reply_cache_covers_from;
                 self.reply_cache.ancestors = ancestors.unwrap_or_default();
                 (self.stamp, self.unsure_since) = (stamp, unsure_since);

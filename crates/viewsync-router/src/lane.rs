@@ -17,8 +17,8 @@ mod local;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use viewsync_proto::Time;
-use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Replies, Run};
+use viewsync_proto::{Format, Time};
+use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Placement, Replies, Run};
 
 use self::following::SMOOTH_TRIP;
 use self::local::Local;
@@ -238,7 +238,7 @@ impl Lane {
             }
             trip.batch.retry_in(term);
             trip.batch.follows = None;
-            trip.batch.spans_a_pause = net.clock.has_paused_since(trip.made_at).then_some(true);
+            trip.batch.spans_a_pause = Some(net.clock.has_paused_since(trip.made_at));
             trip.send(self.id, net);
             let id = trip.batch.id();
             self.recall_followers(id);
@@ -337,6 +337,12 @@ impl Lane {
                 session.trip = Some(Trip { ticket: None, ..trip });
                 return;
             }
+            reply = Reply::Answer(Answer::Forgotten);
+        }
+        let may_move = |it: &Placement| it.view().configuration.format >= Format::V8;
+        if matches!(&reply, Reply::Answer(it) if trip.batch.is_answered_blindly(it))
+            && net.groups[self.id].placement().is_none_or(may_move)
+        {
             reply = Reply::Answer(Answer::Forgotten);
         }
         let lacked_only_a_pass = matches!(reply, Reply::ShowPass(_));

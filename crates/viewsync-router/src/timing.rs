@@ -23,6 +23,8 @@ pub const TIMEOUT: Duration = ms(10_000);
 pub const LOADING_WAIT: Duration = ms(3000);
 /// The same for one that is out of reach. A path may have been mended for this long before a dial shows it.
 pub const CUT_OFF_WAIT: Duration = ms(1500);
+/// How long a pop is offered back to a group that is full or down. Its client has gone, so nothing else bounds that.
+pub const PUTTING_BACK_LASTS: Duration = ms(60_000);
 /// The least that an owner is given to answer a batch.
 pub const LAST_CHANCE: Duration = ms(400);
 

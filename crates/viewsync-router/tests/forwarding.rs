@@ -325,13 +325,31 @@ fn a_request_that_no_owner_answers_is_given_up_on_although_others_are_answered()
 
 #[test]
 fn a_pause_of_this_server_fails_no_request() {
+    // The owner says that it has checked the batch's keys, or that the batch has only now run.
+    for field in [&b"\x09\xf5"[..], b"\x03\x81\x01"] {
+        let mut it = paused_with_a_write();
+        let first = it.serve();
+        let replies = [b"\xa4\x00\x81\x01\x01\x81\x05\x02\x45+OK\r\n", field].concat();
+        let replies = minicbor::decode(&replies).unwrap();
+        let again = it.end(Reply::Answer(Answer::Replies(replies, EraAge::default())));
+        assert_eq!((again.session, again.number), (first.session, first.number));
+        assert_eq!(it.heard(), "+OK\r\n");
+    }
+}
+
+fn paused_with_a_write() -> Outsider {
     let mut it = Outsider::new();
     it.say("SET seat ann\n");
     it.now = it.now + Duration::from_secs(60);
     it.poll();
-    let (first, again) = (it.serve(), it.serve());
-    assert_eq!((again.session, again.number), (first.session, first.number));
-    assert_eq!(it.heard(), "+OK\r\n");
+    it
+}
+
+#[test]
+fn unless_its_owner_repeats_a_reply_without_having_heeded_the_pause() {
+    let mut it = paused_with_a_write();
+    assert_eq!([it.serve(), it.serve()].map(|it| it.spans_a_pause), [Some(false), Some(true)]);
+    assert!(it.heard().starts_with("-INDOUBT"));
 }
 
 #[test]

@@ -185,16 +185,21 @@ impl Store {
         Ok(self.connection.parse::<Vec<i64>>(replies)?.into_iter().map(life).collect())
     }
 
-    /// Fails for a cache's server that could not guard a write against arriving late.
-    pub fn check_guards_writes(&mut self) -> anyhow::Result<()> {
-        if self.is_cache() {
-            let known: Vec<Value> = self.connection.call(&["COMMAND", "INFO", "keystamp"])?;
-            ensure!(
-                known != [Value::Nil],
-                "that server is of an older release: give one that is upgraded"
-            );
+    /// No write of an earlier import takes effect after this. One that is still running sends its own again.
+    pub fn void_earlier_writes(&mut self) -> anyhow::Result<()> {
+        if !self.is_cache() {
+            return Ok(());
         }
-        Ok(())
+        let replies = self.connection.exchange(Pipeline::default().add(&["VOIDSTAMPS"]))?;
+        match replies.iter().find_map(first_error) {
+            Some(error) if error.starts_with("ERR unsupported command") => {
+                bail!("a server of the cache is of an older release: finish the upgrade")
+            }
+            // Such a user is refused later, with the name of a key.
+            Some(error) if error.starts_with("NOPERM") => Ok(()),
+            Some(error) => bail!("cannot write to every group: {} says: {error}", self.name()),
+            None => Ok(()),
+        }
     }
 
     pub fn read(&mut self, keys: &[&[u8]]) -> anyhow::Result<Vec<Found>> {

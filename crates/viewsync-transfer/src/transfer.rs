@@ -276,7 +276,7 @@ impl Transfer {
 
     /// Leaves the destination as it is. Returns whether to go on and copy.
     pub fn check(&mut self, source: &mut Store, destination: &mut Store) -> anyhow::Result<bool> {
-        destination.check_guards_writes().context("nothing was written")?;
+        destination.void_earlier_writes().context("nothing was written")?;
         let checked = self.survey(source, destination).and_then(|samples| {
             self.check_findings(destination)?;
             let goes_on = !self.choices.dry_run && self.to_write() > 0;

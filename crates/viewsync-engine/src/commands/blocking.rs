@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::arguments::End;
+use super::putting_back::Inverse;
 use super::streams::reading::Read;
 use super::{Command, Words, lists, pops};
 use crate::call::Call;
@@ -48,7 +49,7 @@ pub struct Wait {
     /// the command does, and remembers nothing that another client can change.
     pub probe: Vec<Vec<u8>>,
     /// The command that puts back what it takes, if that is then nowhere else.
-    inverse: Option<&'static [u8]>,
+    inverse: Option<Inverse>,
 }
 
 impl Wait {
@@ -75,17 +76,8 @@ impl Wait {
         };
         let probe =
             probe.iter().copied().chain(keys.iter().map(Vec::as_slice)).chain(ids.iter().copied());
-        let is_from_left =
-            || words.iter().skip(3 + keys.len()).any(|it| it.eq_ignore_ascii_case(b"left"));
-        let inverse: Option<&[u8]> = match command.name {
-            "blpop" => Some(b"LPUSH"),
-            "blmpop" if is_from_left() => Some(b"LPUSH"),
-            "brpop" | "blmpop" => Some(b"RPUSH"),
-            "bzpopmin" | "bzpopmax" | "bzmpop" => Some(b"ZADD"),
-            _ => None,
-        };
         Some(Wait {
-            inverse,
+            inverse: Inverse::of(command, words),
             timeout: Some(timeout).filter(|it| !it.is_zero()),
             probe: probe.map(Vec::from).collect(),
             words: words.iter().copied().map(Vec::from).collect(),
@@ -110,25 +102,11 @@ impl Wait {
         self.inverse.is_some()
     }
 
-    /// The command that puts back what this reply to a [pop](Wait::pops) has, where it was.
-    pub fn undoing<'a>(&self, mut reply: &'a [u8]) -> Option<Vec<&'a [u8]>> {
-        let mut strings = Vec::new();
-        while let Some(end) = memchr::memchr(b'\n', reply) {
-            let (&kind, text) = reply.split_off(..=end)?.trim_ascii_end().split_first()?;
-            match kind {
-                b'$' => {
-                    let length = usize::try_from(integer(text).ok()?).ok()?;
-                    strings.push(&reply.split_off(..length + 2)?[..length]);
-                }
-                b',' => strings.push(text),
-                _ => {}
-            }
-        }
-        let (inverse, (key, taken)) = (self.inverse?, strings.split_first()?);
-        // A member that has been added again keeps its new score.
-        let option = (inverse == b"ZADD").then_some(&b"NX"[..]);
-        // Backwards, the first element ends up outermost, and each score comes before its member.
-        Some([inverse, key].into_iter().chain(option).chain(taken.iter().copied().rev()).collect())
+    /// The commands that [put back](crate::Engine::put_back) what this reply to a [pop](Wait::pops) has. They are to be
+    /// sent one at a time, from the last to the first.
+    pub fn undoing(&self, reply: &[u8]) -> Vec<Vec<Vec<u8>>> {
+        let words = Vec::from_iter(self.words.iter().map(Vec::as_slice));
+        self.inverse.and_then(|it| it.commands(&words, reply)).unwrap_or_default()
     }
 
     /// Whether a change with this event can give it something, or an error. It errs only towards yes.
@@ -196,39 +174,4 @@ pub fn shift(call: &mut Call, words: &Words, from: End, to: End) -> Result {
 
 pub fn lmove(call: &mut Call, words: &Words) -> Result {
     shift(call, words, lists::side(words[3])?, lists::side(words[4])?)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use super::*;
-    use crate::host::NoHost;
-    use crate::{Context, Engine, Protocol};
-
-    #[test]
-    fn whatever_a_pop_takes_can_be_put_back_as_it_was() {
-        #[rustfmt::skip]
-        let pops = [
-            "BLPOP none left 0", "BRPOP left 0", "BLMPOP 0 2 none left LEFT COUNT 3", "BLMPOP 0 1 left RIGHT COUNT 9",
-            "BZPOPMIN z 0", "BZPOPMAX none z 0", "BZMPOP 0 1 z MIN COUNT 2", "BZMPOP 0 1 z MAX COUNT 9",
-        ];
-        for (pop, protocol) in
-            pops.iter().flat_map(|it| [(it, Protocol::Resp2), (it, Protocol::Resp3)])
-        {
-            let (mut engine, context) =
-                (Engine::new(Arc::new(NoHost)), Context { protocol, ..Context::at(1) });
-            let mut ask = |words: &Words| engine.execute(&context, words).to_vec();
-            let words = |line: &'static str| Vec::from_iter(line.split(' ').map(str::as_bytes));
-            ask(&words("RPUSH left a $1\r\n  d"));
-            ask(&words("ZADD z -inf a 0.1 *2\r\n 1e300 c"));
-            let look = [words("LRANGE left 0 -1"), words("ZRANGE z 0 -1 WITHSCORES")];
-            let (before, pop) = (look.each_ref().map(|it| ask(it)), words(pop));
-            let (wait, reply) =
-                (Wait::of(Command::resolve(&pop).unwrap(), &pop).unwrap(), ask(&pop));
-            assert_ne!(look.each_ref().map(|it| ask(it)), before);
-            ask(&wait.undoing(&reply).unwrap());
-            assert_eq!(look.each_ref().map(|it| ask(it)), before, "{}", reply.escape_ascii());
-        }
-    }
 }

@@ -72,11 +72,18 @@ pub fn dbsize(call: &mut Call, _: &Words) -> Result {
     Ok(())
 }
 
+pub fn void_stamps(call: &mut Call, _: &Words) -> Result {
+    call.require_owner()?;
+    call.voidings += 1;
+    call.reply.ok();
+    Ok(())
+}
+
 pub fn flush(call: &mut Call, words: &Words) -> Result {
     if !are_flush_options(&words[1..]) {
         return Err(SYNTAX);
     }
-    call.reply.ok();
+    void_stamps(call, words)?;
     let Some(whole) = call.host.piece() else {
         return if call.keys.key_count() > 0 { call.edit(Edit::Flush) } else { Ok(()) };
     };

@@ -96,7 +96,12 @@ pub fn lpos(call: &mut Call, words: &Words) -> Result {
 /// Gives the new length.
 fn push_one(call: &mut Call, key: &[u8], end: End, element: &[u8]) -> Result<usize> {
     let len = call.keys.collection(key, List)?.len();
-    call.edit(Edit::Insert { key, rank: if end == End::Front { 0 } else { len }, element })?;
+    call.edit(Edit::Insert {
+        key,
+        rank: if end == End::Front { 0 } else { len },
+        element,
+        popped_at: None,
+    })?;
     Ok(len + 1)
 }
 
@@ -121,7 +126,7 @@ pub fn lset(call: &mut Call, words: &Words) -> Result {
     }
     let rank = rank_of(words[2], list)?.ok_or(Error::new("ERR index out of range"))?;
     call.reply.ok();
-    call.edit(Edit::Insert { key, rank, element: words[3] })?;
+    call.edit(Edit::Insert { key, rank, element: words[3], popped_at: None })?;
     call.remove_range(key, List, rank + 1..rank + 2)
 }
 
@@ -134,7 +139,12 @@ pub fn linsert(call: &mut Call, words: &Words) -> Result {
         return Ok(());
     };
     call.reply.integer(list.len() + 1);
-    call.edit(Edit::Insert { key, rank: pivot + usize::from(is_after), element: words[4] })
+    call.edit(Edit::Insert {
+        key,
+        rank: pivot + usize::from(is_after),
+        element: words[4],
+        popped_at: None,
+    })
 }
 
 pub fn lrem(call: &mut Call, words: &Words) -> Result {

@@ -11,6 +11,7 @@ mod hashes;
 mod keys;
 mod lists;
 mod pops;
+mod putting_back;
 mod ranges;
 mod sampling;
 mod scan;
@@ -26,6 +27,7 @@ use std::sync::LazyLock;
 
 pub use self::blocking::Wait;
 pub use self::expiry::takes_the_time;
+pub use self::putting_back::{Receipt, put_back};
 pub use self::scan::prefix_of_keys;
 pub use self::scripts::parse_digest;
 use hashbrown::HashMap;
@@ -178,7 +180,7 @@ impl Command {
             "setex" | "psetex" | "mset" | "getset" | "append" | "setrange" | "incr" | "decr"
             | "incrby" | "decrby" | "incrbyfloat" | "hset" | "hmset" | "hincrby" | "zincrby"
             | "lpush" | "rpush" | "publish" | "spublish" | "script" | "time" | "xadd"
-            | "xreadgroup" | "xclaim" | "xautoclaim" => true,
+            | "voidstamps" | "xreadgroup" | "xclaim" | "xautoclaim" => true,
             _ => false,
         }
     }

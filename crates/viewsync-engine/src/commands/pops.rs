@@ -2,6 +2,7 @@
 
 use super::Words;
 use super::arguments::{End, at_least, count, key_count, name, take, take_option};
+use super::putting_back::give_receipt;
 use crate::call::Call;
 use crate::data::{Kind, Member};
 use crate::error::{Error, Result, SYNTAX};
@@ -17,6 +18,7 @@ fn pop_with(
     count: usize,
     answer: impl FnOnce(&mut Reply, Popped),
 ) -> Result {
+    give_receipt(call, key);
     let held = call.keys.collection(key, kind)?;
     let ranks = end.window(0..held.len(), 0, count);
     answer(&mut call.reply, &mut call.budget.visit_each(held.range(end.walk(ranks.clone())))?);

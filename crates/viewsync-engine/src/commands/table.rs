@@ -132,6 +132,8 @@ pub static COMMANDS: &[Command] = &[
         .help("[ASYNC|SYNC]", "Deletes every key"),
     writes("flushall", -1, keys::flush).no_keys(EveryGroup)
         .help("[ASYNC|SYNC]", "Deletes every key"),
+    writes("voidstamps", 1, keys::void_stamps).no_keys(EveryGroup)
+        .help("", "Voids every reply to KEYSTAMP so far, for viewsync-cache import"),
 
     // Hashes
     reads("hget", 3, hashes::hget)

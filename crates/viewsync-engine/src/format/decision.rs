@@ -31,6 +31,11 @@ pub fn encode(from: u64, to: u64, encoded: &[u8], causes: &[u8]) -> Vec<u8> {
     decision
 }
 
+/// How many edits the group had made before it.
+pub fn start(decision: &[u8]) -> Result<u64, FormatError> {
+    Ok(minicbor::decode::<Header>(decision)?.after)
+}
+
 pub fn causes(decision: &[u8]) -> Result<&[u8], FormatError> {
     Ok(minicbor::decode::<Header>(decision)?.causes.unwrap_or_default())
 }

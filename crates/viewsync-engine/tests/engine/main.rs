@@ -7,6 +7,7 @@ mod expiry;
 mod formats;
 mod limits;
 mod pieces;
+mod putting_back;
 mod replication;
 mod routing;
 mod scripts;

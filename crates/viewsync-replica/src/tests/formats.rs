@@ -68,6 +68,7 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
         ancestors: None,
         stamp: None,
         unsure_since: None,
+        has_no_better_copy: None,
     };
     assert_eq!(format::encode(&header, 0), HEADER);
 

@@ -346,6 +346,12 @@ fn a_router_that_was_paused_has_a_write_confirmed_again_only_by_a_group_that_has
     });
     finish(&mut source, &mut target);
     assert_eq!(batches.each_mut().map(|it| source.send_again(it)), [":2", ":2"]);
-    batches.iter_mut().for_each(|it| it.spans_a_pause = Some(true));
-    assert_eq!(batches.each_mut().map(|it| source.send_again(it)), ["Forgotten", ":2"]);
+    let unchecked = source.answers[&source.tokens].clone();
+    // A router of 0.4.0 does not say.
+    for spans_a_pause in [None, Some(true)] {
+        batches.iter_mut().for_each(|it| it.spans_a_pause = spans_a_pause);
+        assert_eq!(batches.each_mut().map(|it| source.send_again(it)), ["Forgotten", ":2"]);
+    }
+    assert!(batches[1].is_answered_blindly(&unchecked));
+    assert!(!batches[1].is_answered_blindly(&source.answers[&source.tokens]));
 }

@@ -6,6 +6,7 @@ mod handover;
 mod marks;
 mod nonsense;
 mod pieces;
+mod stamps;
 mod stories;
 #[path = "../../../viewsync-owners/src/tests/views.rs"]
 mod views;
@@ -51,6 +52,8 @@ struct Wire {
     is_loading: bool,
     /// Which servers acknowledge nothing.
     has_stopped: [bool; 3],
+    /// Whose notices are lost.
+    is_mute: [bool; 3],
 }
 
 impl Network for Wire {
@@ -67,7 +70,9 @@ impl Network for Wire {
     }
 
     fn tell(&mut self, server: &Name, notice: Bytes) {
-        self.notices.extend(server[1..].parse().map(|to| (self.user, to, notice)));
+        if !self.is_mute[self.user] {
+            self.notices.extend(server[1..].parse().map(|to| (self.user, to, notice)));
+        }
     }
 
     fn distance(&self, _: &Name) -> Duration {

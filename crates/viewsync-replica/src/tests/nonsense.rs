@@ -110,6 +110,63 @@ fn every_member_takes_the_deliveries_that_drain_a_full_group() {
     assert_eq!((group.halts(), group.wire.has_stopped), (vec![false; 3], [false; 3]));
 }
 
+/// A member of release 0.4.0 would halt, and never consents.
+#[test]
+fn no_delivery_passes_the_limit_until_every_member_of_the_view_has_consented() {
+    let mut group = Group::with("1");
+    Arc::make_mut(&mut group.view.configuration).format = viewsync_proto::Format::V8;
+    group.change_view();
+    let (owner, other) = (group.owner(), (group.owner() + 1) % 3);
+    assert_eq!(group.ask(run("XGROUP CREATE sales ledger 0 MKSTREAM")), "+OK");
+    while !group.ask(run(&["XADD sales 1-* seat 1"; 100].join(";"))).contains("OOM") {}
+    let delivery = run("XREADGROUP GROUP ledger one COUNT 20 STREAMS sales >");
+    group.wire.is_mute[other] = true;
+    group.change_view();
+    assert!(group.ask(delivery.clone()).starts_with("-OOM"), "it consented in another view");
+    assert!(group.replicas[owner].summary().memory_bytes <= 1 << 20);
+
+    // Its notice was only lost.
+    group.wire.is_mute[other] = false;
+    group.wait_ms(250);
+    group.run(ALL);
+    assert!(group.ask(delivery).starts_with('*'));
+}
+
+#[test]
+fn a_member_gives_no_way_to_an_owner_that_has_skipped_sales() {
+    let mut group = Group::new();
+    let (owner, other) = (group.owner(), (group.owner() + 1) % 3);
+    group.ask(run("SET hold ann; SET seat ann"));
+    let stale = group.snapshot(owner);
+    group.ask(run("SET hold bob"));
+    group.load(owner, &stale);
+    group.replicas[owner].state.skipped.add(b"a sale");
+    group.change_view();
+    // The second would fit, since the first brings the counts level.
+    ["DEL seat", "DEL hold"].iter().for_each(|it| _ = group.ask(run(it)));
+    assert_eq!(group.replicas[owner].summary().keys, 0);
+    assert_eq!((group.replicas[other].summary().keys, group.replicas[other].trouble()), (2, None));
+}
+
+#[test]
+fn no_joiner_takes_what_the_last_release_halted_with_until_that_is_resumed_or_forced() {
+    for accept in [|group: &mut Group| _ = group.resume(), Group::lose_data] {
+        let mut group = Group::new();
+        (0..3).for_each(|at| group.hand_nonsense_to(at));
+        group.run(ALL);
+        group.replicas[0].state.may_lack_sales = true;
+        group.restart_from(&group.snapshot(0));
+        group.run(ALL);
+        assert!(!group.wire.has_resigned);
+        let halted = group.snapshot(0);
+        accept(&mut group);
+        group.load(1, &group.snapshot(0));
+        assert!(!group.wire.has_resigned);
+        group.load(1, &halted);
+        assert!(group.wire.has_resigned);
+    }
+}
+
 /// The message may have given the key a longer life, at the members that could read it.
 #[test]
 fn a_member_that_has_skipped_a_message_removes_no_expired_key() {

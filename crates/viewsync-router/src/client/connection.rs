@@ -404,8 +404,8 @@ impl Connection {
             writes,
             needs_owner: match kind {
                 Kind::Command(command) => command.always_needs_owner(words),
-                Kind::Watch | Kind::Stamp => false,
-                Kind::Order => true,
+                Kind::Watch => false,
+                Kind::Stamp | Kind::Order => true,
             },
         }
     }

@@ -212,6 +212,26 @@ fn a_job_is_put_back_however_its_client_goes_while_the_try_is_under_way() {
 }
 
 #[test]
+fn a_job_goes_back_with_its_receipt_and_is_offered_to_a_full_group_for_a_minute() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
+    it.tell_of_jobs();
+    it.measure_sockets(false);
+    it.router.close(1);
+    let answer = |reply: &str| Reply::Answer(crate::pieces::replies(&[reply], false));
+    let pop = it.end(answer(&format!("+TAKEN 7 5000\r\n{JOB}")));
+    assert_eq!(pop.runs[0].caller.wants_receipts, Some(true));
+    let began = it.now;
+    while !it.router.end_pops() {
+        it.wait(10);
+        if !it.batches.is_empty() {
+            let push = it.end(answer("-OOM\r\n"));
+            assert_eq!(push.runs[0].caller.puts_back.unwrap().deadline_ms, Some(5000));
+        }
+    }
+    assert_eq!((it.now - began).as_secs(), 60);
+}
+
+#[test]
 fn a_connection_that_has_been_closed_lasts_no_longer_than_its_try() {
     let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
     it.tell_of_jobs();

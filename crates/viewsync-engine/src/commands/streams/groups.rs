@@ -11,11 +11,13 @@ use crate::data::Kind;
 use crate::data::stream::{Consumer, Group, Head, Id, Pending};
 use crate::error::{Result, fail};
 use crate::format::effects::NO_EVENT;
-use crate::limits::{MAX_KEY_BYTES, NAME_TOO_LARGE};
+use crate::limits::{MAX_KEY_BYTES, MAX_WRITE_BYTES, NAME_TOO_LARGE};
 use crate::text::number::{Short, integer};
 
 /// A consumer that gets nothing is noted as seen only this often, so that to ask is seldom to write.
 const SEEN_EVERY_MS: u64 = 1000;
+/// In one request.
+const MOST_REWOUND: usize = 10_000;
 
 const SUBCOMMANDS: &[Subcommand] = &[
     ("create", -5, "key group id|$ [MKSTREAM] [ENTRIESREAD count]"),
@@ -117,6 +119,26 @@ impl GroupAt<'_> {
         remove(call, self.key, &Consumer::name(self.name, consumer))?;
         Ok(ids.len())
     }
+}
+
+/// Has a group read its last entries again, as far as they are pending and have had no delivery. An entry that another
+/// has been read after stays pending, or that one would be delivered twice.
+pub fn rewind(call: &mut Call, key: &[u8], name: &[u8]) -> Result {
+    let (at, held) = (GroupAt { key, name }, stream(&call.keys, key)?);
+    let Some(old) = held.group(name) else { return Ok(()) };
+    let read = held.0.range(held.entry_ranks(Id::ZERO..=old.last_delivered).rev()).map(Id::of);
+    let is_back = |id: &Id| held.pending(name, *id).is_some_and(|it| it.deliveries == 0);
+    let (ids, mut group) = (Vec::from_iter(read.take(MOST_REWOUND).take_while(is_back)), old);
+    call.announce(NO_EVENT);
+    for id in ids {
+        if call.written_bytes() < MAX_WRITE_BYTES / 4 * 3 {
+            at.acknowledge(call, id)?;
+            let entries_read = group.entries_read.and_then(|it| it.checked_sub(1));
+            group = Group { last_delivered: id.previous().unwrap_or_default(), entries_read };
+        }
+    }
+    call.announce("xgroup-setid");
+    if group.last_delivered == old.last_delivered { Ok(()) } else { at.put(call, group) }
 }
 
 /// Each pending entry repeats it.

@@ -23,7 +23,7 @@ pub struct Read<'a, 'b> {
     pub keys: &'b Words<'a>,
     pub ids: &'b Words<'a>,
     count: usize,
-    needs_ack: bool,
+    pub needs_ack: bool,
 }
 
 /// Where the keys are, as [`Read::parse`] finds them if it succeeds.

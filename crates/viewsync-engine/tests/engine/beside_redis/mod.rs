@@ -58,7 +58,7 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
         "msetex" => command
             .windows(2)
             .any(|it| it[0].ends_with(b"XAT") && matches!(&it[1][..], b"1" | b"2")),
-        "xload" | "xunread" | "dumppage" => true,
+        "xload" | "xunread" | "dumppage" | "voidstamps" => true,
         "memory" => !command.get(1).is_some_and(|it| it.eq_ignore_ascii_case(b"usage")),
         // So short an idle time would race with the clocks.
         "xclaim" | "xautoclaim" | "xpending" => {
@@ -303,8 +303,10 @@ impl<S: Subject> Pair<S> {
             self.redis.ask(&[&[b"COMMAND".into(), b"GETKEYS".into()], &command[..]].concat()).items;
         let ours = Command::resolve(&command).unwrap().keys(&command);
         assert!(
-            matches!(&*name(&command), "spublish" | "xload" | "xunread" | "dumppage")
-                || theirs.is_empty() && name(&command) == "xinfo"
+            matches!(
+                &*name(&command),
+                "spublish" | "xload" | "xunread" | "dumppage" | "voidstamps"
+            ) || theirs.is_empty() && name(&command) == "xinfo"
                 || ours.eq(theirs.iter().map(|it| &it.text)),
             "{}",
             show(&command)
@@ -366,7 +368,10 @@ fn compare_with_redis(ours: impl Subject, lag_ms: u64) {
     // Redis gives the places of keys for each subcommand.
     let is_comparable = |it: &&Command| {
         is_redis_8
-            && !matches!(it.name, "xgroup" | "xinfo" | "xload" | "xunread" | "dumppage" | "memory")
+            && !matches!(
+                it.name,
+                "xgroup" | "xinfo" | "xload" | "xunread" | "dumppage" | "voidstamps" | "memory"
+            )
     };
     for ours in viewsync_engine::COMMANDS.iter().filter(is_comparable) {
         let theirs = redis.ask(&["COMMAND", "INFO", ours.name]).items.remove(0).items;

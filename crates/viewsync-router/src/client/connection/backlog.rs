@@ -130,13 +130,22 @@ impl Connection {
         most_bytes: usize,
         most_requests: usize,
     ) -> Option<(Run, bool)> {
+        let (returning, wants_receipts) =
+            (self.putting_back(), self.may_hold_a_pop().then_some(true));
         let backlog = self.backlogs.get_mut(&id)?;
         let (mut count, mut bytes, mut has_writes) = (0, 0, false);
+        let (mut puts_back, mut wants_stamps) = (None, None);
         let sent = backlog.sent_requests();
         for request in backlog.requests.range(sent..).take(most_requests) {
-            if count > 0 && bytes + request.encoded_bytes as usize > most_bytes {
+            // Nothing follows a command that puts something back, and it is alone in its run.
+            let receipt = returning.filter(|it| it.0 == request.slot).map(|it| it.1);
+            if count > 0
+                && (receipt.is_some() || bytes + request.encoded_bytes as usize > most_bytes)
+            {
                 break;
             }
+            puts_back = receipt;
+            wants_stamps = wants_stamps.or(matches!(request.kind, Kind::Stamp).then_some(true));
             (count, bytes) = (count + 1, bytes + request.encoded_bytes as usize);
             has_writes |= request.writes;
         }
@@ -152,6 +161,9 @@ impl Connection {
             operator,
             author: self.listening.author(),
             wants_touched_keys: self.listening.has_tracked_reads().then_some(true),
+            wants_receipts,
+            puts_back,
+            wants_stamps,
         };
         Some((Run { caller, requests }, has_writes))
     }

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use viewsync_engine::{Command, Wait};
+use viewsync_engine::{Command, Receipt, Wait};
 use viewsync_proto::Time;
 use viewsync_replica::request;
 use viewsync_resp::{Protocol, Value};
@@ -20,6 +20,7 @@ use super::{Connection, Context, Halt, Outcome, Stage, fail};
 use crate::Stats;
 use crate::feed::Cue;
 use crate::net::{GroupId, Net};
+use crate::timing::{PUTTING_BACK_LASTS, TICK};
 
 const NO_ROOM: &str = "ERR the commands that wait at this server would come to more than 16 MiB";
 
@@ -28,6 +29,30 @@ pub struct Waiting {
     wait: Wait,
     ends_at: Time,
     state: State,
+    debt: Debt,
+}
+
+/// What is to be put back.
+#[derive(Default)]
+struct Debt {
+    receipt: Receipt,
+    /// The last is the next.
+    commands: Vec<Vec<Vec<u8>>>,
+    sent_at: Time,
+    gives_up_at: Time,
+    is_refused: bool,
+}
+
+impl Debt {
+    fn note_reply(&mut self, reply: &[u8]) {
+        let is_for_now = |code: &&str| reply.starts_with(code.as_bytes());
+        self.is_refused = self.sent_at < self.gives_up_at
+            && ["-OOM", "-MISCONF", "-CLUSTERDOWN", "-BUSY"].iter().any(is_for_now);
+        if !self.is_refused && self.commands.pop().is_some() && reply.starts_with(b"-") {
+            let why = reply.trim_ascii_end().escape_ascii();
+            tracing::warn!(%why, "may not have put back what a client popped as it hung up");
+        }
+    }
 }
 
 #[derive(PartialEq)]
@@ -40,6 +65,7 @@ enum State {
     MustTry,
     /// A pop has had this reply, which the client gets if it is still there.
     Holding(Vec<u8>),
+    Owing,
     PuttingBack(u64),
     Answered,
 }
@@ -50,7 +76,8 @@ impl Connection {
         let longest = Duration::from_secs(u32::MAX.into());
         let ends_at = cx.net.clock.running + wait.timeout.unwrap_or(longest).min(longest);
         let state = State::Trying(self.last_slot);
-        self.waiting = Some(Box::new(Waiting { command, wait, ends_at, state }));
+        self.waiting =
+            Some(Box::new(Waiting { command, wait, ends_at, state, debt: Debt::default() }));
     }
 
     pub(super) fn is_probe(&self, slot: u64) -> bool {
@@ -58,20 +85,18 @@ impl Connection {
     }
 
     /// Gives what the client is to get of the reply for this slot.
-    pub(super) fn handle_blocked_reply<'a>(&mut self, slot: u64, reply: &'a [u8]) -> &'a [u8] {
+    pub(super) fn handle_blocked_reply<'a>(&mut self, slot: u64, mut reply: &'a [u8]) -> &'a [u8] {
         let is_probe = self.is_probe(slot);
         let Some(waiting) = &mut self.waiting else { return reply };
         let is_error = reply.starts_with(b"-");
         if waiting.state == State::PuttingBack(slot) {
-            if is_error {
-                let why = reply.trim_ascii_end().escape_ascii();
-                tracing::warn!(%why, "may not have put back what a client popped as it hung up");
-            }
-            waiting.state = State::Answered;
+            waiting.debt.note_reply(reply);
+            waiting.state = State::Owing;
             return b"";
         } else if !is_probe && waiting.state != State::Trying(slot) {
             return reply;
         }
+        waiting.debt.receipt = Receipt::take(&mut reply).unwrap_or_default();
         waiting.state = match waiting.wait.note_reply(reply) {
             true => State::FoundNothing,
             false if is_error => State::Answered,
@@ -101,7 +126,18 @@ impl Connection {
     fn wait(&mut self, cx: &mut Context, waiting: &mut Waiting) -> Outcome {
         let (client, now) = (self.id(), cx.net.clock.running);
         if let State::Holding(reply) = &waiting.state {
-            waiting.state = self.hand_over(cx, &waiting.wait, reply)?;
+            if self.stage == Stage::Open {
+                self.await_presence(cx)?;
+                self.outbox.answer(reply);
+                (self.has_popped, waiting.state) = (true, State::Answered);
+                return Ok(());
+            }
+            self.give_up();
+            waiting.debt.commands = waiting.wait.undoing(reply);
+            (waiting.debt.gives_up_at, waiting.state) = (now + PUTTING_BACK_LASTS, State::Owing);
+        }
+        if waiting.state == State::Owing {
+            waiting.state = self.put_back(cx, &mut waiting.debt)?;
             return Ok(());
         } else if !matches!(waiting.state, State::FoundNothing | State::MustTry) {
             return Ok(());
@@ -143,22 +179,28 @@ impl Connection {
         self.await_presence(cx)
     }
 
-    fn hand_over(&mut self, cx: &mut Context, wait: &Wait, reply: &[u8]) -> Outcome<State> {
-        if self.stage == Stage::Open {
-            self.await_presence(cx)?;
-            self.outbox.answer(reply);
-            self.has_popped = true;
-            return Ok(State::Answered);
+    fn put_back(&mut self, cx: &mut Context, debt: &mut Debt) -> Outcome<State> {
+        let Some(words) = debt.commands.last() else { return Ok(State::Answered) };
+        let now = cx.net.clock.running;
+        if debt.is_refused && now - debt.sent_at < TICK {
+            return Err(Halt::Later);
         }
-        self.give_up();
-        let Some(words) = wait.undoing(reply) else { return Ok(State::Answered) };
+        let words = Vec::from_iter(words.iter().map(Vec::as_slice));
         let command = Command::resolve(&words).or_else(|it| fail(it.text()))?;
         let id = self.group_of(cx, words[1])?;
-        self.forget_lateness(cx.net.clock.running);
+        debt.sent_at = now;
+        self.forget_lateness(now);
         self.send(cx, id, Kind::Command(command), true, &words, |out| {
             request::command(out, &words)
         });
         Ok(State::PuttingBack(self.last_slot))
+    }
+
+    /// The slot of the command that is doing so.
+    pub(super) fn putting_back(&self) -> Option<(u64, Receipt)> {
+        let waiting = self.waiting.as_ref()?;
+        let State::PuttingBack(slot) = waiting.state else { return None };
+        Some((slot, waiting.debt.receipt))
     }
 
     fn look_again(&mut self, cx: &mut Context, waiting: &Waiting, cue: Cue) -> Outcome<State> {
@@ -196,7 +238,10 @@ impl Connection {
     pub fn may_hold_a_pop(&self) -> bool {
         self.waiting.as_ref().is_some_and(|it| {
             it.wait.pops()
-                && matches!(it.state, State::Trying(_) | State::Holding(_) | State::PuttingBack(_))
+                && matches!(
+                    it.state,
+                    State::Trying(_) | State::Holding(_) | State::Owing | State::PuttingBack(_)
+                )
         })
     }
 

@@ -39,7 +39,7 @@ enum Join {
     AnyKey,
     /// `SCRIPT LOAD`. A group that missed it says `NOSCRIPT`, as clients expect now and then.
     AnySuccess,
-    /// `SCRIPT EXISTS`.
+    /// `SCRIPT EXISTS`, and what every group must say `OK` to.
     AllTrue,
     /// `SCAN`, of the share with this number, out of so many.
     Page(u64, u64),
@@ -90,7 +90,7 @@ impl Connection {
                 Join::AnyKey
             }
             _ if is_script(b"load") || is_script(b"kill") => Join::AnySuccess,
-            _ if is_script(b"exists") => Join::AllTrue,
+            _ if is_script(b"exists") || command.name == "voidstamps" => Join::AllTrue,
             _ => Join::Flushed,
         };
         let bytes = words.iter().map(|it| it.len().max(WORD_BYTES)).sum::<usize>();

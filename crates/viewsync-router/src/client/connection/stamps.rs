@@ -1,7 +1,8 @@
 //! `WATCH` in two steps, so that one pipeline can guard many transactions, each by its own key and in any group.
 //!
 //! `viewsync-cache import` writes so. A stopped server or a cut link can deliver its pipeline long after it has gone,
-//! but the stamps travel in that pipeline, and no write then passes a later edit of its key.
+//! but the stamps travel in that pipeline, and no write then passes a later edit of its key. Nor does it pass
+//! a flush, or the `VOIDSTAMPS` with which the next import begins, although those may edit nothing.
 
 use viewsync_engine::Command;
 use viewsync_replica::{Watch, request};

@@ -1,0 +1,208 @@
+//! Putting back what a blocking command took for a client that has gone.
+//!
+//! The router makes plain commands of the reply, which an owner of any release carries out. One that is also given the
+//! pop's [`Receipt`] leaves the data as if there had been no pop: it uses the room beyond the limit on memory, restores
+//! the key's deadline, keeps the order of several pops, and has a consumer group read its entries again.
+
+use std::num::NonZeroI64;
+
+use minicbor::{Decode, Encode};
+
+use super::arguments::End;
+use super::streams::groups;
+use super::streams::reading::Read;
+use super::{Command, Words};
+use crate::call::Call;
+use crate::data::Kind;
+use crate::error::Result;
+use crate::format::edit::Edit;
+use crate::text::number::integer;
+
+/// A line before a pop's reply, with the receipt's two numbers.
+const RECEIPT: &str = "+TAKEN ";
+/// A command puts back about this much, or so many elements, which is well within a request's limits.
+const PART_BYTES: usize = 1 << 20;
+const PART_ELEMENTS: usize = 1000;
+/// So that `XCLAIM` leaves an entry that is pending already.
+const NEVER_IDLE: &[u8] = b"9223372036854775807";
+
+/// What a pop's reply does not say. The default is for one that came with none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Encode, Decode)]
+pub struct Receipt {
+    /// How many edits the group had made before the pop.
+    #[n(0)]
+    version: i64,
+    /// That of its key.
+    #[n(1)]
+    pub deadline_ms: Option<u64>,
+}
+
+impl Receipt {
+    /// Takes it from the start of a reply, if that [has one](crate::Context::gives_receipts).
+    pub fn take(reply: &mut &[u8]) -> Option<Receipt> {
+        let mut rest = reply.strip_prefix(RECEIPT.as_bytes())?;
+        let (version, deadline_ms) = str::from_utf8(take_line(&mut rest)?).ok()?.split_once(' ')?;
+        *reply = rest;
+        Some(Receipt { version: version.parse().ok()?, deadline_ms: deadline_ms.parse().ok() })
+    }
+}
+
+/// Call it as a pop from this key begins.
+pub fn give_receipt(call: &mut Call, key: &[u8]) {
+    if call.may_wait && call.context.gives_receipts {
+        let deadline_ms = call.keys.deadline_ms(key).map_or("-".into(), |it| it.to_string());
+        let line = format!("{RECEIPT}{} {deadline_ms}\r\n", call.keys.version());
+        call.reply.bytes.extend_from_slice(line.as_bytes());
+    }
+}
+
+/// The command that puts back what another takes.
+#[derive(Clone, Copy)]
+pub enum Inverse {
+    Push(&'static [u8]),
+    Add,
+    Claim,
+}
+
+impl Inverse {
+    /// `None` if what this blocking command takes is still somewhere else than in its reply.
+    pub fn of(command: &Command, words: &Words) -> Option<Inverse> {
+        let is_from_left = || {
+            let options = words.iter().skip(3 + command.keys(words).count());
+            options.take(1).any(|it| it.eq_ignore_ascii_case(b"left"))
+        };
+        Some(match command.name {
+            "blpop" => Inverse::Push(b"LPUSH"),
+            "blmpop" if is_from_left() => Inverse::Push(b"LPUSH"),
+            "brpop" | "blmpop" => Inverse::Push(b"RPUSH"),
+            "bzpopmin" | "bzpopmax" | "bzmpop" => Inverse::Add,
+            "xreadgroup" if !Read::parse(words).ok()?.needs_ack => Inverse::Claim,
+            _ => return None,
+        })
+    }
+
+    /// For this command and its reply. They are to be sent from the last to the first.
+    pub fn commands(self, words: &Words, mut reply: &[u8]) -> Option<Vec<Vec<Vec<u8>>>> {
+        let (head, width): (&Words, _) = match self {
+            Inverse::Push(name) => (&[name], 1),
+            // A member that has been added again keeps its new score.
+            Inverse::Add => (&[b"ZADD", b"NX"], 2),
+            Inverse::Claim => return claims(&Read::parse(words).ok()?, reply),
+        };
+        let mut strings = Vec::new();
+        take_strings(&mut reply, &mut strings)?;
+        let (key, taken) = strings.split_first()?;
+        Some(parts(&[&head[..1], &[key], &head[1..]].concat(), taken, width, &[]))
+    }
+}
+
+fn claims(read: &Read, mut reply: &[u8]) -> Option<Vec<Vec<Vec<u8>>>> {
+    let ((group, consumer), mut commands) = (read.group?, Vec::new());
+    let is_map = take_line(&mut reply)?.starts_with(b"%");
+    while !reply.is_empty() {
+        let (mut key, mut ids) = (Vec::new(), Vec::new());
+        if !is_map {
+            take_line(&mut reply)?;
+        }
+        take_strings(&mut reply, &mut key)?;
+        for _ in 0..integer(take_line(&mut reply)?.get(1..)?).ok()? {
+            let before = ids.len();
+            take_strings(&mut reply, &mut ids)?;
+            ids.truncate(before + 1);
+        }
+        // With any other ID it has read what is pending, and has taken nothing.
+        let key = *key.first()?;
+        if read.keys.iter().zip(read.ids).any(|it| *it.0 == key && it.1 == b">") {
+            let head = [b"XCLAIM", key, group, consumer, NEVER_IDLE];
+            commands.extend(parts(&head, &ids, 1, &[b"FORCE", b"JUSTID", b"RETRYCOUNT", b"0"]));
+        }
+    }
+    Some(commands)
+}
+
+/// An element has `width` words.
+fn parts(head: &Words, taken: &Words, width: usize, tail: &Words) -> Vec<Vec<Vec<u8>>> {
+    let size = |words: &Words| words.iter().map(|it| it.len()).sum::<usize>();
+    let (mut parts, mut rest) = (Vec::new(), taken);
+    while rest.len() >= width {
+        let mut bytes = 0;
+        // Each edit repeats the names.
+        let has_room = |element: &&Words| {
+            let before = bytes;
+            bytes += size(head) + size(element);
+            before < PART_BYTES
+        };
+        let count = rest.chunks_exact(width).take(PART_ELEMENTS).take_while(has_room).count();
+        let part;
+        (part, rest) = rest.split_at(count * width);
+        // Backwards, the first element ends up outermost, and each score comes before its member.
+        let words = head.iter().chain(part.iter().rev()).chain(tail);
+        parts.push(words.map(|it| it.to_vec()).collect());
+    }
+    parts
+}
+
+fn take_line<'a>(reply: &mut &'a [u8]) -> Option<&'a [u8]> {
+    Some(reply.split_off(..=memchr::memchr(b'\n', reply)?)?.trim_ascii_end())
+}
+
+/// Takes one value, and adds the strings and scores that it is made of.
+fn take_strings<'a>(reply: &mut &'a [u8], strings: &mut Vec<&'a [u8]>) -> Option<()> {
+    let mut left = 1_usize;
+    while left > 0 {
+        let (&kind, text) = take_line(reply)?.split_first()?;
+        let length = integer(text).ok().and_then(|it| usize::try_from(it).ok());
+        match (kind, length) {
+            (b'$', Some(length)) => strings.push(&reply.split_off(..length + 2)?[..length]),
+            (b',', _) => strings.push(text),
+            (b'*', Some(length)) => left = left.checked_add(length)?,
+            _ => {}
+        }
+        left -= 1;
+    }
+    Some(())
+}
+
+/// Carries out one of an [`Inverse`]'s commands.
+pub fn put_back(call: &mut Call, words: &Words, receipt: Receipt) -> Result {
+    let command = Command::resolve(words)?;
+    let (key, bytes) = (command.keys(words).next().unwrap_or_default(), call.keys.bytes());
+    call.expire_if_due(key)?;
+    let is_new = call.keys.get(key).is_none();
+    call.announce(command.event);
+    match command.name {
+        "lpush" => push(call, words, End::Front, receipt.version)?,
+        "rpush" => push(call, words, End::Back, receipt.version)?,
+        _ => (command.handler)(call, words)?,
+    }
+    if command.name == "xclaim" {
+        groups::rewind(call, key, words[2])?;
+    }
+    call.announce("");
+    if is_new && receipt.deadline_ms.is_some() && call.keys.get(key).is_some() {
+        call.edit(Edit::Deadline { key, deadline_ms: receipt.deadline_ms })?;
+        call.expire_if_due(key)?;
+    }
+    call.delivery_bytes = call.keys.bytes().saturating_sub(bytes);
+    Ok(())
+}
+
+/// The elements go behind any that were popped earlier from the same end, and are back already.
+fn push(call: &mut Call, words: &Words, end: End, version: i64) -> Result {
+    let (key, list) = (words[1], call.keys.collection(words[1], Kind::List)?);
+    let (len, sign) = (list.len(), if end == End::Front { 1 } else { -1 });
+    let mut depths = 0..len;
+    while !depths.is_empty() {
+        let middle = depths.start.midpoint(depths.end);
+        let other = list.at(if end == End::Front { middle } else { len - 1 - middle });
+        let is_earlier = (1..version).contains(&(other.score() as i64).saturating_mul(sign));
+        depths = if is_earlier { middle + 1..depths.end } else { depths.start..middle };
+    }
+    let popped_at = NonZeroI64::new(version.saturating_mul(sign));
+    for (pushed, &element) in words[2..].iter().enumerate() {
+        let rank = if end == End::Front { depths.start } else { len + pushed - depths.start };
+        call.edit(Edit::Insert { key, rank, element, popped_at })?;
+    }
+    call.reply.integer(len + words.len() - 2);
+    Ok(())
+}

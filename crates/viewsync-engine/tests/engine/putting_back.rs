@@ -1,0 +1,147 @@
+//! A pop that is put back leaves the data as it was.
+
+use viewsync_engine::{Command, Protocol, Receipt, Wait};
+
+use crate::support::{Member, NOW_MS};
+
+struct Taken(Receipt, Vec<Vec<Vec<u8>>>);
+
+impl Member {
+    fn take(&mut self, line: &str) -> Taken {
+        let words = Vec::from_iter(line.split(' ').map(str::as_bytes));
+        let wait = Wait::of(Command::resolve(&words).unwrap(), &words).unwrap();
+        self.context.gives_receipts = true;
+        let mut reply = self.engine.execute(&self.context, &words);
+        let receipt = Receipt::take(&mut reply).unwrap_or_default();
+        assert!(wait.pops(), "{line}");
+        Taken(receipt, wait.undoing(reply))
+    }
+
+    fn put_back(&mut self, Taken(receipt, commands): &Taken) -> Result<(), String> {
+        commands.iter().rev().try_for_each(|words| {
+            let words = Vec::from_iter(words.iter().map(Vec::as_slice));
+            let reply = self.engine.put_back(&self.context, &words, *receipt);
+            if reply[0] == b'-' { Err(reply.escape_ascii().to_string()) } else { Ok(()) }
+        })
+    }
+
+    fn with_jobs() -> Member {
+        let mut owner = Member::new();
+        owner.say("RPUSH left a $1\r\n  d e");
+        owner.say("ZADD z -inf a 0.1 *2\r\n 1e300 c");
+        for key in ["s", "t"] {
+            owner.say(&format!("XGROUP CREATE {key} g 0 MKSTREAM"));
+            (1..=5).for_each(|id| _ = owner.say(&format!("XADD {key} {id} *1\r\n {id}")));
+        }
+        owner
+    }
+
+    /// What a plain `XREADGROUP` gets next, and how many entries are then pending.
+    fn unread(&mut self, key: &str) -> (String, String) {
+        let entries = self.say(&format!("XREADGROUP GROUP g other NOACK STREAMS {key} >"));
+        (entries, self.ask(&["XPENDING", key, "g"]).items[0].to_string())
+    }
+}
+
+#[rustfmt::skip]
+const POPS: [&str; 8] = [
+    "BLPOP none left 0", "BRPOP left 0", "BLMPOP 0 2 none left LEFT COUNT 3", "BLMPOP 0 1 left RIGHT COUNT 9",
+    "BZPOPMIN z 0", "BZPOPMAX none z 0", "BZMPOP 0 1 z MIN COUNT 2", "BZMPOP 0 1 z MAX COUNT 9",
+];
+
+#[test]
+fn whatever_a_pop_takes_can_be_put_back_as_it_was() {
+    for (pop, protocol) in POPS.iter().flat_map(|it| [(it, Protocol::Resp2), (it, Protocol::Resp3)])
+    {
+        let mut owner = Member::with_jobs();
+        owner.context.protocol = protocol;
+        let before = owner.contents();
+        // An owner of 0.4.0 runs them as plain commands.
+        let taken = owner.take(pop);
+        assert_ne!(owner.contents(), before);
+        taken.1.iter().rev().for_each(|words| _ = owner.ask(words));
+        assert_eq!(owner.contents(), before, "{pop}");
+
+        ["left", "z"].iter().for_each(|key| _ = owner.say(&format!("EXPIRE {key} 5")));
+        let before = owner.contents();
+        let taken = owner.take(pop);
+        owner.put_back(&taken).unwrap();
+        assert_eq!(owner.contents(), before, "{pop}");
+        let mut follower = Member::new();
+        follower.engine.apply(&owner.decide()).unwrap();
+        assert_eq!(follower.contents(), before, "{pop}");
+    }
+}
+
+#[test]
+fn nothing_is_put_back_in_a_key_whose_time_would_be_up() {
+    let mut owner = Member::with_jobs();
+    owner.say("PEXPIRE left 5");
+    let taken = owner.take("BLMPOP 0 1 left LEFT COUNT 9");
+    (owner.context.now_ms, owner.context.expired_before_ms) = (NOW_MS + 6, NOW_MS + 6);
+    owner.put_back(&taken).unwrap();
+    assert_eq!(owner.engine.key_count(), 3);
+}
+
+#[test]
+fn pops_leave_their_queue_in_order_whichever_is_put_back_first() {
+    let pops = [POPS[0], POPS[1], "BLMPOP 0 1 left LEFT COUNT 2", "BLMPOP 0 1 left RIGHT COUNT 2"];
+    for seed in 0..500 {
+        let (dice, mut owner) = (&mut fastrand::Rng::with_seed(seed), Member::new());
+        (0..16).for_each(|job| _ = owner.say(&format!("RPUSH left {job}")));
+        let before = owner.contents();
+        let mut all = Vec::from_iter((0..8).map(|_| owner.take(dice.choice(pops).unwrap())));
+        dice.shuffle(&mut all);
+        all.iter().for_each(|taken| owner.put_back(taken).unwrap());
+        assert_eq!(owner.contents(), before, "{seed}");
+    }
+}
+
+#[test]
+fn a_pop_of_more_than_one_request_may_write_goes_back_in_parts() {
+    for (count, element) in [(1400, "x".repeat(10_000)), (5000, String::new())] {
+        let mut owner = Member::new();
+        (0..count).for_each(|job| _ = owner.say(&format!("RPUSH left {job}{element}")));
+        let before = owner.contents();
+        let taken = owner.take("BLMPOP 0 1 left LEFT COUNT 9999");
+        owner.put_back(&taken).unwrap();
+        assert!(owner.contents() == before);
+    }
+}
+
+#[test]
+fn a_full_group_has_room_for_it_once_every_member_allows_that() {
+    let mut owner = Member::with_jobs();
+    let taken = owner.take(POPS[0]);
+    owner.context.max_memory_bytes = owner.engine.memory_bytes();
+    assert!(owner.say("LPUSH left a").contains("OOM"));
+    owner.context.has_reserve = false;
+    assert!(owner.put_back(&taken).unwrap_err().contains("OOM"));
+    owner.context.has_reserve = true;
+    owner.put_back(&taken).unwrap();
+}
+
+#[test]
+fn entries_that_needed_no_acknowledgement_are_read_again() {
+    let read = "XREADGROUP GROUP g w COUNT 2 BLOCK 0 NOACK STREAMS s t > >";
+    let whole = ["s", "t"].map(|key| Member::with_jobs().unread(key));
+    for (protocol, order) in [(Protocol::Resp2, [0, 1]), (Protocol::Resp3, [1, 0])] {
+        let mut owner = Member::with_jobs();
+        owner.context.protocol = protocol;
+        let taken = [owner.take(read), owner.take(read)];
+        order.iter().for_each(|&it| owner.put_back(&taken[it]).unwrap());
+        owner.context.protocol = Protocol::Resp2;
+        assert_eq!(owner.ask(&["XINFO", "GROUPS", "s"]).items[0].items[11].integer(), Some(5));
+        assert_eq!(["s", "t"].map(|key| owner.unread(key)), whole);
+    }
+}
+
+#[test]
+fn or_stay_pending_if_a_later_entry_has_been_delivered() {
+    let mut owner = Member::with_jobs();
+    let taken = owner.take("XREADGROUP GROUP g w COUNT 2 BLOCK 0 NOACK STREAMS s >");
+    owner.unread("s");
+    owner.put_back(&taken).unwrap();
+    assert_eq!(owner.ask(&["XPENDING", "s", "g", "-", "+", "9", "w"]).items.len(), 2);
+    assert!(owner.ask(&["XREADGROUP", "GROUP", "g", "w", "STREAMS", "s", ">"]).items.is_empty());
+}
