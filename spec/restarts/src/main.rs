@@ -3,7 +3,7 @@
 //! `state` is what there is, `steps` is what can happen, and `safety` and `healing` judge each state.
 //! `records` is a second model, of the fleet's consent alone, `directory` a third, of the fleet directory, `moves`
 //! a fourth, of keys that move between cache groups, `lives` a fifth, of a managed group's life and its servers',
-//! and `recoveries` a sixth, of a cache whose groups and record lose data.
+//! `recoveries` a sixth, of a cache whose groups and record lose data, and `rolls` a seventh, of whom a roll call hears.
 
 mod directory;
 mod healing;
@@ -13,6 +13,7 @@ mod moves;
 mod options;
 mod records;
 mod recoveries;
+mod rolls;
 mod safety;
 mod search;
 mod set;
@@ -36,6 +37,7 @@ const DIRECTORY_CHECKS: &str = include_str!("../directory-checks.txt");
 const LIFE_CHECKS: &str = include_str!("../life-checks.txt");
 const MOVE_CHECKS: &str = include_str!("../move-checks.txt");
 const RECOVERY_CHECKS: &str = include_str!("../recovery-checks.txt");
+const ROLL_CHECKS: &str = include_str!("../roll-checks.txt");
 
 /// Searches every order of a few restarts, bad disks, view changes and recoveries.
 #[derive(Parser)]
@@ -56,6 +58,8 @@ enum Command {
     Lives(lives::Search),
     /// The same, for the model of a cache's recovery.
     Recoveries(recoveries::Search),
+    /// The same, for the model of who is on the roll.
+    Rolls(rolls::Search),
 }
 
 #[derive(Parser)]
@@ -166,6 +170,18 @@ impl Run for recoveries::Search {
     }
 }
 
+impl Run for rolls::Search {
+    type Finding = rolls::Flaw;
+
+    fn must_find(&self) -> Option<rolls::Flaw> {
+        self.finds
+    }
+
+    fn search(&self) -> (Option<rolls::Flaw>, usize, Vec<String>) {
+        self.find_flaw()
+    }
+}
+
 /// The lines that begin with one of these words.
 fn listed<T: Run>(
     list: &'static str,
@@ -184,6 +200,7 @@ fn run_listed(sets: &[&str]) -> bool {
         + failures::<lives::Search>(LIFE_CHECKS, sets)
         + failures::<moves::Search>(MOVE_CHECKS, sets)
         + failures::<recoveries::Search>(RECOVERY_CHECKS, sets)
+        + failures::<rolls::Search>(ROLL_CHECKS, sets)
         + failures::<records::Search>(RECORD_CHECKS, sets)
         + failures::<Check>(CHECKS, sets)
         == 0
@@ -199,6 +216,7 @@ fn main() -> ExitCode {
         Command::Lives(search) => search.run("", true),
         Command::Moves(search) => search.run("", true),
         Command::Recoveries(search) => search.run("", true),
+        Command::Rolls(search) => search.run("", true),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -235,6 +253,13 @@ mod tests {
         }
         for &mistake in recoveries::Mistake::value_variants() {
             let mut searches = listed::<recoveries::Search>(RECOVERY_CHECKS, &["quick", "full"]);
+            assert!(
+                searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
+                "{mistake:?}"
+            );
+        }
+        for &mistake in rolls::Mistake::value_variants() {
+            let mut searches = listed::<rolls::Search>(ROLL_CHECKS, &["quick", "full"]);
             assert!(
                 searches.any(|(_, it)| it.mistake == Some(mistake) && it.finds.is_some()),
                 "{mistake:?}"
