@@ -1,9 +1,11 @@
 # `force` succeeds before a group is on disk
 
-Found by a model tester of the fixes. It is P603's kind, and 73ef9f96 has it too. Open.
+Found by a model tester of the fixes. It is P603's kind, and 73ef9f96 has it too.
 
 **How it shows.** `force` exits with 0, the power is cut, and the group needs `force` again. Nothing is lost.
 
 **Cause.** `force` and `recover` do not call `Client::complete`, as the other commands that start a group do.
 
-**Test.** `force-succeeds-before-a-group-is-on-disk`, which is expected to fail.
+**Fix.** Both wait where `init` does, and exit with 3 if a group's disks do not get there.
+
+**Test.** `force-succeeds-before-a-group-is-on-disk`.

@@ -2,8 +2,9 @@
 
 import re
 import shutil
+import signal
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, Self
 
 from .machines import Name
 from .managed import Managed
@@ -44,11 +45,29 @@ class Operated(Managed):
         self.erase(name)
         shutil.copytree("image", self.dirs[name])
 
+    def change_operators(self) -> None:
+        """The next one has the same fleet file, and nothing that commands have noted beside it."""
+        (self.home / "fleet.toml.roll").unlink(missing_ok=True)
+
+    def overlook_a_newcomer(self, sold: list[str]) -> Self:
+        """f joins, gets half of seats and sells these, unknown to a and d. Another operator recovers with just those, while f is frozen."""
+        self.kill("ad")
+        self.join("f", "c")
+        self.do("split", "seats", "--into", "seats-2", "--roster", "f")
+        need(self.buy("f", "ann", sold) == len(sold), "no sales")
+        self.tell("f", signal.SIGSTOP)
+        self.kill("bce")
+        self.erase("bce")
+        self.start("ad")
+        self.change_operators()
+        need(self.recover("--gone", "b,c,e", "--erased", seconds=60), "`recover` does not end")
+        return self
+
     def refill_as_printed(self, words: str) -> list[str]:
         """Sends every sale to each group that `recover` has printed steps for, and resumes it. Returns those that were resumed."""
         resumed: list[str] = []
         for group, epoch, host, port in re.findall(r"REFILL (\S+) (\S+).*? -h (\S+) -p (\d+)", words, re.DOTALL):
-            name = next(it for it in self.names if self.address(it) == (host, int(port)))
+            name = next(it for it in [*self.names, *self._seeds] if self.address(it) == (host, int(port)))
             replies = self.client(name, operator=True).pipe([("REFILL", group, epoch), *(("SET", *it) for it in self.sales.items())])
             errors = {it for it in replies if isinstance(it, Err) and not it.startswith("NOTHALTED") and (group in it.split() or " " not in it)}
             reply = errors or self.client(name, operator=True)("RESUME", group, "EPOCH", epoch)

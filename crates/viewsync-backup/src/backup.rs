@@ -203,6 +203,12 @@ impl Backup {
                  has and this one lacks: use the newest fleet file"
             );
         }
+        let lost =
+            few(survey.unreachable.keys().filter(|it| client.fleet().server(it).is_none()), 8);
+        ensure!(
+            lost.is_empty() || !self.groups.is_empty(),
+            "nothing was written, since groups may run on {lost}, which the fleet's record has lost: see `viewsync status`"
+        );
         let mut groups = Overview::of(client.fleet(), survey).groups;
         groups.retain(|it| !is_directory_group(&it.group));
         let mut others = BTreeSet::from_iter(groups.iter().map(|it| it.group.clone()));

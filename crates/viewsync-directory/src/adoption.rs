@@ -103,7 +103,8 @@ impl Adoption {
     /// It is above the file's too, since a silent server may have a record from before every other disk was lost.
     pub fn next_generation(&self, tiebreak: u64) -> Generation {
         let promised = self.answers.values().map(|it| it.promise.number);
-        let highest = promised.chain(self.seen.version.map(|it| it.generation.number)).max();
+        let seen = self.seen.version.map(|it| it.generation.number).max(self.seen.noted.generation);
+        let highest = promised.chain(seen).max();
         Generation { number: highest.unwrap_or(0).saturating_add(1), tiebreak }
     }
 
@@ -136,7 +137,8 @@ impl Adoption {
         // The operator's pick may drop a published branch.
         let is_in_doubt = base.is_in_doubt() || assurance < Assurance::Quorum || rival.is_some();
         let is_in_doubt = is_in_doubt || self.answers.values().any(|it| it.casts_doubt_on(base));
-        let changes = vec![Change::SetDoubt(is_in_doubt)];
+        let has_lost_a_server = self.seen.noted.beyond(base).next().is_some();
+        let changes = vec![Change::SetDoubt(is_in_doubt || has_lost_a_server)];
         self.finish(generation, base, base.description(), changes, assurance)
     }
 
@@ -183,9 +185,12 @@ impl Adoption {
             return Err(CannotAdopt::Nobody);
         }
         changes.extend(self.absent.union(&self.gone).cloned().map(Change::Name));
+        let lost = self.seen.noted.beyond(base).filter(|it| !fleet.servers.contains_key(*it));
+        let lost = Vec::from_iter(lost.cloned());
+        changes.extend(lost.iter().cloned().map(Change::Name));
         changes.extend(self.gone.iter().cloned().map(Change::Park));
         if changes.contains(&Change::SetDoubt(true)) {
-            changes.extend(self.void_tombstones(base));
+            changes.extend(self.void_tombstones(base, &lost));
         }
         changes.extend(running.iter().filter(|it| base.is_parked(it)).cloned().map(Change::Unpark));
         let size = if running.len() < REPLICAS.into() { SMALL_DIRECTORY } else { REPLICAS.into() };
@@ -208,11 +213,11 @@ impl Adoption {
     }
 
     /// A lost edit may have given such a group new data. If it has files left, the roll call takes it in again (D10).
-    fn void_tombstones(&self, base: &Record) -> Vec<Change> {
+    fn void_tombstones(&self, base: &Record, lost: &[Name]) -> Vec<Change> {
         let mut changes = Vec::new();
         for (group, life) in base.lives() {
             let Stage::Removed(awaited) = &life.stage else { continue };
-            let servers = awaited.iter().chain(&self.absent).chain(&self.gone);
+            let servers = awaited.iter().chain(&self.absent).chain(&self.gone).chain(lost);
             changes.extend(
                 servers.map(|it| Change::Clean { group: group.clone(), server: it.clone() }),
             );
@@ -233,7 +238,10 @@ impl Adoption {
         for server in self.absent.union(&self.gone) {
             if self.answers.contains_key(server) {
                 return Err(CannotAdopt::NotStopped(server.clone()));
-            } else if !fleet.servers.contains_key(server) && !base.is_retired(server) {
+            } else if !fleet.servers.contains_key(server)
+                && !self.seen.noted.servers.contains_key(server)
+                && base.has_never_heard_of(server)
+            {
                 return Err(CannotAdopt::Unknown(server.clone()));
             }
         }

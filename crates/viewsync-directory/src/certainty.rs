@@ -21,6 +21,24 @@ pub struct Seen {
     pub groups: BTreeSet<Name>,
     /// Whether it has some group's [`Remains`](crate::Remains), and so can stand in for a lost record.
     pub has_remains: bool,
+    /// What commands have noted beside it.
+    pub noted: Noted,
+}
+
+/// What every record that a command has found with this file showed of the fleet (D11).
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Noted {
+    /// The number of the latest generation. If there is one, the fleet is managed.
+    pub generation: Option<u32>,
+    /// The servers that none had retired, with their operator ports.
+    pub servers: BTreeMap<Name, String>,
+}
+
+impl Noted {
+    /// The servers that this record has never heard of, which shows that it has lost edits.
+    pub fn beyond<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = &'a Name> {
+        self.servers.keys().filter(|it| record.has_never_heard_of(it))
+    }
 }
 
 /// What shows that a record is older than the operator's file. It then cannot tell which servers must answer or be named.
@@ -55,9 +73,7 @@ impl Behind {
 impl Seen {
     /// Fails if the record is behind the file.
     pub fn check(&self, record: &Record) -> Result<(), Behind> {
-        let is_known =
-            |it: &Name| record.description().servers.contains_key(it) || record.is_retired(it);
-        let servers = Vec::from_iter(self.servers.iter().filter(|it| !is_known(it)).cloned());
+        let servers = Vec::from_iter(self.servers.iter().filter(|it| record.lacks(it)).cloned());
         match self.version.filter(|it| !record.history.supersedes(*it)) {
             None if servers.is_empty() => Ok(()),
             version => Err(Behind { version, servers }),

@@ -85,8 +85,7 @@ impl LocalCopy {
         let listed = self.record.iter().flat_map(|record| {
             record.description().servers.iter().filter(|(it, _)| !record.is_retired(it))
         });
-        let is_lacking = |it| !next.description().servers.contains_key(it) && !next.is_retired(it);
-        let lacking = self.forgotten().chain(listed).filter(|(it, _)| is_lacking(*it));
+        let lacking = self.forgotten().chain(listed).filter(|(it, _)| next.lacks(it));
         lacking.map(|(name, entry)| (name.clone(), entry.clone())).collect()
     }
 

@@ -25,7 +25,7 @@ mod voters;
 
 pub use adoption::{Adoption, CannotAdopt, Plan};
 pub use basis::{Basis, StaleOrder};
-pub use certainty::{Assurance, Behind, Certainty, Seen};
+pub use certainty::{Assurance, Behind, Certainty, Noted, Seen};
 pub use codec::{BadBytes, decode, encode};
 pub use controller::{Barrier, Controller, REPORT_EVERY, Summary};
 pub use copy::{LocalCopy, Rejection, Unsynced};

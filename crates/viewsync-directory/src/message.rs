@@ -98,6 +98,10 @@ pub struct Findings {
     /// The settings of the groups that promise more than its copy says, with the stronger of each.
     #[n(2)]
     pub settings: BTreeMap<Name, String>,
+    /// The servers that its copy lacks, and that it has seen on the roster of a group which that lacks too, each with
+    /// one such group. Every release has kept those rosters, managed or not.
+    #[n(3)]
+    pub holders: Option<BTreeMap<Name, Name>>,
 }
 
 /// A group, as one server's files have it.

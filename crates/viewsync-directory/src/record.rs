@@ -43,7 +43,7 @@ pub struct Record {
     pub(crate) voters: Voters,
     #[n(6)]
     pub(crate) sites: BTreeMap<Name, BTreeMap<Name, Site>>,
-    /// The servers that an adoption did not hear, and which are therefore sites of every group.
+    /// The servers that an adoption did not hear, and which are therefore sites of every group. Some may have no entry.
     #[n(7)]
     named: BTreeSet<Name>,
     #[n(8)]
@@ -219,6 +219,26 @@ impl Record {
     /// Whether the operator has said, during this doubt, that a server will be erased before it starts again.
     pub fn is_gone(&self, server: &Name) -> bool {
         self.gone.as_ref().is_some_and(|it| it.contains(server))
+    }
+
+    /// Whether a roll call must hear this server (D10). It may know no more of it than its name.
+    pub fn is_on_the_roll(&self, server: &Name) -> bool {
+        self.description.servers.contains_key(server) && !self.is_retired(server)
+            || self.named.contains(server)
+    }
+
+    /// The servers on the roll that it knows only by name.
+    pub fn unlisted(&self) -> impl Iterator<Item = &Name> {
+        self.named.iter().filter(|it| !self.description.servers.contains_key(*it))
+    }
+
+    /// Whether it has no entry for this server, and has not retired it.
+    pub fn lacks(&self, server: &Name) -> bool {
+        !self.description.servers.contains_key(server) && !self.is_retired(server)
+    }
+
+    pub(crate) fn has_never_heard_of(&self, server: &Name) -> bool {
+        self.lacks(server) && !self.named.contains(server)
     }
 
     /// What a server is to a group, if it may ever have been on its roster.

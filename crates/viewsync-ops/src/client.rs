@@ -33,6 +33,7 @@ use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Reloaded, Reloader};
 use crate::requests::{Founding, Inquiry, Layout, Own, Removal, Report, Sought};
+use crate::roll_file::RollFile;
 use crate::survey::Survey;
 
 /// Few enough to fit a limit of 1,024 open files. Within that, a twelfth of a fleet can be dead for the
@@ -48,6 +49,7 @@ const MOST_JUDGES: usize = 3;
 const FORMING_TAKES: Duration = Duration::from_secs(10);
 /// An application's answer may be megabytes long, or wait for its group.
 const APPLICATION_TAKES: Duration = Duration::from_secs(10);
+const LOST: &str = "the fleet has had it, and no record that answers lists it";
 
 /// Why a server gave no answer, or the answer with which it refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +79,12 @@ pub struct Client {
     pub(crate) is_by_record: bool,
     /// Whether a record has been sought, and none was found.
     pub(crate) found_no_record: bool,
+    /// Whether a command has found one before, with the same file.
+    pub(crate) has_noted_a_record: bool,
+    /// A command's, which is to have each record that it acts on.
+    pub(crate) roll: Option<RollFile>,
+    /// Servers that may have groups, and that it cannot ask unless its fleet lists them.
+    pub(crate) lost: Arc<BTreeSet<Name>>,
     /// The servers that its next survey takes for silent.
     missed: Arc<Mutex<BTreeMap<Name, RequestError>>>,
 }
@@ -145,6 +153,9 @@ impl Client {
             record: None,
             is_by_record: false,
             found_no_record: false,
+            has_noted_a_record: false,
+            roll: None,
+            lost: Arc::default(),
             missed: Arc::default(),
         }
     }
@@ -352,7 +363,11 @@ impl Client {
         replies.extend(own.map(|own| (own.status.server.clone(), Ok(own))));
 
         let (record, found_no_record) = (self.record.clone(), self.found_no_record);
-        let mut survey = Survey { record, found_no_record, ..Survey::default() };
+        let has_noted_a_record = self.has_noted_a_record;
+        let mut survey =
+            Survey { record, found_no_record, has_noted_a_record, ..Survey::default() };
+        let lost = self.lost.iter().filter(|it| self.fleet.server(it).is_none() && is_asked(it));
+        survey.unreachable.extend(lost.map(|it| (it.clone(), LOST.to_owned())));
         for (server, reply) in replies {
             match reply.and_then(|it| {
                 self.check_sender(&server, &it.status.server, &it.status.cluster).and(Ok(it))

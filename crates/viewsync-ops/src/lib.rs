@@ -44,6 +44,7 @@ mod reload;
 mod renewal;
 mod requests;
 mod rivalries;
+mod roll_file;
 mod runtime;
 mod service;
 mod signals;

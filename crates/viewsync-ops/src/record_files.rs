@@ -132,7 +132,7 @@ fn version_in(text: &str) -> Result<Option<Version>, String> {
 }
 
 /// What the text of a fleet file shows of the record's past.
-pub fn seen_in(text: &str) -> Result<Seen, String> {
+pub(crate) fn seen_in(text: &str) -> Result<Seen, String> {
     let file = viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?;
     let names = |key: &str| {
         let names = file.get(key).and_then(Value::as_table).into_iter().flat_map(Table::keys);
@@ -141,7 +141,12 @@ pub fn seen_in(text: &str) -> Result<Seen, String> {
     };
     let (servers, groups) = (names("servers")?, names("groups")?);
     let has_remains = remains_lines(text).next().is_some();
-    Ok(Seen { version: version_in(text)?, servers, groups, has_remains })
+    Ok(Seen { version: version_in(text)?, servers, groups, has_remains, ..Seen::default() })
+}
+
+pub(crate) fn cluster_in(text: &str) -> Result<String, String> {
+    let file = viewsync::app_table(text.as_bytes()).map_err(|it| it.to_string())?;
+    Ok(file.get("cluster").and_then(Value::as_str).unwrap_or_default().to_owned())
 }
 
 fn remains_lines(text: &str) -> impl Iterator<Item = &str> {

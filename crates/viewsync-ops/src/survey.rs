@@ -40,6 +40,8 @@ pub struct Survey {
     pub record: Option<Arc<Record>>,
     /// Whether a record has been sought, and none was found.
     pub found_no_record: bool,
+    /// Whether a command has found one before, with the same file.
+    pub has_noted_a_record: bool,
 }
 
 impl Survey {
@@ -171,7 +173,8 @@ impl Survey {
         let is_empty = |it: &ServerStatus| {
             it.notes.is_empty() && it.groups.iter().all(|it| it.identity.is_none())
         };
-        self.found_no_record && (fleet.is_managed() || self.answers.values().all(is_empty))
+        let is_managed = fleet.is_managed() || self.has_noted_a_record;
+        self.found_no_record && (is_managed || self.answers.values().all(is_empty))
     }
 
     /// False proves nothing: a server that has restarted has not yet applied the end of its log.

@@ -270,14 +270,14 @@ impl Controller {
         is_erased: bool,
     ) -> Result<Option<Entry>, Refusal> {
         let record = self.editable(now, directory)?;
-        let Description { servers, groups, .. } = record.description();
+        let groups = &record.description().groups;
         let (own, lists_it) =
             (record.directory_group(), |it: &GroupEntry| it.roster.contains(name));
         let wanting = groups.iter().filter(|(it, group)| **it != own && lists_it(group));
         let wanting = Vec::from_iter(wanting.map(|(it, _)| it.clone()));
         if record.is_retired(name) {
             return Ok(None);
-        } else if !servers.contains_key(name) {
+        } else if !record.is_on_the_roll(name) {
             return Err(bad_server(name, "there is no such server"));
         } else if !wanting.is_empty() {
             let why = format!(

@@ -8,7 +8,7 @@ use super::Controller;
 use super::commands::bad_server;
 use super::steps::{MOST_AT_ONCE, MOST_STARTS_AT_ONCE};
 use crate::custody::Custody;
-use crate::description::{GroupEntry, Item, Key, ServerEntry};
+use crate::description::{Description, GroupEntry, Item, Key, ServerEntry};
 use crate::directory::Directory;
 use crate::edit::{Refusal, some_of};
 use crate::entry::{Change, Entry};
@@ -18,6 +18,8 @@ use crate::record::Record;
 use crate::version::{Version, is_directory_group};
 
 const TAKING_IN: &str = "wait, while the record takes in what its servers know";
+const UNLISTED: &str =
+    "start it with --seed, or erase it and name it with `viewsync recover --gone`";
 
 impl Controller {
     /// What the roll call waits for, each with what to do.
@@ -33,14 +35,24 @@ impl Controller {
             };
             servers.insert(server, why.to_owned());
         }
+        let holders = self.holders(now, record);
+        for server in record.unlisted().chain(holders.keys().copied()) {
+            let had = holders.get(server).map(|it| format!("it had {it}, so ")).unwrap_or_default();
+            let why = match record.is_on_the_roll(server) {
+                true if record.is_gone(server) => continue,
+                true => format!("{had}{UNLISTED}"),
+                false => TAKING_IN.into(),
+            };
+            servers.insert(server, why);
+        }
         for (_, _, findings) in self.answers(now, record) {
-            for (server, entry) in &findings.servers {
+            for (server, entry) in findings.servers.iter().filter(|it| record.lacks(it.0)) {
                 let why = match at_its_address(record, server, entry) {
                     Some(other) if self.fresh(now, other).is_some() => continue,
                     Some(other) => format!("it has the address of {other}: retire that"),
                     None => TAKING_IN.into(),
                 };
-                servers.entry(server).or_insert(why);
+                servers.insert(server, why);
             }
             groups.extend(findings.settings.keys().map(|it| (it, TAKING_IN.to_owned())));
             for group in findings.groups.keys() {
@@ -75,6 +87,11 @@ impl Controller {
         self.reports(now).filter_map(|(server, it)| Some((server, it, answer_in(record, it)?)))
     }
 
+    fn holders<'a>(&'a self, now: Time, record: &'a Record) -> BTreeMap<&'a Name, &'a Name> {
+        let holders = self.answers(now, record).flat_map(|it| it.2.holders.iter().flatten());
+        holders.filter(|it| record.lacks(it.0)).collect()
+    }
+
     /// The next changes towards the end of the doubt.
     pub(super) fn call_the_roll(&mut self, now: Time, record: &Record) -> Vec<Change> {
         let mut changes = self.take_in_servers(now, record);
@@ -91,10 +108,8 @@ impl Controller {
     /// Each may have been on any roster.
     fn take_in_servers(&self, now: Time, record: &Record) -> Vec<Change> {
         let found = self.answers(now, record).flat_map(|it| &it.2.servers);
-        let is_new =
-            |it: &Name| !record.description().servers.contains_key(it) && !record.is_retired(it);
         let (mut changes, mut taken) = (Vec::new(), BTreeSet::new());
-        for (server, entry) in BTreeMap::from_iter(found.filter(|it| is_new(it.0))) {
+        for (server, entry) in BTreeMap::from_iter(found.filter(|it| record.lacks(it.0))) {
             if changes.len() < MOST_AT_ONCE
                 && at_its_address(record, server, entry).is_none()
                 && addresses(entry).all(|it| taken.insert(it))
@@ -103,7 +118,46 @@ impl Controller {
                 changes.push(Change::Name(server.clone()));
             }
         }
+        let unheard_of =
+            self.holders(now, record).into_keys().filter(|it| !record.is_on_the_roll(it));
+        changes.extend(unheard_of.take(MOST_AT_ONCE).cloned().map(Change::Name));
         changes
+    }
+
+    /// Takes back a server whose own copy lists it, although the record does not. That shows that edits were lost, and
+    /// the server may have groups, so a roll call begins at once, even if it cannot have its addresses yet.
+    pub fn take_back(
+        &self,
+        now: Time,
+        directory: &Directory,
+        server: &Name,
+        entry: &ServerEntry,
+        check: impl FnOnce(&Description) -> Result<(), String>,
+    ) -> Result<Option<Entry>, Refusal> {
+        let record = self.editable(now, directory)?;
+        if !record.lacks(server) {
+            return Ok(None);
+        } else if !record.is_in_doubt() || !record.is_on_the_roll(server) || record.is_gone(server)
+        {
+            let mut changes = vec![Change::Name(server.clone()), Change::SetDoubt(true)];
+            changes.push(Change::Unpark(server.clone()));
+            // A sure record has heard these since it last lost an edit, or the operator has called them gone.
+            let is_excused = |it: &&Name| {
+                *it != server
+                    && record.is_parked(it)
+                    && record.is_on_the_roll(it)
+                    && !record.is_in_doubt()
+            };
+            for it in
+                record.description().servers.keys().chain(record.unlisted()).filter(is_excused)
+            {
+                changes.extend([Change::Name(it.clone()), Change::Park(it.clone())]);
+            }
+            return record.bounded_entry(changes).map(Some);
+        } else if let Some(other) = at_its_address(record, server, entry) {
+            return Err(bad_server(server, format!("it has the address of {other}: retire that")));
+        }
+        self.join(now, directory, server, entry, check)
     }
 
     /// Only what was found beside this very version counts, since that may have taken in a better word already.
@@ -222,10 +276,10 @@ impl Controller {
         servers: &[Name],
     ) -> Result<Option<Entry>, Refusal> {
         let (record, mut changes) = (self.editable(now, directory)?, Vec::new());
-        let is_on_the_roll =
+        let is_awaited =
             |it: &&Name| record.is_in_doubt() && !record.is_gone(it) && !record.is_retired(it);
-        for server in servers.iter().filter(is_on_the_roll) {
-            if !record.description().servers.contains_key(server) {
+        for server in servers.iter().filter(is_awaited) {
+            if !record.is_on_the_roll(server) {
                 return Err(bad_server(server, "there is no such server"));
             } else if self.fresh(now, server).is_some_and(|it| !it.is_stopping) {
                 return Err(Refusal::NotYet(format!(

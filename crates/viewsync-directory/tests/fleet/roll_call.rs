@@ -72,6 +72,56 @@ fn a_server_that_only_a_replaced_copy_knew_is_on_the_roll_even_after_a_restart()
 }
 
 #[test]
+fn a_server_that_only_a_command_has_noted_is_on_the_roll_even_beside_a_quorum() {
+    let mut world = World::new(3, &[2]);
+    let noted = Noted { generation: Some(5), servers: [(server(7), String::new())].into() };
+    let orders = Adoption { seen: Seen { noted, ..Seen::default() }, ..Adoption::default() };
+    let plan = world.adopt_among(&[0, 1, 2], orders.clone()).unwrap();
+    assert_eq!(plan.record.version().generation.number, 6);
+    world.settle();
+    assert_eq!(awaited(&mut world).unwrap(), ["servers.s7"]);
+    world.call_gone(&[7]).unwrap();
+    world.settle();
+    assert!(world.may_act());
+    world.retire(7).unwrap();
+    world.settle();
+    assert!(!world.adopt_among(&[0, 1, 2], orders).unwrap().record.is_in_doubt());
+}
+
+#[test]
+fn a_server_that_is_remembered_only_on_a_roster_stays_on_the_roll() {
+    let mut world = World::new(2, &[1]);
+    adopt_at_the_last(&mut world);
+    let holders = Some([(server(7), name("gala"))].into());
+    let findings = Some(Findings { holders, ..Findings::default() });
+    world.hear(world.newest(), 1, Report { findings, ..world.report(1).unwrap() });
+    world.poll(world.newest());
+    world.start(0);
+    world.settle();
+    assert_eq!(awaited(&mut world).unwrap(), ["servers.s7"]);
+}
+
+#[test]
+fn a_server_that_the_record_has_lost_begins_a_roll_call_even_at_anothers_address() {
+    for (address, is_free) in [("h7:1", true), ("h0:1", false)] {
+        let mut world = World::new(3, &[2]);
+        world.crash(&[1]);
+        world.adopt(&[], &[1]).unwrap();
+        world.settle();
+        let entry = ServerEntry { address: address.into(), ..ServerEntry::default() };
+        let mut ask = || {
+            world.command(world.newest(), |it, now, directory| {
+                it.take_back(now, directory, &server(7), &entry, |_| Ok(()))
+            })
+        };
+        assert_eq!((ask().is_ok(), ask().is_ok()), (true, is_free));
+        world.settle();
+        assert_eq!(world.record().lacks(&server(7)), !is_free);
+        assert_eq!(awaited(&mut world).unwrap(), ["servers.s7"]);
+    }
+}
+
+#[test]
 fn a_server_of_the_last_release_has_not_answered() {
     let mut world = World::new(2, &[1]);
     adopt_at_the_last(&mut world);

@@ -251,7 +251,7 @@ impl World {
             (name.clone(), FoundGroup { entry, identity, app, as_of })
         });
         let servers = copy.forgotten().map(|(name, it)| (name.clone(), it.clone())).collect();
-        Some(Findings { servers, groups: groups.collect(), settings: BTreeMap::new() })
+        Some(Findings { servers, groups: groups.collect(), ..Findings::default() })
     }
 
     /// A group moves once every running server on its roster wants the same, and its newcomers can join.

@@ -124,6 +124,9 @@ pub enum Command {
     /// Takes these servers off the roll, if there is a roll call. They must be erased before they start again.
     #[n(13)]
     Gone(#[n(0)] Vec<Name>),
+    /// Takes the next step towards taking back a server that the record has lost. The first begins a roll call.
+    #[n(14)]
+    TakeBack(#[n(0)] Name, #[n(1)] ServerEntry),
 }
 
 #[derive(Debug, Encode, Decode)]

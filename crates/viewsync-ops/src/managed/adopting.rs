@@ -56,6 +56,8 @@ impl Proposal {
         adoption.answers = look(&client, Some(generation)).await.context(again)?;
         let plan = plan(&client, &adoption, generation).await.context(again)?;
         ensure!(plan.assurance >= shown.assurance, "fewer copies answered this time: {again}");
+        let mut fleet = ManagedFleet::at(client.clone(), plan.record.clone());
+        fleet.bear_witness();
         let offers = adoption
             .answers
             .iter()
@@ -64,7 +66,6 @@ impl Proposal {
         let starts = plan.record.directory_servers().into_iter().map(|it| (it, Request::Start));
         all_agree(client.ask_directories(starts).await).context(again)?;
 
-        let mut fleet = ManagedFleet::at(client, plan.record);
         let has_settled = |it: &ManagedFleet, summary: &Summary| {
             let is_down = |key: &Key| match key {
                 Key::Server(server) => !adoption.answers.contains_key(server),
@@ -113,7 +114,7 @@ impl fmt::Display for Proposal {
             f.write_str(
                 "\nA roll call then waits for every server that is not named as gone, and for every group. It rests on your word:\n\
                  - The gone will be erased before they start again.\n\
-                 - This file, or a copy that survives, lists every server that can still run.\n\
+                 - Every server that can still run is known to this file, its .roll file, or a server that answers.\n\
                  - If you then `create` a group, no earlier sale of its keys counts.",
             )?;
         }

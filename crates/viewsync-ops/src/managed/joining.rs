@@ -114,9 +114,11 @@ impl JoinArgs {
         });
         let (client, deadline) =
             (client.await?.with_seeds(&self.ports(own)), Instant::now() + PATIENCE);
+        // One that has lost this server takes it back once it runs.
+        let is_usable = |it: &Arc<Record>| !it.lacks(me);
         if let Some(own) = own.filter(|_| asks_peers) {
             let newest = timeout(3 * GLANCE, ManagedFleet::newest_copy(client, own.clone())).await;
-            return Ok(newest.ok().filter(|it| it.version() != own.version()));
+            return Ok(newest.ok().filter(|it| it.version() != own.version()).filter(is_usable));
         }
         let mut fleet = loop {
             match ManagedFleet::copied(&client, &self.seeds).await {
@@ -126,6 +128,13 @@ impl JoinArgs {
                 None => return Err(ManagedFleet::why_not_found(&client, &self.seeds).await),
             }
         };
+        if own.is_some_and(is_usable) && !is_usable(fleet.record()) {
+            if can_start {
+                return Ok(None);
+            } else if let Some(entry) = &entry {
+                fleet.take_back(me, entry).await?;
+            }
+        }
         if !lists_me(fleet.record()) {
             let unlisted = || {
                 Error::Directory(format!(

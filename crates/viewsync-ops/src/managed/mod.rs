@@ -28,8 +28,9 @@ pub(crate) use self::keeper::{Keeper, Reply};
 pub use self::remote::{ManagedFleet, PATIENCE};
 pub use crate::client::directory::{Command, Request};
 pub use crate::record_files::{
-    describe, edit_of, fleet_of, group_table, local_settings, remains_in, seen_in, to_text,
+    describe, edit_of, fleet_of, group_table, local_settings, remains_in, to_text,
 };
+pub use crate::roll_file::RollFile;
 
 /// Does a server's part, from the moment that it has a copy.
 pub(crate) async fn run(keeper: Arc<Keeper>) {

@@ -8,14 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use viewsync::directory::{Answer, Certainty, Key, Offer, Record, Seen, Stage, Summary, Version};
+use viewsync::directory::{
+    Answer, Certainty, Key, Offer, Record, Seen, ServerEntry, Stage, Summary, Version,
+};
 use viewsync::{Fleet, Name, toml};
 
 use self::learning::{Goal, Learned, learn, show};
 use crate::client::directory::{Command, Outcome, Port, Request};
 use crate::client::{Client, RequestError};
 use crate::error::Error;
-use crate::record_files::{fleet_of, new_groups, seen_in};
+use crate::output::print_error;
+use crate::record_files::{fleet_of, new_groups};
+use crate::roll_file::RollFile;
 use crate::words::few;
 
 /// How long a change waits for a controller. A new one takes a few seconds to hear from every server.
@@ -77,16 +81,23 @@ impl ManagedFleet {
     ) -> Result<(Client, Option<ManagedFleet>, bool), Error> {
         let fleet = if seeds.is_empty() { Fleet::load(file) } else { Fleet::load_local(file) };
         let mut client = Client::new(fleet?, timeout)?.with_seeds(seeds);
-        let text = std::fs::read_to_string(file).map_err(|it| it.to_string());
-        let seen = text.and_then(|it| seen_in(&it));
-        let seen = seen.map_err(|why| Error::Directory(format!("{}: {why}", file.display())))?;
+        let roll = RollFile::beside(file);
+        let seen = roll.seen()?;
         let mut learned = learn(&client, &ports_of(seeds), None, Goal::Certainty(&seen)).await;
         let silent = std::mem::take(&mut learned.silent);
         let is_lost = seen.has_remains && !learned.answers.is_empty();
+        let (has_noted_a_record, noted) =
+            (seen.noted.generation.is_some(), seen.noted.servers.clone());
+        client.roll = Some(roll);
         match ManagedFleet::of(&client, seeds, seen, learned) {
-            Some(fleet) => Ok((fleet.client()?.having_missed(silent), Some(fleet), false)),
+            Some(fleet) => {
+                // A command that only looks need not have a folder that it can write.
+                let _ = fleet.note_its_servers();
+                Ok((fleet.client()?.having_missed(silent), Some(fleet), false))
+            }
             None if seeds.is_empty() => {
-                client.found_no_record = true;
+                (client.found_no_record, client.has_noted_a_record) = (true, has_noted_a_record);
+                client.lost = Arc::new(noted.into_keys().collect());
                 Ok((client.having_missed(silent), None, is_lost))
             }
             None => Err(ManagedFleet::why_not_found(&client, seeds).await),
@@ -198,6 +209,9 @@ impl ManagedFleet {
         };
         let mut client = self.client.with_fleet(fleet.map_err(Error::Directory)?);
         client.is_by_record = true;
+        let lost = self.record.unlisted().chain(self.seen.noted.beyond(&self.record));
+        let lost = lost.filter(|it| !certainty.has_every_edit() && !self.record.is_gone(it));
+        client.lost = Arc::new(lost.cloned().collect());
         let is_sure = certainty == Certainty::Sure;
         Ok(if is_sure { client.with_record(self.record.clone()) } else { client })
     }
@@ -258,6 +272,36 @@ impl ManagedFleet {
         )
     }
 
+    fn note_its_servers(&self) -> std::io::Result<()> {
+        self.client.roll.as_ref().map_or(Ok(()), |it| it.note(&self.record))
+    }
+
+    /// Makes sure that a recovery with the caller's file will know of this record's servers, or says that it will not (D11).
+    pub(super) fn bear_witness(&mut self) {
+        let Err(error) = self.note_its_servers() else { return };
+        let Some(roll) = self.client.roll.take() else { return };
+        if !roll.file_shows(&self.record) {
+            let path = roll.path();
+            print_error(format!(
+                "warning: cannot write {}: {error}. `recover` needs to know what your fleet file lacks, \
+                 so keep a file from `viewsync show`.",
+                path.display()
+            ));
+        }
+    }
+
+    /// Returns once the record lists this server again, or has retired it.
+    pub(super) async fn take_back(
+        &mut self,
+        server: &Name,
+        entry: &ServerEntry,
+    ) -> Result<(), Error> {
+        while self.record.lacks(server) {
+            self.change(Command::TakeBack(server.clone(), entry.clone())).await?;
+        }
+        Ok(())
+    }
+
     /// Returns once a version that has the change is published.
     pub async fn change(&mut self, command: Command) -> Result<Version, Error> {
         let (deadline, mut is_unsure) = (Instant::now() + PATIENCE, false);
@@ -265,6 +309,7 @@ impl ManagedFleet {
             if self.controller.is_none() {
                 self.refresh().await;
             }
+            self.bear_witness();
             let mut why = self.why_down();
             // An entry that cannot be published now would take effect when nobody expects it.
             if let Some((port, summary)) = self.controller.take() {
@@ -298,7 +343,9 @@ impl ManagedFleet {
         let is_published = |it: &ManagedFleet, summary: &Summary| {
             it.record.extends(version) && summary.published >= Some(version.count)
         };
-        match self.wait_until(PATIENCE, is_published).await {
+        let is_published = self.wait_until(PATIENCE, is_published).await;
+        self.bear_witness();
+        match is_published {
             true => Ok(version),
             false => Err(Error::InDoubt(
                 "the change is made, but is not known to have reached most servers: see `viewsync status`".into(),

@@ -1,4 +1,5 @@
 //! A server that no controller will hear: it asks its peers for a newer copy, and stops if that has retired it.
+//! If that has lost it, it keeps its own, and asks to be taken back (D11).
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ pub(super) async fn borrow_a_copy(keeper: Arc<Keeper>) {
         if keeper.server.fleet().is_managed()
             && let Some(found) = ManagedFleet::copied(&keeper.client(), &[]).await
             && let record = found.record()
-            && (record.description().servers.contains_key(me) || record.is_retired(me))
+            && !record.lacks(me)
         {
             let _ = keeper.take(&Offer::lending(record.clone())).await;
         }
@@ -27,7 +28,18 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
     loop {
         keeper.unheard.notified().await;
         let Some(own) = keeper.record() else { return };
-        let newest = ManagedFleet::newest_copy(keeper.client(), own).await;
+        let mut newest = ManagedFleet::newest_copy(keeper.client(), own.clone()).await;
+        if let Some(entry) = own.description().servers.get(me).filter(|_| newest.lacks(me)) {
+            let mut fleet = ManagedFleet::at(keeper.client(), newest);
+            if let Err(why) = fleet.take_back(me, entry).await {
+                tracing::warn!(
+                    "the fleet's record has lost this server, and cannot take it back: {why}"
+                );
+                tokio::time::sleep(REPORT_EVERY).await;
+                continue;
+            }
+            newest = fleet.record().clone();
+        }
         // The copy keeps a retired server from starting again. It stops whether or not that could be synced.
         let _ = keeper.take(&Offer::lending(newest.clone())).await;
         if newest.is_retired(me) {

@@ -6,6 +6,7 @@ use viewsync::Name;
 use viewsync::directory::Adoption;
 use viewsync_ops::managed::{ManagedFleet, Proposal};
 
+use super::status::say_roll_call;
 use super::target::RunningFleet;
 use super::text::{confirm_by, say};
 
@@ -37,7 +38,8 @@ pub async fn run(Args { absent, gone, pick, yes, target }: Args) -> anyhow::Resu
     if !yes {
         confirm_by("`adopt`", "adopt")?;
     }
-    carry_out(proposal).await.map(|_| ExitCode::SUCCESS)
+    say_roll_call(&carry_out(proposal).await?);
+    Ok(ExitCode::SUCCESS)
 }
 
 pub async fn carry_out(proposal: Proposal) -> anyhow::Result<ManagedFleet> {

@@ -18,7 +18,7 @@ use viewsync_ops::{
 use viewsync_plan::pieces;
 
 use super::adopt;
-use super::order::{check_names, say_plan};
+use super::order::{await_disks, check_names, say_plan};
 use super::status::{asks_for_force, say_remedy, say_servers};
 use super::target::{RunningFleet, look};
 use super::text::{confirm, confirm_by, count, few, say};
@@ -74,7 +74,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<ExitCode> {
             "all",
         )?,
     }
-    forcing.carry_out(&args).await.map(|_| ExitCode::SUCCESS)
+    let client = forcing.client.clone();
+    Ok(await_disks(&client, forcing.carry_out(&args).await?.into_keys()).await)
 }
 
 /// Orders that have been planned and shown, and have changed nothing yet.
@@ -271,12 +272,8 @@ fn but_for_app(plan: &Plan) -> Plan {
 /// Takes these servers off the roll, if the record is in doubt.
 pub async fn call_gone(fleet: &mut ManagedFleet, gone: &[Name]) -> anyhow::Result<()> {
     let record = fleet.record().clone();
-    let is_on_the_roll = |it: &&Name| {
-        record.description().servers.contains_key(*it)
-            && !record.is_retired(it)
-            && !record.is_gone(it)
-    };
-    let gone = Vec::from_iter(gone.iter().filter(is_on_the_roll).cloned());
+    let is_awaited = |it: &&Name| record.is_on_the_roll(it) && !record.is_gone(it);
+    let gone = Vec::from_iter(gone.iter().filter(is_awaited).cloned());
     if record.is_in_doubt() && !gone.is_empty() {
         fleet.change(Command::Gone(gone.clone())).await?;
         say(format_args!(
@@ -346,20 +343,15 @@ impl Args {
         if fleet.is_published() {
             return Ok(None);
         }
-        let record = fleet.record();
-        let servers = |named: &[Name]| {
-            named
-                .iter()
-                .filter(|it| record.description().servers.contains_key(*it))
-                .cloned()
-                .collect()
+        let (record, seen) = (fleet.record(), self.target.file.seen()?);
+        let is_known = |it: &&Name| {
+            record.description().servers.contains_key(*it)
+                || record.is_on_the_roll(it)
+                || seen.noted.beyond(record).any(|lost| lost == *it)
         };
-        let orders = Adoption {
-            absent: servers(&self.absent),
-            gone: servers(&self.gone),
-            seen: self.target.file.seen()?,
-            ..Adoption::default()
-        };
+        let [absent, gone] =
+            [&self.absent, &self.gone].map(|it| it.iter().filter(is_known).cloned().collect());
+        let orders = Adoption { absent, gone, seen, ..Adoption::default() };
         let proposal = Proposal::new(fleet.client()?, orders).await;
         proposal.map(Some).context("the directory cannot publish, and cannot be replaced")
     }

@@ -10,18 +10,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use viewsync::directory::{Adoption, is_directory_group};
 use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
-use viewsync_ops::managed::Proposal;
+use viewsync_ops::managed::{Proposal, RollFile};
 use viewsync_ops::{
-    Client, Goal, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
+    Client, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
     veto_for_silence,
 };
 
-use super::order::{check_names, say_plan};
-use super::target::{self, LOOK_EVERY, RunningFleet, TROUBLE};
+use super::order::{await_disks, check_names, say_plan};
+use super::target::{self, LOOK_EVERY, RunningFleet};
 use super::text::{few, say, say_problems};
-
-/// How long groups that have started get to write their first checkpoints.
-const ON_DISK_WITHIN: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -94,21 +91,20 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !failed.is_empty() {
         return Ok(ExitCode::FAILURE);
     }
+    let is_new = args.groups.is_empty() && !started.is_empty();
+    // A group that ran already is waited for too, since an earlier `init` may only just have started it.
     let code = await_disks(&client, running.into_iter().chain(started)).await;
+    if is_new {
+        let roll = RollFile::beside(&args.target.file.fleet);
+        roll.begin_anew(client.fleet().cluster())
+            .context("cannot write the fleet file's .roll file")?;
+    }
     if client.fleet().is_managed() {
         start_the_directory(client, &args)
             .await
             .context("the fleet is not managed yet: repeat `init` once that is put right")?;
     }
     Ok(code)
-}
-
-/// A group that ran already is waited for too, since an earlier `init` may only just have started it.
-async fn await_disks(client: &Client, groups: impl IntoIterator<Item = Name>) -> ExitCode {
-    let goals = groups.into_iter().map(|it| (it, Goal::Running));
-    let unfinished = client.complete(goals, ON_DISK_WITHIN).await.unfinished;
-    say_problems("not finished", &unfinished);
-    if unfinished.is_empty() { ExitCode::SUCCESS } else { TROUBLE.into() }
 }
 
 /// What would keep the directory from starting, or a group from having its replicas, is refused before anything starts.

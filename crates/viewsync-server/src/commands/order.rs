@@ -1,9 +1,24 @@
 //! What `init` and `force` share: an order becomes a plan, which is shown and then given to its founder.
 
-use viewsync::{Fleet, Name, Order, Plan, UNVERIFIED_CALLER};
-use viewsync_ops::{Survey, explain_disks, explain_loss};
+use std::process::ExitCode;
+use std::time::Duration;
 
-use super::text::{few, say};
+use viewsync::{Fleet, Name, Order, Plan, UNVERIFIED_CALLER};
+use viewsync_ops::{Client, Goal, Survey, explain_disks, explain_loss};
+
+use super::target::TROUBLE;
+use super::text::{few, say, say_problems};
+
+/// How long groups that have started get to write their first checkpoints.
+const ON_DISK_WITHIN: Duration = Duration::from_secs(120);
+
+/// An order has succeeded only once a power cut would not undo it.
+pub async fn await_disks(client: &Client, groups: impl IntoIterator<Item = Name>) -> ExitCode {
+    let goals = groups.into_iter().map(|it| (it, Goal::Running));
+    let unfinished = client.complete(goals, ON_DISK_WITHIN).await.unfinished;
+    say_problems("not finished", &unfinished);
+    if unfinished.is_empty() { ExitCode::SUCCESS } else { TROUBLE.into() }
+}
 
 /// Refuses a name that nothing here knows, since it is probably mistyped.
 pub fn check_names(
@@ -16,6 +31,7 @@ pub fn check_names(
         let is_known = |group: &Name| {
             !survey.primaries(group).is_empty()
                 || survey.unlisted.contains_key(server)
+                || survey.unreachable.contains_key(server)
                 || survey.past_servers.get(group).is_some_and(|it| it.contains(server))
                 || survey.participants(group).iter().any(|it| it.names(server))
                 || survey.missing(group, fleet).iter().any(|it| it.server == *server)

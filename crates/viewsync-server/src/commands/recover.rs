@@ -13,6 +13,7 @@ use viewsync_ops::{Client, Health, Overview, Survey};
 
 use super::adopt;
 use super::force::{self, Forcing};
+use super::order::await_disks;
 use super::status::{asks_for_force, say_remedy, say_roll_call, silent_roster};
 use super::target::{RunningFleet, TROUBLE};
 use super::text::{confirm_by, few, say};
@@ -77,6 +78,7 @@ pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Re
         drain_the_gone(&orders).await?;
     }
     let (client, mut managed) = orders.target.reach().await?;
+    let code = await_disks(&client, forced.keys().cloned()).await;
     let (client, groups) = caches::settled(client, managed.as_mut(), &forced).await?;
     let stopped = Vec::from_iter(groups.iter().filter(|it| !it.has_primary || it.remedy.is_some()));
     stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
@@ -91,7 +93,7 @@ pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Re
         return Ok(TROUBLE.into());
     }
     say("Every group is serving.");
-    Ok(ExitCode::SUCCESS)
+    Ok(code)
 }
 
 /// The operator confirms these names with the plan.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use viewsync::directory::{Behind, Certainty, Seen};
 use viewsync::{ConfigError, Fleet, Name};
-use viewsync_ops::managed::{ManagedFleet, PATIENCE, seen_in};
+use viewsync_ops::managed::{ManagedFleet, PATIENCE, RollFile};
 use viewsync_ops::{Client, GroupOverview, Overview, Survey};
 
 /// The exit code for a command that worked and found trouble. 1 is for a command that failed, and
@@ -27,7 +27,7 @@ impl FleetFile {
     }
 
     pub fn seen(&self) -> anyhow::Result<Seen> {
-        seen_in(&std::fs::read_to_string(&self.fleet)?).map_err(anyhow::Error::msg)
+        Ok(RollFile::beside(&self.fleet).seen()?)
     }
 
     /// A command as it must be typed to be about this same file.

@@ -138,6 +138,9 @@ impl Member {
             Command::Join(server, entry) => {
                 controller.join(now, directory, server, entry, |it| judge(it).map(drop))
             }
+            Command::TakeBack(server, entry) => {
+                controller.take_back(now, directory, server, entry, |it| judge(it).map(drop))
+            }
             Command::Drain(servers, is_drained) => {
                 controller.drain(now, directory, servers, *is_drained)
             }

@@ -20,7 +20,7 @@ const AT_ONCE: usize = 512;
 #[derive(Clone, Copy)]
 pub(super) enum Goal<'a> {
     /// For a command with this file: once a controller vouches for a record that has all that the file shows,
-    /// or else every server of the file and of the newest copy has answered or timed out.
+    /// or else every server of the file, of its notes and of the newest copy has answered or timed out.
     Certainty(&'a Seen),
     /// For a caller that waits for the controller, and so will ask again: once that answers, or a few servers have.
     Controller,
@@ -169,7 +169,14 @@ impl Search<'_> {
         });
         let ports = match (self.goal, &record) {
             (Goal::Certainty(_), None) if !seeds.is_empty() => Vec::new(),
-            (Goal::Certainty(_), _) => recorded.chain(ports_in_file(self.client)).collect(),
+            (Goal::Certainty(seen), _) => {
+                let noted = seen
+                    .noted
+                    .servers
+                    .iter()
+                    .map(|(name, http)| Port { address: http.clone(), server: Some(name.clone()) });
+                recorded.chain(ports_in_file(self.client)).chain(noted).collect()
+            }
             (_, None) => Vec::new(),
             (_, Some(it)) => [Port::of_directory(it), a_few(recorded), seeds.to_vec()].concat(),
         };

@@ -25,7 +25,7 @@ impl Reloader {
 
     /// What the record lacks of this server's groups. Only one that runs can take the place of another of its name.
     pub(crate) fn findings(&self, record: &Record, runs: impl Fn(&Name) -> bool) -> Findings {
-        let mut findings = Findings::default();
+        let mut findings = Findings { holders: Some(self.holders(record)), ..Findings::default() };
         for (group, note) in self.own_notes() {
             let (life, agreed) = (record.lives().get(&group), &*note.configuration);
             let is_another = || {
@@ -49,6 +49,19 @@ impl Reloader {
             );
         }
         findings
+    }
+
+    /// A group that the record has must run or be forced, which accounts for its past servers. Nothing would for any other.
+    fn holders(&self, record: &Record) -> BTreeMap<Name, Name> {
+        let mut groups = self.server.unsettled_groups();
+        groups.extend(self.server.fleet().groups().iter().map(|it| it.name.clone()));
+        groups.retain(|it| !record.description().groups.contains_key(it));
+        let mut holders = BTreeMap::new();
+        for (group, rosters) in self.server.past_rosters(&groups) {
+            let lacking = rosters.servers().filter(|it| record.lacks(it));
+            holders.extend(lacking.map(|it| (it.clone(), group.clone())));
+        }
+        holders
     }
 
     /// The entry's settings with the stronger of each, unless it has those.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Error, ensure};
-use viewsync::Fleet;
 use viewsync::directory::{Adoption, is_directory_group};
+use viewsync::{Fleet, Name};
 use viewsync_ops::Client;
 use viewsync_ops::managed::{ManagedFleet, PATIENCE, Proposal, remains_in};
 use viewsync_plan::settings;
@@ -48,7 +48,9 @@ pub async fn rebuild_if_lost(
     let remains = remains_in(&std::fs::read_to_string(&file.fleet)?).map_err(Error::msg);
     let mut remains = remains.with_context(|| file.fleet.display().to_string())?;
     remains.retain(|group, _| client.fleet().group(group).is_some());
-    let gone = args.gone.iter().filter(|it| client.fleet().server(it).is_some()).cloned().collect();
+    let is_known =
+        |it: &&Name| client.fleet().server(it).is_some() || seen.noted.servers.contains_key(*it);
+    let gone = args.gone.iter().filter(is_known).cloned().collect();
     let orders = Adoption { gone, seen, remains: Some(remains), ..Adoption::default() };
     let proposal = Proposal::new(client, orders).await?;
     say(&proposal);
