@@ -98,7 +98,7 @@ async fn step(
     let outcome = match (pieces::lapsed_enrolment(record, facts), mover.poll(clock::now(), facts)) {
         (Some(edit), _) => custodian.command(Command::Apply(edit)).await,
         (_, (Step::Record(ledger), _)) => {
-            custodian.entrust(facts.version, ledger.changes(record.custody())).await
+            custodian.entrust(facts.version, ledger.next_changes(record.custody())).await
         }
         (_, (Step::Settle(ledger), _)) => {
             let (custody, is_last) = ledger.first_changes(record.custody());

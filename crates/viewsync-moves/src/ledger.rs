@@ -1,11 +1,10 @@
 //! Which movable group has each piece, and which pieces are to move.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use viewsync_directory::{BadBytes, Custody, decode, encode};
-use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, Name};
+use viewsync_proto::{Epoch, Name};
 use viewsync_replica::{Claim, Piece, Report, Serial};
 
 /// The cache's part of the fleet's record.
@@ -103,46 +102,8 @@ impl Holding {
 }
 
 impl Ledger {
-    /// From [`Record::custody`](viewsync_directory::Record::custody).
-    pub fn read(custody: &BTreeMap<Name, Custody>) -> Result<Ledger, BadBytes> {
-        let groups = custody.iter().map(|(group, it)| Ok((group.clone(), decode(&it.bytes)?)));
-        Ok(Ledger { groups: groups.collect::<Result<_, _>>()? })
-    }
-
-    /// What must be put into a record that has that, for it to have this.
-    pub fn changes(&self, old: &BTreeMap<Name, Custody>) -> BTreeMap<Name, Custody> {
-        let all = self.groups.iter().map(|(group, holding)| {
-            (
-                group.clone(),
-                Custody { bytes: encode(holding).into(), objection: self.objection(group) },
-            )
-        });
-        all.filter(|(group, new)| old.get(group) != Some(new)).collect()
-    }
-
-    /// As many of those as one entry can hold, and whether that is all. Groups that lose pieces come last, so that
-    /// the record lacks no piece if a roll call has to begin again.
-    pub fn first_changes(&self, old: &BTreeMap<Name, Custody>) -> (BTreeMap<Name, Custody>, bool) {
-        let (mut changes, before) =
-            (Vec::from_iter(self.changes(old)), Ledger::read(old).unwrap_or_default());
-        let given = self.pieces().filter(|(holder, it)| ***holder != it.origin);
-        let givers = BTreeSet::from_iter(given.map(|it| &*it.1.origin));
-        changes.sort_by_cached_key(|(group, _)| match before.groups.get(group) {
-            Some(had) => had.pieces().any(|it| !it.without(self.groups[group].pieces()).is_empty()),
-            None => givers.contains(&**group),
-        });
-        let mut bytes = 0;
-        let fitting = changes.iter().take_while(|it| {
-            bytes += encode(it).len();
-            bytes <= MAX_MESSAGE_BYTES / 2
-        });
-        let count = fitting.count().max(1);
-        let is_all = count >= changes.len();
-        (changes.into_iter().take(count).collect(), is_all)
-    }
-
     /// Why the group cannot be removed. Nothing could take over only some of a share's slots.
-    fn objection(&self, group: &Name) -> Option<String> {
+    pub(crate) fn objection(&self, group: &Name) -> Option<String> {
         if self.plan_of(group).is_some() {
             return Some("keys are moving to or from it: see `viewsync moves`".into());
         }

@@ -34,7 +34,7 @@ pub struct Facts {
 /// What the driver is to do.
 #[derive(Debug, PartialEq)]
 pub enum Step {
-    /// Make this the ledger of the very next version. If another comes first, drop it.
+    /// Put its [next changes](Ledger::next_changes) into the very next version. If another comes first, drop it.
     Record(Ledger),
     /// The same, for the result of a roll call, but only its [first changes](Ledger::first_changes). The last end the doubt.
     Settle(Ledger),

@@ -1,5 +1,6 @@
 //! The mover, among groups that say just what each test has them say.
 
+mod entries;
 mod roll_call;
 
 use std::collections::BTreeMap;

@@ -369,7 +369,7 @@ impl Fleet {
         }
         match mover.poll(self.now, facts).0 {
             Step::Record(ledger) => {
-                let custody = ledger.changes(record.custody());
+                let custody = ledger.next_changes(record.custody());
                 self.command(at, |it, now, directory| {
                     it.entrust(now, directory, version, &custody)
                 });
