@@ -53,10 +53,10 @@ impl Relays {
 
     /// Deals these members into about `width` branches, each in the order in which they would be its relay.
     pub fn deal(&self, members: Ranks, width: usize) -> Vec<Vec<Rank>> {
-        let mut branches = Vec::with_capacity(width + 1);
+        let (mut branches, near) = (Vec::with_capacity(width + 1), self.zone_of(self.me));
         for (district, relays) in districts(&self.zones, members, width) {
             // Each relay in another zone is one more copy on the link to it, so there are no more than its size needs.
-            let is_far = width < members.len() && (district & self.zone_of(self.me)).is_empty();
+            let is_far = width < members.len() && (district & near).is_empty();
             let largest = LARGEST_FAR_BRANCH.min(members.len() / 2).max(1);
             let relays = if is_far { relays.min(district.len().div_ceil(largest)) } else { relays };
             // They are counted down from this member, so that each root has others, and the first root's successors are none.
@@ -68,6 +68,8 @@ impl Relays {
             let branch = |first| order[first..].iter().copied().step_by(relays).collect();
             branches.extend((0..relays).map(branch));
         }
+        // Each copy waits at the card for those before it, so the ones with furthest to go are first.
+        branches.sort_by_key(|it: &Vec<Rank>| near.contains(it[0]));
         branches
     }
 }
@@ -138,6 +140,25 @@ mod tests {
             (Vec::from_iter(zones.iter().map(within)), branches.len()),
             (vec![2, 2, 2, 0], 6)
         );
+    }
+
+    #[test]
+    fn a_small_far_zone_has_one_relay_and_is_written_to_first() {
+        let (zones, branches) = (dealt(17, 3, 0), branches(17, 2, dealt(17, 3, 0)));
+        assert_eq!(branches, [zones[0], zones[1], zones[2] - Ranks::only(2)]);
+        assert_eq!(self::branches(17, 0, dealt(17, 3, 0))[..2], zones[1..3]);
+    }
+
+    #[test]
+    fn a_slow_member_is_a_leaf_of_the_branch_that_it_would_have_led() {
+        let (mut relays, others) =
+            (Relays::new(0, dealt(40, 3, 0)), Ranks::all(40) - Ranks::only(0));
+        let before = relays.among(others, 6);
+        relays.slow = before.iter().map(|it| it.0).collect();
+        for ((relay, leaves), (slow, rest)) in relays.among(others, 6).into_iter().zip(before) {
+            assert!(rest.contains(relay));
+            assert_eq!(leaves | Ranks::only(relay), rest | Ranks::only(slow));
+        }
     }
 
     #[test]

@@ -65,10 +65,9 @@ pub(super) struct Routes {
     me: Rank,
     routes: Vec<Route>,
     pub relays: Relays,
-    /// They are dealt for the first wave that has relays.
+    /// The branches of the latest wave, and about how many it was meant to have.
     subtrees: Vec<Subtree>,
-    /// Whether the latest wave had them.
-    is_relayed: bool,
+    width: usize,
     /// The slow are among these, even while they answer in time.
     late: Ranks,
     is_calm: bool,
@@ -89,20 +88,9 @@ impl Routes {
             detour_until: None,
             deposed_until: Time::default(),
         };
-        let (subtrees, is_relayed, late, review_at, stamp, owing) = Default::default();
+        let (subtrees, width, late, review_at, stamp, owing) = Default::default();
         let (routes, relays) = (vec![route; size], Relays::new(me, zones));
-        Routes {
-            me,
-            routes,
-            relays,
-            subtrees,
-            is_relayed,
-            late,
-            is_calm: true,
-            review_at,
-            stamp,
-            owing,
-        }
+        Routes { me, routes, relays, subtrees, width, late, is_calm: true, review_at, stamp, owing }
     }
 
     /// Returns the members that are slow, which may include this one.
@@ -212,7 +200,7 @@ impl Routes {
         }
         self.mark_late(failed);
         let mut is_any_deposed = false;
-        for index in 0..if self.is_relayed { self.subtrees.len() } else { 0 } {
+        for index in 0..self.subtrees.len() {
             let Subtree { members, relay, .. } = self.subtrees[index];
             if members.len() == 1 {
                 continue;
@@ -249,22 +237,18 @@ impl Routes {
         self.routes[*relay].deposed_until = now + DETOUR_LASTS;
         (*members & self.owing).iter().for_each(|it| self.routes[it].owed_since = now);
         let unfitness = |&it: &Rank| {
-            let Route { failures, deposed_until, detour_until, .. } = self.routes[it];
-            (
-                self.relays.slow.contains(it),
-                detour_until.is_some(),
-                deposed_until.max(now),
-                failures,
-            )
+            let (route, is_slow) = (self.routes[it], self.relays.slow.contains(it));
+            (is_slow, route.detour_until.is_some(), route.deposed_until.max(now), route.failures)
         };
         let others = order.iter().copied().filter(|it| it != relay);
         *relay = others.min_by_key(unfitness).unwrap_or(*relay);
     }
 
     /// Gives each branch its first member that is fit. One that has none keeps its relay, unless that is slow.
-    fn choose_relays(&mut self, now: Time, prompt: Ranks) {
-        if self.subtrees.is_empty() {
-            let dealt = self.relays.deal(self.others(), self.others().len().isqrt());
+    fn choose_relays(&mut self, now: Time, width: usize, prompt: Ranks) {
+        if std::mem::replace(&mut self.width, width) != width {
+            let dealt = self.relays.deal(self.others(), width);
+            self.subtrees.clear();
             self.subtrees.extend(dealt.into_iter().map(|order| Subtree {
                 members: order.iter().copied().collect(),
                 relay: order[0],
@@ -296,42 +280,34 @@ impl Routes {
         for member in self.owing.iter() {
             self.routes[member].owed_since = now.min(self.routes[member].owed_since);
         }
-        self.is_relayed = self.routes.len() > DIRECT_UP_TO && shape != Shape::Star;
-        let prompt = self.others() - self.late - absent;
-        let is_astray = |&it: &Rank| self.routes[it].detour_until.is_some();
-        let astray = Ranks::from_iter(self.late.iter().filter(is_astray));
+        let (others, prompt) = (self.others().len(), self.others() - self.late - absent);
+        let is_direct = self.routes.len() <= DIRECT_UP_TO || shape == Shape::Star;
+        self.choose_relays(now, if is_direct { others } else { others.isqrt() }, prompt);
+
+        let astray: Ranks =
+            self.late.iter().filter(|&it| self.routes[it].detour_until.is_some()).collect();
         let answers_root = shape == Shape::Loop;
-        // Each member that leaves its branch, and the relay of that.
-        let (mut plan, mut strays) = (Vec::new(), Vec::new());
-        if self.is_relayed {
-            self.choose_relays(now, prompt);
-            for &Subtree { members, relay, .. } in &self.subtrees {
-                let leaves = members - Ranks::only(relay);
-                let wanting =
-                    if prompt.contains(relay) { leaves & (astray | absent) } else { Ranks::NONE };
-                let stray = wanting.iter().min_by_key(|&it| self.routes[it].failures);
-                strays.extend(stray.map(|it| (it, relay)));
-                let leaves = leaves - stray.into_iter().collect();
-                // Where everyone answers the root, no relay waits, and a late member's answers keep their way too.
-                let awaited = if answers_root { leaves - astray } else { leaves & prompt };
-                match members.len() == 1 && astray.contains(relay) {
-                    true => strays.push((relay, self.me)),
-                    false => {
-                        plan.push((relay, Branch { awaited, late: leaves - awaited, answers_root }))
-                    }
-                }
+        // The strays are those who leave their branches, each with who would have written to it.
+        let (mut plan, mut strays) = (Vec::with_capacity(self.subtrees.len()), Vec::new());
+        for &Subtree { members, relay, .. } in &self.subtrees {
+            let mut leaves = members - Ranks::only(relay);
+            if leaves.is_empty() && astray.contains(relay) {
+                strays.push((relay, self.me));
+                continue;
             }
-        } else {
-            let branch = Branch { answers_root, ..Branch::default() };
-            let direct =
-                self.relays.deal(self.others() - astray, self.routes.len() - 1 - astray.len());
-            plan.extend(direct.into_iter().flatten().map(|it| (it, branch)));
-            strays.extend(astray.iter().map(|it| (it, self.me)));
+            let stray =
+                (leaves & (astray | absent)).iter().min_by_key(|&it| self.routes[it].failures);
+            if let Some(stray) = stray.filter(|_| prompt.contains(relay)) {
+                leaves.remove(stray);
+                strays.push((stray, relay));
+            }
+            // Where everyone answers the root, no relay waits, and a late member's answers keep their way too.
+            let awaited = if answers_root { leaves - astray } else { leaves & prompt };
+            plan.push((relay, Branch { awaited, late: leaves - awaited, answers_root }));
         }
-        let hosts = Vec::from_iter(plan.iter().map(|it| it.0).filter(|&it| prompt.contains(it)));
         for (member, home) in strays {
             let host =
-                if astray.contains(member) { self.detour(member, home, &hosts) } else { self.me };
+                if astray.contains(member) { self.detour(member, home, prompt) } else { self.me };
             match plan.iter_mut().find(|it| it.0 == host) {
                 Some((_, branch)) => branch.late.insert(member),
                 None => plan.push((member, Branch::default())),
@@ -340,12 +316,12 @@ impl Routes {
         plan
     }
 
-    /// Who is to write to a member in place of its `home`: one of these `relays`, or the root. The count goes round
+    /// Who is to write to a member in place of its `home`: a `prompt` relay, or the root. The count goes round
     /// through those that add no crossing between zones, then the others, and then its home again.
-    fn detour(&self, member: Rank, home: Rank, relays: &[Rank]) -> Rank {
+    fn detour(&self, member: Rank, home: Rank, prompt: Ranks) -> Rank {
         let zone = self.relays.zone_of(member);
-        let hosts = relays.iter().copied().filter(|&it| it != home);
-        let hosts = [self.me].into_iter().filter(|&it| it != home).chain(hosts);
+        let relays = self.subtrees.iter().map(|it| it.relay).filter(|&it| prompt.contains(it));
+        let hosts = [self.me].into_iter().chain(relays).filter(|&it| it != home);
         let (mut ways, far): (Vec<_>, Vec<_>) = hosts.partition(|&it| zone.contains(it));
         if self.is_calm || !zone.contains(home) {
             ways.extend(far);
@@ -373,6 +349,41 @@ mod tests {
                     reached = reached | branch;
                 }
                 assert_eq!(reached, Ranks::all(size));
+            }
+        }
+    }
+
+    /// Whoever is silent, and for however long.
+    #[test]
+    fn a_wave_crosses_to_a_zone_once_for_each_branch_under_pressure_and_otherwise_twice_at_most() {
+        let (mut dice, timeout) = (fastrand::Rng::with_seed(1), Duration::from_millis(3));
+        for run in 0..400 {
+            let (size, shape) =
+                (dice.usize(15..=MAX_MEMBERS), [Shape::Tree, Shape::Loop][run / 2 % 2]);
+            let zones = (0..3).map(|zone| (zone..size).step_by(3).collect()).collect();
+            let (mut routes, mut now, mut usual) =
+                (Routes::new(size, 0, zones), Time::default(), None);
+            let silent = Ranks::from_iter((0..dice.usize(..2 * size)).map(|_| dice.usize(..size)));
+            routes.is_calm = run % 2 == 0;
+            for _ in 0..100 {
+                now = now + timeout;
+                routes.reroute(now, timeout);
+                let (mut reached, mut crossings) = (Ranks::only(0), 0);
+                for (relay, it) in routes.begin_wave(now, now.as_micros(), Ranks::NONE, shape) {
+                    let leaves = (it.awaited | it.late).iter().map(|leaf| (relay, leaf));
+                    for (from, to) in leaves.chain([(0, relay)]) {
+                        assert!(!reached.contains(to));
+                        reached.insert(to);
+                        crossings += usize::from(from % 3 != to % 3);
+                    }
+                }
+                let most = *usual.get_or_insert(crossings);
+                let most = if routes.is_calm { 2 * routes.subtrees.len() } else { most };
+                assert!(
+                    reached == Ranks::all(size) && crossings <= most,
+                    "{crossings} in run {run}"
+                );
+                routes.handle_answer(now, reached - silent, now.as_micros(), timeout);
             }
         }
     }
