@@ -81,6 +81,13 @@ impl Upkeep {
         self.size_of(CHECKPOINT) + self.reserved_bytes() + segments
     }
 
+    /// The room in the segments that the log has finished with. It can use those again without filling them.
+    pub fn spare_bytes(&self) -> u64 {
+        let layout = self.shared.layout;
+        let spares = self.segments.range(..layout.segment_of(self.start.from)).count();
+        spares as u64 * layout.segment_bytes
+    }
+
     /// The room that has been taken for the next checkpoint.
     pub fn reserved_bytes(&self) -> u64 {
         self.size_of(DRAFT)
@@ -157,8 +164,8 @@ impl Upkeep {
     /// Deletes some of the spare segments, if they take more than this. Returns whether it is worth calling again.
     pub fn trim_spares(&mut self, most_bytes: u64) -> io::Result<bool> {
         let segment_bytes = self.shared.layout.segment_bytes;
-        let spares = self.segments.range(..self.shared.layout.segment_of(self.start.from)).count();
-        let extra = (spares as u64).saturating_sub(most_bytes.div_ceil(segment_bytes));
+        let extra =
+            (self.spare_bytes() / segment_bytes).saturating_sub(most_bytes.div_ceil(segment_bytes));
         let at_once = FREED_AT_ONCE_BYTES.div_ceil(segment_bytes);
         self.remove_spares(extra.min(at_once)).map(|()| extra > at_once)
     }

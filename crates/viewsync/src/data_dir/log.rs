@@ -4,7 +4,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tracing::{error, info};
@@ -17,9 +17,13 @@ use super::lock;
 use super::meter::Meter;
 use super::reading::Reading;
 use super::sizes::{
-    CHECKPOINTS_APART, SEGMENT_BYTES, Sizes, first_long_log_percent, new_log_bytes,
+    CHECKPOINTS_APART, FILLED_AT_ONCE_BYTES, SEGMENT_BYTES, Sizes, first_long_log_percent,
+    new_log_bytes,
 };
 use crate::state::Store;
+
+/// A long log that grows is tended many times a second, and has hundreds of files to look for.
+const CHECK_WHILE_GROWING_EVERY: Duration = Duration::from_secs(1);
 
 /// Its locks are taken in the order of their fields. Only the first two are held while the disk works.
 #[derive(Debug)]
@@ -61,6 +65,8 @@ struct Accounting {
     is_tight: bool,
     /// It takes nothing more. The node learns that from its next append, and then starts the log afresh.
     has_failed: bool,
+    /// When its files were last looked for.
+    checked_at: Option<Instant>,
 }
 
 /// One that is being written.
@@ -278,9 +284,16 @@ impl GroupLog {
         let mut least = accounting.sizes.least_room();
         // More than it needs, so that this is seldom done, and so that a checkpoint can avert a shortage.
         let is_low = accounting.is_tight || upkeep.room_bytes() < least.log_bytes;
+        let extra_bytes = least.log_bytes.min(upkeep.spare_bytes() + FILLED_AT_ONCE_BYTES);
+        let is_growing = is_low && extra_bytes < least.log_bytes;
+        let needs_check = !is_growing
+            || accounting.checked_at.is_none_or(|it| it.elapsed() >= CHECK_WHILE_GROWING_EVERY);
+        if needs_check {
+            accounting.checked_at = Some(Instant::now());
+        }
         let mut ample = Room {
             checkpoint_bytes: least.checkpoint_bytes + least.log_bytes,
-            log_bytes: if is_low { 2 * least.log_bytes } else { least.log_bytes },
+            log_bytes: least.log_bytes + if is_low { extra_bytes } else { 0 },
         };
         if accounting.checkpoint.is_some() || has_spares {
             (least.checkpoint_bytes, ample.checkpoint_bytes) = (0, 0);
@@ -288,7 +301,8 @@ impl GroupLog {
         drop(accounting);
 
         upkeep.take_ballast();
-        let error = upkeep.check_files().and_then(|()| upkeep.make_room(ample)).err();
+        let checked = if needs_check { upkeep.check_files() } else { Ok(()) };
+        let error = checked.and_then(|()| upkeep.make_room(ample)).err();
         let is_tight = error.is_some();
         let shortage = is_tight.then(|| upkeep.make_room(least).err()).flatten();
         if let Some(error) = error.filter(|_| upkeep.has_failed()) {
@@ -528,6 +542,23 @@ mod tests {
         busy.tend();
         other.tend();
         assert!(busy.has_room() && other.has_room());
+    }
+
+    #[test]
+    fn a_long_log_that_grows_fills_only_a_few_segments_at_a_time() {
+        let (disk, records) = (MemoryDir::default(), [Bytes::from(vec![1; 50_000])]);
+        let log = log_on(&disk);
+        let room_bytes = || log.with_upkeep(|it| Ok(it.room_bytes())).unwrap();
+        let mut most_added_bytes = 0;
+        for _ in 0..800 {
+            if log.append(&records, false, None).unwrap().needs_tending {
+                let before = room_bytes();
+                log.tend();
+                most_added_bytes = most_added_bytes.max(room_bytes() - before);
+            }
+        }
+        assert!(room_bytes() > 8 << 20, "it keeps a quarter of its length ahead");
+        assert!(most_added_bytes <= 2 * FILLED_AT_ONCE_BYTES, "{most_added_bytes}");
     }
 
     /// Reads wait behind such records, and so does the checkpoint that the room was for.

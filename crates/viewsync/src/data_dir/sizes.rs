@@ -8,6 +8,8 @@ use viewsync_store::log::Room;
 pub(super) const SEGMENT_BYTES: u32 = 512 << 10;
 const LEAST_AHEAD_BYTES: u64 = SEGMENT_BYTES as u64 / 2;
 const MOST_AHEAD_BYTES: u64 = 16 << 20;
+/// New segments are filled with zeros, and commits queue behind that. So a log that grows adds no more at a time.
+pub(super) const FILLED_AT_ONCE_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
 /// A small state's log may be eight times its size, within these bounds, so that checkpoints cost little.
 const SMALL_LOG_BYTES: [u64; 2] = [4 << 20, 32 << 20];
 /// Once a checkpoint is due, the log may grow by this much, and by so many times the state.
