@@ -190,7 +190,7 @@ fn a_small_durable_view_spends_waves_on_light_traffic_where_another_waits_for_co
 }
 
 #[test]
-fn the_busiest_sender_of_a_large_durable_view_waits_for_no_wave_to_hear_what_is_stable() {
+fn no_sender_of_a_large_durable_view_waits_for_a_wave_to_hear_what_is_stable() {
     let layout = Layout { durable: true, ..Layout::plain(14, Delivery::OnReceipt) };
     let (mut stage, ranks) = Stage::from::<14>(layout);
     let (mut unstable, mut waits) = (Vec::new(), [0; 14]);
@@ -201,8 +201,10 @@ fn the_busiest_sender_of_a_large_durable_view_waits_for_no_wave_to_hear_what_is_
         }
         stage.wait(MS / 2);
         unstable.retain(|&(_, message)| !stage.is_stable(message));
-        unstable.iter().filter(|_| turn >= 200).for_each(|&(rank, _)| waits[rank] += MS / 2);
+        let is_everywhere = |message| ranks.iter().all(|&it| stage.has(it, message));
+        let untold = unstable.iter().filter(|it| turn >= 200 && is_everywhere(it.1));
+        untold.for_each(|&(rank, _)| waits[rank] += MS / 2);
     }
-    let [busy, quiet] = [waits[2], waits[5]].map(|it| it / 200);
-    assert!(busy + MS < quiet, "{busy} and {quiet} µs");
+    let waits = waits.map(|it| it / 200);
+    assert!(waits.iter().all(|&it| it < 5 * MS / 2), "{waits:?} µs after the last delivery");
 }

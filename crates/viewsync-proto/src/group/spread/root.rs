@@ -10,6 +10,7 @@ use crate::configuration::Delivery;
 use crate::group::context::Context;
 use crate::group::stream::{Streams, Tally};
 use crate::ranks::{Rank, Ranks};
+use crate::slowness::Pressure;
 use crate::time::Time;
 use crate::timing::{LONG_BATCH_INTERVAL, LONGEST_CARRYING_INTERVAL, THIN_PATH_TAKES_FOR_A_BYTE};
 use crate::view::View;
@@ -40,8 +41,6 @@ pub(super) struct Root {
     /// What each sender has been told, and those for whom there may be more.
     told: Vec<(Agreed, u64)>,
     untold: Ranks,
-    /// Those who are told what is stable even while a wave is about to say so.
-    busiest: Ranks,
 }
 
 impl Root {
@@ -61,7 +60,6 @@ impl Root {
             unannounced_since: Time::NEVER,
             told: vec![Default::default(); size],
             untold: Ranks::NONE,
-            busiest: Ranks::NONE,
         }
     }
 
@@ -338,10 +336,6 @@ impl Root {
         };
         (self.is_pressed, self.untold) = (false, Ranks::NONE);
         self.timed.get_or_insert(stamp);
-        self.busiest = match view.configuration.durable && streams.len() > DIRECT_UP_TO {
-            true => busiest_of(posters - Ranks::only(me), streams),
-            false => Ranks::NONE,
-        };
 
         for sender in self.tree.senders.iter() {
             self.told[sender] = self.outcome(streams, sender);
@@ -358,7 +352,15 @@ impl Root {
         self.tree.transmit(cx, view, streams);
         let is_more_stable = |&it: &Rank| streams.agreed(it).stable > self.told[it].0.stable;
         let due = match self.tree.header.is_followed {
-            true => (self.untold & self.busiest).iter().filter(is_more_stable).collect(),
+            // The waves of a large durable view are far apart, so a frame of its own saves a send a fifth of its time.
+            // It also carries what the connection would otherwise have acknowledged in a packet of its own.
+            true if view.configuration.durable
+                && streams.len() > DIRECT_UP_TO
+                && cx.pressure() == Pressure::Calm =>
+            {
+                self.untold.iter().filter(is_more_stable).collect()
+            }
+            true => return,
             // One frame usually says both "committed" and "stable".
             false if !self.routes.is_answered() && self.has_unreleased(streams) => return,
             false => self.untold,
@@ -376,12 +378,4 @@ impl Root {
             }
         }
     }
-}
-
-/// The few senders with the most on its way. The waves of a large durable view are far apart, so a frame of its own
-/// saves their sends a fifth of their time. One for every sender would be more than a root can write.
-fn busiest_of(senders: Ranks, streams: &Streams) -> Ranks {
-    let mut ranked = Vec::from_iter(senders.iter().map(|it| (streams.unreleased_bytes(it), it)));
-    ranked.sort_unstable();
-    ranked.iter().rev().take(streams.len().isqrt()).map(|it| it.1).collect()
 }
