@@ -9,8 +9,14 @@ use crate::name::Name;
 use crate::time::Uptime;
 use crate::timing::{BORNE_LATENESS, PAUSE_REMEMBERED_FOR, STALLED_AFTER};
 
-/// How soon lateness is forgotten.
+/// How soon lateness is forgotten, and how soon once it is chronic.
 const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
+const CHRONIC_HALVES_IN: Duration = Duration::from_secs(10);
+/// Lateness is chronic once it has shown in so many seconds of one spell. Of 42 servers that ran the main job through
+/// two crashes, none counted more than two.
+const CHRONIC_FROM: u32 = 4;
+const SPELL_ENDS_AFTER: Duration = Duration::from_secs(20);
+const COUNTED_ONCE_IN: Duration = Duration::from_secs(1);
 /// Timers that are late within this long of each other may have met the same stall.
 const TIMER_PERIOD: Duration = Duration::from_millis(50);
 /// A timer or an answer may be this late on a machine that has room to spare.
@@ -35,10 +41,23 @@ pub(crate) enum Pressure {
     Common,
 }
 
+/// A time in which lateness is never away for [`SPELL_ENDS_AFTER`].
+#[derive(Default)]
+struct Spell {
+    /// In how many of its seconds lateness has shown, and when it last did.
+    seconds: u32,
+    shown_at: Uptime,
+    longest_gap: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Slowness {
     /// The worst lateness that has repeated, as of that time.
     peak: (Duration, Uptime),
+    /// The same of any one timer.
+    worst_timer: (Duration, Uptime),
+    spell: Spell,
+    chronic_until: Uptime,
     /// The worst lateness of this server's timers in the last period and in this one, and when this began.
     timers: ([Duration; 2], Uptime),
     /// How late those timers are on average.
@@ -53,10 +72,27 @@ impl Slowness {
     /// How late this server's timers or its peers' answers have lately been, more than once in a row.
     /// It is zero on a machine and a network that have room to spare.
     pub fn lateness(&self, now: Uptime) -> Duration {
-        match self.peak {
-            (Duration::ZERO, _) => Duration::ZERO,
-            (peak, at) => peak.mul_f64((-(now - at).div_duration_f64(LATENESS_HALVES_IN)).exp2()),
-        }
+        let (peak, at) = self.peak;
+        let while_chronic = now.min(self.chronic_until) - at;
+        faded(
+            faded(peak, while_chronic, CHRONIC_HALVES_IN),
+            now - at - while_chronic,
+            LATENESS_HALVES_IN,
+        )
+    }
+
+    /// Whether this server's own timers have lately been late, if only once.
+    pub fn has_late_timers(&self, now: Uptime) -> bool {
+        self.worst_timer(now) > BORNE_LATENESS
+    }
+
+    fn worst_timer(&self, now: Uptime) -> Duration {
+        faded(self.worst_timer.0, now - self.worst_timer.1, LATENESS_HALVES_IN)
+    }
+
+    /// Whether lateness keeps coming back. To forget it each time, and react to it afresh, would only add packets.
+    pub fn is_chronic(&self, now: Uptime) -> bool {
+        now < self.chronic_until
     }
 
     /// How long this server's wake-ups wait for a processor, on average. Fewer and larger batches relieve that, and do
@@ -81,6 +117,10 @@ impl Slowness {
         *worst = late.max(*worst);
         let repeated = late.min(*earlier);
         self.raise(now, repeated);
+        let late = beyond_the_usual(late);
+        if late > BORNE_LATENESS && late > self.worst_timer(now) {
+            self.worst_timer = (late, now);
+        }
     }
 
     /// An answer `took` so long, on a path that `needs` so long. One peer may be paused or behind a slow
@@ -111,12 +151,40 @@ impl Slowness {
         }
     }
 
+    /// Counts lateness that has just shown towards its being chronic. That outlasts it by twice the longest gap in
+    /// the spell, so one unbroken congestion is soon forgotten.
+    pub fn count(&mut self, now: Uptime, late: Duration) {
+        let gap = now - self.spell.shown_at;
+        if late <= BORNE_LATENESS || gap < COUNTED_ONCE_IN {
+            return;
+        }
+        let (seconds, longest_gap) = match self.spell.seconds {
+            earlier @ 1.. if gap < SPELL_ENDS_AFTER => {
+                (earlier + 1, gap.max(self.spell.longest_gap))
+            }
+            _ => (1, Duration::ZERO),
+        };
+        self.spell = Spell { seconds, shown_at: now, longest_gap };
+        if seconds >= CHRONIC_FROM {
+            self.peak = (self.lateness(now), now);
+            self.chronic_until = now + (2 * longest_gap).min(SPELL_ENDS_AFTER);
+        }
+    }
+
     fn raise(&mut self, now: Uptime, late: Duration) {
         let late = beyond_the_usual(late);
+        self.count(now, late);
         if !late.is_zero() && late > self.lateness(now) {
             self.peak = (late, now);
         }
     }
+}
+
+fn faded(late: Duration, after: Duration, halves_in: Duration) -> Duration {
+    if late.is_zero() || after.is_zero() {
+        return late;
+    }
+    late.mul_f64((-after.div_duration_f64(halves_in)).exp2())
 }
 
 /// What a delay counts for.
@@ -151,6 +219,12 @@ impl PeerLateness {
                 now + remembered.min(2 * PAUSE_REMEMBERED_FOR) + PAUSE_REMEMBERED_FOR;
             self.longest = late.max(self.longest).min(MOST_LATENESS);
         }
+    }
+
+    /// Whether its lateness explains a late pong, so that no other way to it would be quicker. That may hold of
+    /// every peer at once, unlike being slow.
+    pub fn is_excused(&self, now: Uptime) -> bool {
+        self.is_slow || self.at(now) >= STARVED_LATENESS
     }
 
     /// Whether any such pong is remembered.
@@ -192,6 +266,39 @@ mod tests {
             [0, 1, 3].map(|it| after_timers(&[90, 42], it * LATENESS_HALVES_IN)),
             [40, 20, 5]
         );
+    }
+
+    /// For each second, whether lateness is chronic and how much it is, if timers are 42 ms late in some.
+    fn each_second(is_late: impl Fn(u32) -> bool) -> Vec<(bool, u128)> {
+        let (mut slowness, start) = <(Slowness, Uptime)>::default();
+        let second = |second| {
+            let now = start + (second + 1) * 1000 * MS;
+            let late = 42 * MS * is_late(second).into();
+            slowness.record_timer(now - TIMER_PERIOD, late);
+            slowness.record_timer(now, late);
+            slowness.record_timer(now + TIMER_PERIOD, Duration::ZERO);
+            (slowness.is_chronic(now), slowness.lateness(now).as_millis())
+        };
+        (0..200).map(second).collect()
+    }
+
+    #[test]
+    fn lateness_that_keeps_coming_back_is_forgotten_slowly_and_only_for_a_while() {
+        let seconds = each_second(|it| it <= 100 && it % 10 == 0);
+        assert_eq!([29, 30].map(|it| seconds[it].0), [false, true]);
+        let end = [100, 110, 119, 120, 122, 124].map(|it| seconds[it]);
+        assert_eq!(end, [(true, 40), (true, 20), (true, 10), (false, 10), (false, 2), (false, 0)]);
+    }
+
+    #[test]
+    fn one_long_congestion_is_chronic_only_while_it_lasts() {
+        let seconds = each_second(|it| it <= 100);
+        assert_eq!([2, 3, 101, 102].map(|it| seconds[it].0), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_few_busy_seconds_now_and_then_are_not_chronic() {
+        assert!(each_second(|it| it % 30 < 3).iter().all(|it| !it.0));
     }
 
     #[test]

@@ -41,7 +41,9 @@ impl Health<'_> {
     pub fn machine(self) -> Machine {
         let is_quick =
             |it: &&Peer| it.lateness.said < STARVED_LATENESS && !it.lateness.has_shown(self.now);
-        let is_trusted = self.links.inspections.are_trusted(self.now) && !self.is_starting();
+        let is_trusted = self.links.inspections.are_trusted(self.now)
+            && !self.is_starting()
+            && !self.links.is_chronic(self.now);
         self.peer.filter(is_quick).filter(|_| is_trusted).map_or(Machine::Alive, |it| it.machine)
     }
 }

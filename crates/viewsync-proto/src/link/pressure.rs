@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
+use tracing::info;
+
 use super::Links;
 use super::peer::Peer;
-use crate::slowness::{Pressure, STARVED_LATENESS, beyond_the_usual};
+use crate::slowness::{Pressure, beyond_the_usual};
 use crate::time::Uptime;
 use crate::timing::BORNE_LATENESS;
 
@@ -23,6 +25,8 @@ pub(super) struct Comparison {
     pub am_slow: bool,
     /// The delay that a quarter of the peers' latest pongs share.
     queue: Duration,
+    /// As last logged.
+    is_chronic: bool,
 }
 
 impl Links {
@@ -32,13 +36,18 @@ impl Links {
     }
 
     pub fn pressure(&self, now: Uptime) -> Pressure {
-        if self.is_starved(now) {
-            Pressure::Own
-        } else if self.lateness(now) > BORNE_LATENESS {
-            Pressure::Common
-        } else {
+        if self.lateness(now) <= BORNE_LATENESS {
             Pressure::Calm
+        } else if self.slowness.has_late_timers(now) {
+            Pressure::Own
+        } else {
+            Pressure::Common
         }
+    }
+
+    /// Whether pressure keeps coming back. This server then forgets it slowly, pings rarely, and leaves TCP alone.
+    pub fn is_chronic(&self, now: Uptime) -> bool {
+        self.slowness.is_chronic(now)
     }
 
     /// Whether so many bytes may be sent that a calm group would not send. If so, they are counted as spent.
@@ -66,11 +75,22 @@ impl Links {
         }
         self.comparison.again_at = now + REVIEW_INTERVAL;
         self.comparison.queue = self.common_queue(now);
+        self.slowness.count(now, self.comparison.queue);
+        match (
+            std::mem::replace(&mut self.comparison.is_chronic, self.slowness.is_chronic(now)),
+            self.is_chronic(now),
+        ) {
+            (false, true) => info!(
+                "this server is late again and again, so it will be more patient and ping less"
+            ),
+            (true, false) => info!("this server is no longer late"),
+            _ => {}
+        }
         let own = self.slowness.lateness(now);
         let members = self.peers.values().filter(|it| !it.is_guest);
         let mut all = Vec::from_iter(members.map(|it| it.lateness.at(now)).chain([own]));
         let middle = all.len() / 2;
-        let limit = STARVED_LATENESS + 2 * *all.select_nth_unstable(middle).1;
+        let limit = BORNE_LATENESS + 2 * *all.select_nth_unstable(middle).1;
         let judge = |is_slow: &mut bool, late| {
             *is_slow = late >= if *is_slow { limit / 2 } else { limit };
         };

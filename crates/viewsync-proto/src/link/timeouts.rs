@@ -7,11 +7,12 @@ use std::time::Duration;
 use super::Links;
 use super::peer::Peer;
 use crate::name::Name;
+use crate::slowness::Pressure;
 use crate::status::Slow;
 use crate::time::{Time, Uptime};
 use crate::timing::{
-    BORNE_LATENESS, CALL_UNANSWERED, LONGEST_CALL_UNANSWERED, LONGEST_COUNTED_STALL,
-    LONGEST_HANDSHAKE, LONGEST_ROUND_TRIP, LONGEST_UNANSWERED, SETTLES_IN, STALLED_AFTER, Timing,
+    CALL_UNANSWERED, LONGEST_CALL_UNANSWERED, LONGEST_COUNTED_STALL, LONGEST_HANDSHAKE,
+    LONGEST_ROUND_TRIP, LONGEST_UNANSWERED, STALLED_AFTER, Timing,
 };
 
 /// How many times the lateness a peer may be silent before its connection is doubted.
@@ -55,16 +56,9 @@ impl Links {
         if peer.is_guest { timeout } else { timeout.min(LONGEST_UNANSWERED) }
     }
 
-    /// Whether it is a processor that is short. No other path would then be any quicker.
-    pub fn is_starved(&self, now: Uptime) -> bool {
-        let time = self.clock.time_of(now);
-        self.clock.has_stalled_since(time, time - SETTLES_IN)
-            && self.slowness.lateness(now) > BORNE_LATENESS
-    }
-
     /// Whether so many peers owe a pong under load that a handshake with each would keep the load up.
     pub(super) fn is_swamped(&self, now: Uptime) -> bool {
-        self.lateness(now) > BORNE_LATENESS
+        self.pressure(now) != Pressure::Calm
             && self.peers.values().filter(|it| it.owed_since.is_some()).count()
                 > MOST_HANDSHAKES_UNDER_LOAD
     }
@@ -79,7 +73,7 @@ impl Links {
     }
 
     pub(super) fn why_slow(&self, now: Uptime, peer: &Peer) -> Option<Slow> {
-        if self.is_starved(now) && self.slowness.lateness(now) >= STALLED_AFTER {
+        if self.pressure(now) == Pressure::Own && self.slowness.lateness(now) >= STALLED_AFTER {
             Some(Slow::Starved)
         } else if peer.fastest? > LONGEST_ROUND_TRIP {
             Some(Slow::Distant)

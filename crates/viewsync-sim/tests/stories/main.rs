@@ -42,6 +42,7 @@ mod orders;
 mod out_of_range;
 mod overload;
 mod paths;
+mod pressure;
 mod quick_views;
 mod recovery;
 mod resuming;
