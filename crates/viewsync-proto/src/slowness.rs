@@ -16,6 +16,9 @@ const CHRONIC_HALVES_IN: Duration = Duration::from_secs(10);
 /// two crashes, none counted more than two.
 const CHRONIC_FROM: u32 = 4;
 const SPELL_ENDS_AFTER: Duration = Duration::from_secs(20);
+/// In microseconds. A ping has no room for a flag, and 0.4.0 takes this for under a millisecond more. Its own pings bear
+/// the mark by chance once in a thousand, which only makes that connection patient until the next.
+const CHRONIC_MARK: u64 = 1023;
 const COUNTED_ONCE_IN: Duration = Duration::from_secs(1);
 /// Timers that are late within this long of each other may have met the same stall.
 const TIMER_PERIOD: Duration = Duration::from_millis(50);
@@ -79,6 +82,16 @@ impl Slowness {
             now - at - while_chronic,
             LATENESS_HALVES_IN,
         )
+    }
+
+    /// What a ping or a pong says: the lateness, marked in its lowest bits if it is chronic.
+    pub fn to_tell(&self, now: Uptime) -> Duration {
+        let micros = self.lateness(now).as_micros() as u64;
+        Duration::from_micros(if self.is_chronic(now) {
+            micros | CHRONIC_MARK
+        } else {
+            micros & !1
+        })
     }
 
     /// Whether this server's own timers have lately been late, if only once.
@@ -227,6 +240,11 @@ impl PeerLateness {
         self.is_slow || self.at(now) >= STARVED_LATENESS
     }
 
+    /// Whether either of the two has said that its lateness is chronic.
+    pub fn is_chronic(&self) -> bool {
+        [self.said, self.told].iter().any(|it| it.as_micros() as u64 & CHRONIC_MARK == CHRONIC_MARK)
+    }
+
     /// Whether any such pong is remembered.
     pub fn has_shown(&self, now: Uptime) -> bool {
         now < self.forgotten_at
@@ -294,6 +312,18 @@ mod tests {
     fn one_long_congestion_is_chronic_only_while_it_lasts() {
         let seconds = each_second(|it| it <= 100);
         assert_eq!([2, 3, 101, 102].map(|it| seconds[it].0), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_peer_can_tell_chronic_lateness_from_any_other() {
+        let now = Uptime::default();
+        for (micros, chronic_until) in (0..3000).flat_map(|it| [(it, now), (it, now + MS)]) {
+            let peak = (Duration::from_micros(micros), now);
+            let said = Slowness { peak, chronic_until, ..Slowness::default() }.to_tell(now);
+            let peer = PeerLateness { said, ..PeerLateness::default() };
+            assert_eq!(peer.is_chronic(), chronic_until > now);
+            assert!(said.abs_diff(peak.0) < 2 * MS);
+        }
     }
 
     #[test]

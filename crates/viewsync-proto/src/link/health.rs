@@ -39,11 +39,12 @@ impl Links {
 impl Health<'_> {
     /// The acknowledgements of a machine that has lately been slow may only be waiting in its queues.
     pub fn machine(self) -> Machine {
-        let is_quick =
-            |it: &&Peer| it.lateness.said < STARVED_LATENESS && !it.lateness.has_shown(self.now);
-        let is_trusted = self.links.inspections.are_trusted(self.now)
-            && !self.is_starting()
-            && !self.links.is_chronic(self.now);
+        let is_quick = |it: &&Peer| {
+            it.lateness.said < STARVED_LATENESS
+                && !it.lateness.has_shown(self.now)
+                && !it.lateness.is_chronic()
+        };
+        let is_trusted = self.links.inspections.are_trusted(self.now) && !self.is_starting();
         self.peer.filter(is_quick).filter(|_| is_trusted).map_or(Machine::Alive, |it| it.machine)
     }
 }

@@ -9,6 +9,7 @@ use tracing::info;
 
 use super::Links;
 use super::peer::Peer;
+use crate::action::ConnectionId;
 use crate::slowness::{Pressure, beyond_the_usual};
 use crate::time::Uptime;
 use crate::timing::BORNE_LATENESS;
@@ -48,6 +49,12 @@ impl Links {
     /// Whether pressure keeps coming back. This server then forgets it slowly, pings rarely, and leaves TCP alone.
     pub fn is_chronic(&self, now: Uptime) -> bool {
         self.slowness.is_chronic(now)
+    }
+
+    pub fn is_chronic_on(&self, id: ConnectionId) -> bool {
+        self.peer_on(id)
+            .and_then(|it| self.peers.get(it))
+            .is_some_and(|it| it.lateness.is_chronic())
     }
 
     /// Whether so many bytes may be sent that a calm group would not send. If so, they are counted as spent.

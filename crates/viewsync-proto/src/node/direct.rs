@@ -59,11 +59,6 @@ impl Node {
         self.links.lateness(self.uptime(now))
     }
 
-    /// Whether lateness keeps coming back. Short TCP timers would then only send again what is not lost.
-    pub fn is_chronically_late(&self, now: Time) -> bool {
-        self.links.is_chronic(self.uptime(now))
-    }
-
     /// How long this server's wake-ups wait for a processor, on average. It is the sign to batch more.
     pub fn steady_lateness(&self) -> Duration {
         self.links.slowness.steady_lateness()
