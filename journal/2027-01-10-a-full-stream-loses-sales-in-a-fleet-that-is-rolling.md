@@ -24,7 +24,7 @@ That leaves an owner of 0.4.0 that halts its own followers, and is then upgraded
 1. **The upgraded owner took the halted members' state,** since they had agreed on what they skipped, in a view without it. Now a snapshot of this build says that its skip has no better copy, and no joiner takes a halted one that does not say so. A state that was loaded from such a file keeps that standing until it is resumed or forced. So the owner stays out with its files. A durable group then mends as the others are upgraded, since their logs have every sale. Any other is forced from the owner's file. To refuse every halted state that has skipped something would be simpler, but a founder whose only log has a bad decision could then never be joined.
 2. **A healthy member stopped at a halted heir's decision,** as if it were the faulty one. Now it passes over the edits of an owner that has announced another skip and is behind it. Such an owner confirms no write. The count of edits alone is not enough, since the stale owner's own edits bring it level, and its next one would fit.
 
-**Cost.** While any member runs 0.4.0, a delivery in a full group gets `OOM`, or evicts. Upgraded servers stay out of a group that 0.4.0 halted for a skip, until it is resumed or forced.
+**Cost.** While any member runs 0.4.0, a delivery in a full group gets `OOM`, or evicts. So does one at `committed` until every member has spoken to a new owner, which a stalled member delays until it is evicted. Upgraded servers stay out of a group that 0.4.0 halted for a skip, until it is resumed or forced.
 
 **Not cured.** A fleet that is all on 0.4.0 still has W601.
 
