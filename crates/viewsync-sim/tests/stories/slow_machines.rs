@@ -131,6 +131,14 @@ fn a_starved_member_that_is_always_behind_may_touch_the_limit_but_not_stay_there
 }
 
 #[test]
+fn a_starved_member_whose_lag_keeps_growing_goes_two_seconds_after_it_fell_behind() {
+    let (mut stage, [a, .., e]) = Stage::of::<5>();
+    stage.set_pace(e, 0, 2 * MS);
+    assert_eq!(evicts_after(&mut stage, SECOND, send_beside_frozen(a, e, 1)), None);
+    assert!(evicts_after(&mut stage, 2300 * MS, send_beside_frozen(a, e, 10)).is_some());
+}
+
+#[test]
 fn a_member_that_is_only_behind_raises_no_alarm() {
     let (mut stage, [a, .., slow]) = Stage::of::<12>();
     let send = |stage: &mut Stage| {

@@ -102,7 +102,8 @@ impl LagMeter {
             self.strained_until = now + timing.streak_borne();
         }
         self.lag = lag;
-        self.behind_since = (lag > timing.behind_lag()).then(|| self.behind_since.unwrap_or(now));
+        let behind_since = self.behind_since.filter(|_| !progress.is_excused).unwrap_or(now);
+        self.behind_since = (lag > timing.behind_lag()).then_some(behind_since);
         self.stuck_since = self.behind_since.map(|_| stuck_since);
         let fills_window = progress.fills_window && excused.is_zero();
         self.review_limit(cx, Progress { lag, fills_window, ..progress });
@@ -135,7 +136,8 @@ impl LagMeter {
     }
 
     /// A slow machine often catches up, and to rejoin would cost it more than its backlog does. So one that is short
-    /// of a processor may be at the limit for seconds. A disk may fill the window for as long, if its lag stays small.
+    /// of a processor may be at the limit for seconds, unless its lag keeps growing. A disk may fill the window for
+    /// as long, if its lag stays small.
     fn review_limit(&mut self, cx: &Context, progress: Progress) {
         let (now, timing) = (cx.now, cx.timing());
         let is_beyond = progress.lag >= timing.lag_limit();
@@ -146,9 +148,12 @@ impl LagMeter {
         self.at_limit = self.behind_since.and(if is_at_limit { Some((first, now)) } else { spell });
         let is_brief = now - first < timing.streak_borne();
         let counts = is_at_limit && !(is_brief && progress.is_the_disks && !is_beyond);
+        let behind_for = self.behind_since.map_or(Duration::ZERO, |since| now - since);
+        let is_losing_ground =
+            progress.lag >= timing.longest_timeout() && behind_for >= timing.streak_borne();
         self.is_lagging = (counts || self.is_lagging && spell.is_some())
-            && self.behind_since.is_some_and(|since| now - since >= timing.behind_borne())
-            && !(is_brief && cx.pressure() == Pressure::Own);
+            && behind_for >= timing.behind_borne()
+            && !(is_brief && !is_losing_ground && cx.pressure() == Pressure::Own);
     }
 }
 
