@@ -173,8 +173,10 @@ impl Routes {
         if !self.late.contains(member) {
             return owed_since + timeout;
         }
-        // A new way would only send a slow member again what is waiting in its socket.
-        let least = if self.relays.slow.contains(member) { LONGEST_RETRY } else { SHORTEST_RETRY };
+        // A new way would only send a slow member again what is waiting in its socket. But others may be behind it.
+        let leads = |it: &Subtree| it.relay == member && it.members.len() > 1;
+        let is_borne = self.relays.slow.contains(member) && !self.subtrees.iter().any(leads);
+        let least = if is_borne { LONGEST_RETRY } else { SHORTEST_RETRY };
         let wait = timeout.max(least) * (1 << (failures / 2).min(8));
         owed_since + wait.min(LONGEST_RETRY).max(timeout).max(3 * took)
     }
@@ -238,13 +240,14 @@ impl Routes {
         (*members & self.owing).iter().for_each(|it| self.routes[it].owed_since = now);
         let unfitness = |&it: &Rank| {
             let (route, is_slow) = (self.routes[it], self.relays.slow.contains(it));
-            (is_slow, route.detour_until.is_some(), route.deposed_until.max(now), route.failures)
+            (route.deposed_until.max(now), is_slow, route.detour_until.is_some(), route.failures)
         };
         let others = order.iter().copied().filter(|it| it != relay);
         *relay = others.min_by_key(unfitness).unwrap_or(*relay);
     }
 
-    /// Gives each branch its first member that is fit. One that has none keeps its relay, unless that is slow.
+    /// Gives each branch its first member that is fit. One that has none keeps its relay, unless that is slow and
+    /// another is answering.
     fn choose_relays(&mut self, now: Time, width: usize, prompt: Ranks) {
         if std::mem::replace(&mut self.width, width) != width {
             let dealt = self.relays.deal(self.others(), width);
@@ -258,10 +261,11 @@ impl Routes {
         let slow = self.relays.slow;
         for Subtree { order, relay, .. } in &mut self.subtrees {
             let is_fit = |&it: &Rank| prompt.contains(it) && self.routes[it].deposed_until <= now;
-            let order = order.iter().copied();
-            let mut others = [*relay].into_iter().chain(order.clone());
-            let chosen =
-                order.clone().find(is_fit).or_else(|| others.find(|&it| !slow.contains(it)));
+            let is_quicker = |&it: &Rank| {
+                slow.contains(*relay) && !slow.contains(it) && self.routes[it].failures == 0
+            };
+            let mut order = order.iter().copied();
+            let chosen = order.clone().find(is_fit).or_else(|| order.find(is_quicker));
             *relay = chosen.unwrap_or(*relay);
         }
     }
@@ -384,6 +388,23 @@ mod tests {
                     "{crossings} in run {run}"
                 );
                 routes.handle_answer(now, reached - silent, now.as_micros(), timeout);
+            }
+        }
+    }
+
+    #[test]
+    fn a_slow_member_is_not_left_behind_a_silent_relay_though_no_other_could_take_its_place() {
+        for slow in [Ranks::all(13) - Ranks::only(12), Ranks::all(13)] {
+            let (mut routes, timeout) = (Routes::new(13, 0, vec![Ranks::all(13)]), SHORTEST_RETRY);
+            routes.relays.slow = slow;
+            for turn in 1..400 {
+                let now = Time::default() + turn * timeout;
+                routes.reroute(now, timeout);
+                let plan = routes.begin_wave(now, now.as_micros(), Ranks::NONE, Shape::Tree);
+                let branch = plan.iter().find(|it| it.0 == 12).map(|it| it.1.awaited | it.1.late);
+                let unreached = branch.unwrap_or_default() | Ranks::only(12);
+                assert!(turn == 1 || unreached.len() == 1, "wave {turn} is stuck at the relay");
+                routes.handle_answer(now, routes.others() - unreached, now.as_micros(), timeout);
             }
         }
     }
