@@ -123,7 +123,8 @@ fn check_placement(fleet: &Fleet) -> anyhow::Result<()> {
 }
 
 async fn start_the_directory(client: Client, args: &Args) -> anyhow::Result<()> {
-    let (absent, seen) = (args.absent.iter().cloned().collect(), args.target.file.seen()?);
+    let absent = args.absent.iter().filter(|it| client.fleet().server(it).is_some());
+    let (absent, seen) = (absent.cloned().collect(), args.target.file.seen()?);
     let orders = Adoption { absent, seen, ..Adoption::default() };
     Proposal::new(client, orders).await?.carry_out().await?;
     say("The fleet is managed: from now on, change it with `viewsync apply`.");
