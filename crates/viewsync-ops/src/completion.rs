@@ -27,6 +27,8 @@ const LONGEST_REST: Duration = Duration::from_millis(200);
 pub enum Goal {
     /// Whatever it runs with, on its members' disks.
     Running,
+    /// The same after a `force`, which may have left it only one.
+    Forced,
     /// What most of its servers ask for, also on the disks of those that it has left. It need not be running.
     Wanted {
         /// The servers that may not have heard of the change, and whose wishes therefore show nothing.
@@ -41,6 +43,12 @@ pub enum Goal {
         /// Whether it has been seen with another configuration. It must then be seen running with this one.
         is_change: bool,
     },
+}
+
+impl Goal {
+    fn is_to_run(&self) -> bool {
+        matches!(self, Goal::Running | Goal::Forced)
+    }
 }
 
 /// What has become of each [`Goal`]. A file's group that has never been started is in neither part.
@@ -103,7 +111,7 @@ impl Client {
                 true
             });
             self.settle(&survey, &settled).await;
-            let is_running = goals.values().any(|it| matches!(it, Goal::Running));
+            let is_running = goals.values().any(|it| it.is_to_run());
             let patience = if is_running { GIVE_UP_ON_RUNNING_AFTER } else { GIVE_UP_AFTER };
             if goals.is_empty() || began.elapsed() >= within || last_moved.elapsed() >= patience {
                 break;
@@ -119,7 +127,7 @@ impl Client {
         let is_concerned = |server: &Name| {
             goals.iter().any(|(group, goal)| {
                 self.fleet().group(group).is_some_and(|it| it.roster.contains(server))
-                    || !matches!(goal, Goal::Running) && self.may_have_had(server, group)
+                    || !goal.is_to_run() && self.may_have_had(server, group)
             })
         };
         let survey = self.statuses(None, is_concerned).await;
@@ -137,7 +145,7 @@ fn progress(client: &Client, survey: &Survey, name: &Name, goal: &Goal) -> Progr
         return Progress::Blocked("it has had two primaries: see `viewsync status`".into());
     }
     let (target, keepers, may_be_stopped) = match goal {
-        Goal::Running => (group.agreed.as_deref(), None, false),
+        Goal::Running | Goal::Forced => (group.agreed.as_deref(), None, false),
         Goal::Wanted { unaware } => {
             let keepers = survey.remembering(name).into_iter().cloned().collect();
             let Some(wanted) = most_wanted(survey, name, unaware) else {
@@ -172,7 +180,7 @@ fn progress(client: &Client, survey: &Survey, name: &Name, goal: &Goal) -> Progr
         let mut members = view.members.iter().filter_map(|server| survey.status(server, name));
         return match members.any(|it| it.phase == Phase::Flushing) {
             true => Progress::Moving(Vec::new()),
-            false => saving(&group, agreed, keepers, survey),
+            false => saving(&group, agreed, goal, keepers, survey),
         };
     }
     let adds_servers = target.roster.iter().any(|it| !group.roster.contains(it));
@@ -234,6 +242,7 @@ fn most_wanted<'a>(
 fn saving(
     group: &GroupOverview,
     agreed: Arc<Configuration>,
+    goal: &Goal,
     keepers: Option<&BTreeSet<Name>>,
     survey: &Survey,
 ) -> Progress {
@@ -273,6 +282,7 @@ fn saving(
     } else if agreed.durable && members.len() < agreed.roster.len().min(2) {
         // A founder that is still alone has the only copy.
         match Vec::from_iter(agreed.roster.iter().filter(is_learning).cloned()) {
+            none if none.is_empty() && matches!(goal, Goal::Forced) => Progress::Done(agreed),
             none if none.is_empty() => Progress::Blocked("it is on only one server's disk".into()),
             learners => Progress::Saving(learners),
         }

@@ -12,8 +12,8 @@ use viewsync::directory::{Adoption, Description, Edit, GroupEntry, Summary, is_d
 use viewsync::{Configuration, Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
 use viewsync_ops::managed::{Command, ManagedFleet, Proposal};
 use viewsync_ops::{
-    Client, GroupOverview, Overview, SECOND_LOOK_AFTER, Survey, explain_obstacle, veto_for_silence,
-    vetoes_of_plans,
+    Client, Goal, GroupOverview, Overview, SECOND_LOOK_AFTER, Survey, explain_obstacle,
+    veto_for_silence, vetoes_of_plans,
 };
 use viewsync_plan::pieces;
 
@@ -75,7 +75,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         )?,
     }
     let client = forcing.client.clone();
-    Ok(await_disks(&client, forcing.carry_out(&args).await?.into_keys()).await)
+    Ok(await_disks(&client, Goal::Forced, forcing.carry_out(&args).await?.into_keys()).await)
 }
 
 /// Orders that have been planned and shown, and have changed nothing yet.

@@ -12,7 +12,7 @@ use viewsync::directory::{Adoption, is_directory_group};
 use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
 use viewsync_ops::managed::{Proposal, RollFile};
 use viewsync_ops::{
-    Client, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
+    Client, Goal, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
     veto_for_silence,
 };
 
@@ -93,7 +93,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let is_new = args.groups.is_empty() && !started.is_empty();
     // A group that ran already is waited for too, since an earlier `init` may only just have started it.
-    let code = await_disks(&client, running.into_iter().chain(started)).await;
+    let code = await_disks(&client, Goal::Running, running.into_iter().chain(started)).await;
     if is_new {
         let roll = RollFile::beside(&args.target.file.fleet);
         roll.begin_anew(client.fleet().cluster())
@@ -145,7 +145,7 @@ async fn in_a_managed_fleet(client: &Client, named: &[Name]) -> anyhow::Result<E
              `viewsync create`. For any other, see `viewsync status`"
         ),
     }
-    Ok(await_disks(client, groups).await)
+    Ok(await_disks(client, Goal::Running, groups).await)
 }
 
 /// Looks until every group is running, has failed, or has had the same plan for long enough. No order

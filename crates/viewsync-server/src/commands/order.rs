@@ -13,8 +13,12 @@ use super::text::{few, say, say_problems};
 const ON_DISK_WITHIN: Duration = Duration::from_secs(120);
 
 /// An order has succeeded only once a power cut would not undo it.
-pub async fn await_disks(client: &Client, groups: impl IntoIterator<Item = Name>) -> ExitCode {
-    let goals = groups.into_iter().map(|it| (it, Goal::Running));
+pub async fn await_disks(
+    client: &Client,
+    goal: Goal,
+    groups: impl IntoIterator<Item = Name>,
+) -> ExitCode {
+    let goals = groups.into_iter().map(|it| (it, goal.clone()));
     let unfinished = client.complete(goals, ON_DISK_WITHIN).await.unfinished;
     say_problems("not finished", &unfinished);
     if unfinished.is_empty() { ExitCode::SUCCESS } else { TROUBLE.into() }

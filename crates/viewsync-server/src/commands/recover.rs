@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use viewsync::{Name, Plan};
 use viewsync_ops::managed::Command;
-use viewsync_ops::{Client, Health, Overview, Survey};
+use viewsync_ops::{Client, Goal, Health, Overview, Survey};
 
 use super::adopt;
 use super::force::{self, Forcing};
@@ -78,7 +78,7 @@ pub async fn run(Args { gone, absent, erased, yes, target }: Args) -> anyhow::Re
         drain_the_gone(&orders).await?;
     }
     let (client, mut managed) = orders.target.reach().await?;
-    let code = await_disks(&client, forced.keys().cloned()).await;
+    let code = await_disks(&client, Goal::Forced, forced.keys().cloned()).await;
     let (client, groups) = caches::settled(client, managed.as_mut(), &forced).await?;
     let stopped = Vec::from_iter(groups.iter().filter(|it| !it.has_primary || it.remedy.is_some()));
     stopped.iter().for_each(|it| say_remedy(it, &orders.target.file));
