@@ -105,6 +105,10 @@ pub(crate) const LONGEST_RETRY: Duration = Duration::from_millis(500);
 pub(crate) const DETOUR_LASTS: Duration = Duration::from_secs(1);
 /// For how long after a root was last found late it is given no chunks.
 pub(crate) const ROOT_SHUNNED_FOR: Duration = Duration::from_millis(50);
+/// The same for one that has called itself slow. A machine stays so for far longer than it takes to move.
+pub(crate) const SLOW_ROOT_AVOIDED_FOR: Duration = Duration::from_secs(10);
+/// A queue that fills may silence a root for this long before any pong has shown it.
+pub(crate) const QUEUE_SHOWS_IN: Duration = Duration::from_millis(50);
 /// How long a late member is silent before others are asked for what it carried. That doubles with each probe.
 pub(crate) const SALVAGE_AFTER: Duration = Duration::from_millis(16);
 /// How often a sender that shares waves in a small view tests its other paths.

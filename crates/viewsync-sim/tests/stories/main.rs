@@ -48,6 +48,7 @@ mod recovery;
 mod resuming;
 mod retiring;
 mod returning;
+mod roots;
 mod rosters;
 mod saving;
 mod shares;

@@ -28,7 +28,7 @@ pub(super) struct Cursor {
 #[derive(Default)]
 pub(super) struct Load {
     runs: Vec<(Rank, RangeInclusive<u64>)>,
-    bytes: usize,
+    pub bytes: usize,
     /// Whether others did not fit.
     pub has_more: bool,
 }

@@ -4,6 +4,8 @@
 //! that they lack anything. So while waves name a silent member as late, each asks the others in turn. Under
 //! safe delivery those waves also carry its chunks, since it may have told nobody that they are committed.
 
+use tracing::debug;
+
 use super::cursor::{self, Cursor, FRAME_BYTES};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
@@ -70,7 +72,8 @@ pub(super) fn ask(cx: &mut Context, view: &View, streams: &Streams, other: Rank,
     cx.send_to_rank(view, other, InView::Data(Data::Salvage { roots, held }));
 }
 
-/// Writes a frame's worth of these senders' chunks from beyond the cursor, if there are any.
+/// Writes a frame's worth of these senders' chunks from beyond the cursor, if there are any. Under pressure it may not,
+/// and the question is put again.
 pub(super) fn reply(
     cx: &mut Context,
     view: &View,
@@ -86,6 +89,10 @@ pub(super) fn reply(
         return;
     }
     let load = cursor.advance(streams, senders, &held, FRAME_BYTES);
+    if !cx.may_repair(load.bytes) {
+        return;
+    }
+    debug!(group = %cx.group(), "sent a member what a silent root had left");
     let news = senders.iter().map(|it| News::new(it, cursor.sent[it], streams.agreed(it), 0));
     let unfinished = if load.has_more { roots } else { Ranks::NONE };
     cursor::write(cx, view, streams, to, Data::Salvaged { news: news.collect(), unfinished }, load);
