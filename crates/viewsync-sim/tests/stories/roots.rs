@@ -1,7 +1,7 @@
 //! Senders leave a root that stops or is slow, all together, and otherwise keep to one.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{Layout, MS, Mark, Micros, Path, SECOND};
+use viewsync_sim::{Disk, Layout, MS, Mark, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -132,6 +132,33 @@ fn slowest_after(fault: fn(&mut Stage, usize, u64)) -> Micros {
     }
     assert_eq!(stage.view().members.len(), all.len());
     slowest
+}
+
+#[test]
+fn uplinks_that_are_half_full_recover_from_a_crash() {
+    let slowest = slowest_after(|stage, oldest, ms| match ms {
+        0 => stage.crash(oldest),
+        100 => stage.start(oldest, Disk::Kept),
+        _ => {}
+    });
+    assert!(slowest < 50 * MS, "{slowest} µs");
+}
+
+/// The oldest member's zone is cut off for so long.
+fn cut<const MILLIS: u64>(stage: &mut Stage, oldest: usize, ms: u64) {
+    let (near, far): (Vec<_>, Vec<_>) =
+        stage.servers().partition(|it| it % ZONES == oldest % ZONES);
+    if ms == 0 {
+        stage.set_paths(&near, &far, Path::Cut);
+    } else if ms == MILLIS {
+        stage.heal();
+    }
+}
+
+#[test]
+fn uplinks_that_are_half_full_recover_from_a_short_cut() {
+    let slowest = slowest_after(cut::<60>);
+    assert!(slowest < 50 * MS, "{slowest} µs");
 }
 
 #[test]

@@ -107,7 +107,7 @@ impl Carrier {
     pub fn handle_wave(&mut self, cx: &Context, root: Rank, header: &Header) {
         let now = cx.now;
         if let Some(standing) = self.standings.get_mut(root) {
-            standing.heard_until = now + patience(cx, header, Duration::ZERO).max(QUEUE_SHOWS_IN);
+            standing.heard_until = now + QUEUE_SHOWS_IN + 2 * cx.lateness();
             standing.on_beat_until = match header.is_followed {
                 true => now + interval_of(header) + wave_timeout(cx, round_of(header)),
                 false => now,
@@ -185,10 +185,13 @@ impl Carrier {
         let mut due = self.waiting_since + patience * (1 << self.failed.len());
         // A view begins with a burst, and pongs show a queue only later.
         if is_view_new || self.is_wary(cx.now, cx.pressure()) {
-            // A root is not called silent before it has had time to speak.
+            due = due.max(self.waiting_since + QUEUE_SHOWS_IN);
             let heard_until = &mut self.standings[self.root].heard_until;
-            *heard_until = due.max(self.waiting_since + QUEUE_SHOWS_IN).max(*heard_until);
-            due = (due + delay_of_load(cx).max(LONGEST_RETRY)).min(*heard_until);
+            if is_view_new {
+                // Nor does another's word count before the root has had time to speak.
+                *heard_until = due.max(*heard_until);
+            }
+            due = (*heard_until).clamp(due, due + delay_of_load(cx).max(LONGEST_RETRY));
         }
         if cx.has_come(due) {
             debug!(group = %cx.group(), "turned to another root, since none of its chunks was committed");
