@@ -428,7 +428,10 @@ mod tests {
         assert_eq!(group.roster.concat(), "xyz");
 
         let agreed = group.agreed.clone().unwrap();
-        let is_done = matches!(saving(&group, agreed, Some(&keepers), &survey), Progress::Done(_));
+        let is_done = matches!(
+            saving(&group, agreed, &Goal::Running, Some(&keepers), &survey),
+            Progress::Done(_)
+        );
         assert!(!is_done, "the move counts as done");
     }
 
