@@ -26,7 +26,8 @@ pub(super) struct Path {
     pub lateness: Duration,
     /// Datagrams never stand in for a connection that is not in good order.
     pub is_in_order: bool,
-    pub is_under_pressure: bool,
+    /// Whether this server's pongs are late although both ends are on time.
+    pub meets_queues: bool,
 }
 
 impl Path {
@@ -103,7 +104,7 @@ impl Channel {
 
     fn handle_echo(&mut self, now: Uptime, probed_at: Uptime, output: &mut Output) {
         let mut timeout = self.path.timeout();
-        if self.path.is_under_pressure && !output.is_diverted {
+        if self.path.meets_queues && !output.is_diverted {
             timeout = 2 * self.path.round_trip + BORNE_LATENESS;
             if now - probed_at >= timeout {
                 self.sender.give_up(now);

@@ -5,8 +5,8 @@
 //! are cut into numbered **blocks**, which the sender keeps until they are reported. A block that parity cannot
 //! mend is written to the connection, and so is everything once datagrams stop, queue or lose too much.
 //!
-//! Parity adds to the load. So under pressure it begins only on a path whose probe meets no queue, and what a queue has
-//! dropped is no reason to begin later. Pressure alone cannot forbid it, since TCP's repairs of mere loss cause that too.
+//! Parity adds to the load. So while queues hold up pongs, it begins only on a path whose probe meets none, and what a
+//! queue has dropped is no reason to begin later. Late machines are no such reason: beside real loss, they need parity.
 //!
 //! A datagram is no sign of life, and its loss accuses nobody. Only the connection's pings and counts judge a path.
 
@@ -35,6 +35,7 @@ use crate::format::Format;
 use crate::slowness::Pressure;
 use crate::status::Transport;
 use crate::time::Uptime;
+use crate::timing::BORNE_LATENESS;
 use crate::wire::{self, Frame, Head, Malformed, Pieces};
 
 /// Deadlines are looked at afresh so long before the first, since traffic has usually moved it.
@@ -176,7 +177,7 @@ impl Links {
             round_trip: peer.fastest.unwrap_or(peer.round_trip),
             lateness,
             is_in_order,
-            is_under_pressure: self.pressure(now) != Pressure::Calm,
+            meets_queues: self.pressure(now) == Pressure::Common && lateness <= BORNE_LATENESS,
         };
 
         let Connection { datagrams, output, .. } = self.connections.get_mut(&id)?;

@@ -357,13 +357,13 @@ fn datagrams_that_were_lost_heavily_are_not_tried_again_until_tcp_loses_a_packet
     assert_eq!(pair.transport(), Transport::Datagrams);
 }
 
-/// The transport after a loss under pressure, and again once the pressure and any queue have gone.
-fn transports_after_pressure(queue: Duration) -> [Transport; 2] {
+/// The transport after a loss under some `pressure`, and again once that and any queue have gone.
+fn transports_after(pressure: fn(&mut Links, Uptime), queue: Duration) -> [Transport; 2] {
     let mut pair = Pair::new(1, 0);
     for millis in 0..500 {
         pair.lost = if millis > 200 { 2 } else { 0 };
         pair.ends[0].wire_free_at = pair.now + queue;
-        pair.ends[0].links.slowness.record_timer(pair.now, 20 * MS);
+        pressure(&mut pair.ends[0].links, pair.now);
         pair.run(MS, |rng| (rng.u8(..8) == 0).then_some((0, 100)));
     }
     let under_pressure = pair.transport();
@@ -373,8 +373,21 @@ fn transports_after_pressure(queue: Duration) -> [Transport; 2] {
 
 #[test]
 fn under_pressure_what_a_queue_drops_brings_no_parity_and_other_loss_does() {
-    assert_eq!(transports_after_pressure(10 * MS), [Transport::Tcp; 2]);
-    assert_eq!(transports_after_pressure(Duration::ZERO), [Transport::Datagrams; 2]);
+    let late_pongs = |links: &mut Links, now| {
+        for server in ["x", "y"] {
+            let peer = links.peers.entry(server.parse().unwrap()).or_default();
+            (peer.pinged_at, peer.fastest) = (now, Some(MS));
+            (peer.round_trip, peer.earlier_round_trip) = (30 * MS, 30 * MS);
+        }
+    };
+    assert_eq!(transports_after(late_pongs, 10 * MS), [Transport::Tcp; 2]);
+    assert_eq!(transports_after(late_pongs, Duration::ZERO), [Transport::Datagrams; 2]);
+}
+
+#[test]
+fn a_late_machine_gets_parity_though_its_probes_are_late() {
+    let late_timers = |links: &mut Links, now| links.slowness.record_timer(now, 20 * MS);
+    assert_eq!(transports_after(late_timers, 10 * MS), [Transport::Datagrams; 2]);
 }
 
 #[test]
