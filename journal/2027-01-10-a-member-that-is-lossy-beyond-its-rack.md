@@ -16,7 +16,7 @@ Each answer has one new optional field. A member fills it only for a server that
 | The test for every server that asks | It would keep out one that restarts at 5% loss, which would never have been evicted |
 | Remove the donor's own check | A seeker of 0.4.0 ignores the new field. The feed is also the only heavy test of a path |
 
-**Cost.** A few bytes in an answer. Members of 0.4.0 say nothing, so during a roll it takes a majority of new ones.
+**Cost.** A few bytes in an answer, and in two runs a return 0.1 and 0.5 s later. Members of 0.4.0 say nothing, so during a roll it takes a majority of new ones.
 Members that have restarted since the eviction say nothing either, so the server may get in once more.
 
 **Tests.** `tests/bugs/progress/a-member-that-is-lossy-beyond-its-rack-comes-and-goes-for-ever` now sees one eviction and no return in 80 s. Two stories in `lossy_members.rs` fail with the planted mistake `loss-one-path-readmits`. One of them restarts the server, and then mends two of its four bad paths.
