@@ -21,6 +21,10 @@ const FULL_WAVE_BYTES_FOR_EACH_MEMBER: usize = 512;
 const ONE_WRITERS_BYTES_A_SECOND: f64 = 100e6;
 /// Waves that overlap are at least this far apart. More would cost more than they saved.
 const SHORTEST_OVERLAP: Duration = Duration::from_micros(500);
+/// Or this much for each member of a view in memory, if that is more. Its round on quick paths is mostly computing,
+/// and waves that overlapped would only lengthen it. Views of over 40 were not timed, and have the same as those.
+const OVERLAP_FOR_EACH_MEMBER: Duration = Duration::from_micros(32);
+const MOST_MEMBERS_COUNTED: usize = 40;
 /// Buyers wait for the sends of small durable views, which have a sync to wait for too. So under light traffic those
 /// spend more wake-ups, and have this much of a batch interval for each member.
 const PROMPT_INTERVAL_FOR_EACH_MEMBER: Duration = Duration::from_micros(250);
@@ -131,12 +135,14 @@ impl Batching {
         batch_interval: Duration,
         round: Duration,
     ) -> Duration {
-        let (span, least) = (round * 6 / 5, batch_interval.max(SHORTEST_OVERLAP));
+        let members = if self.is_durable { 0 } else { self.size.min(MOST_MEMBERS_COUNTED) };
+        let shortest = SHORTEST_OVERLAP.max(OVERLAP_FOR_EACH_MEMBER * members as u32);
+        let (span, least) = (round * 6 / 5, batch_interval.max(shortest));
         let is_large = self.size > super::DIRECT_UP_TO;
         // In a large durable view a third would cost a core, and only wait for the disks.
         let most_waves = if is_large && self.is_durable { 2 } else { 3 };
         let pace = match (2..=most_waves).rev().map(|it| span / it).find(|&it| it >= least) {
-            Some(shortest) => shortest,
+            Some(pace) => pace,
             // On quick paths the last of many answers is seldom long, and a wave that went without it would lack the outcome.
             None if is_large && !self.is_durable => LONG_BATCH_INTERVAL,
             None => span.max(least * 3 / 2),
@@ -157,4 +163,21 @@ pub(super) fn wave_timeout(cx: &Context, round: Duration) -> Duration {
 /// a quiet view, or for a failed root, would add waves of its own to the load.
 pub(super) fn delay_of_load(cx: &Context) -> Duration {
     10 * cx.lateness()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::group::rig::{A, Rig};
+
+    #[test]
+    fn the_heavy_waves_of_forty_members_overlap_across_zones_and_not_on_quick_paths() {
+        let mut rig = Rig::new(10, A);
+        let (view, cx) = (rig.view.clone(), rig.cx());
+        let batching = Batching { size: 40, ..Batching::new(&cx, &view) };
+        let batch_interval = Duration::from_micros(250);
+        let [quick, far] = [1500, 3000]
+            .map(|round| batching.overlap_after(&cx, batch_interval, Duration::from_micros(round)));
+        assert_eq!((quick, far), (LONG_BATCH_INTERVAL, Duration::from_micros(1800)));
+    }
 }
