@@ -2,7 +2,7 @@
 
 This is `deployed-churn` at full size: 40 durable servers with TLS and 128 MiB of state, 80,000 sends a second for 75 s, and two kills and returns. The servers share 24 virtual cores (AMD EPYC with AVX2), and the network's emulator has 8 more.
 The build is d0918d9b with [traces and knobs](patches/where-the-time-goes-knobs.patch) and without link-time optimisation. Every server notes its steps on the machine's one clock, and one send in 16 is followed. Tracing adds about 0.3 ms to the median.
-To repeat it, apply [the traces alone](patches/where-the-time-goes.patch) to today's code, build the lab, and run `./where.py 'deployed-churn FULL TABLE' 'deployed-churn S=15 PERF'`. Times are in ms.
+[A later entry](2027-01-10-the-calm-figure.md) has newer figures. To repeat it, apply [the traces alone](patches/where-the-time-goes.patch) to today's code, build the lab, and run `./where.py 'deployed-churn FULL TABLE' 'deployed-churn S=15 PERF'`. Times are in ms.
 
 ## Beside the limit
 
