@@ -34,7 +34,7 @@ At 11 Mbit/s the fourth row recovered in 27 of 36, and from only 3 pauses of 12.
 
 - Wariness lasts for 500 after a move, since senders went back and forth every 50.
 - A wave that carries more of a sender's chunks restarts its clock, whether or not it promises another.
-- Any pressure adds ten times the lateness to the wait, where only starvation did.
+- Any pressure adds ten times the lateness to the wait, where only starvation did. That was too much: seed 7500260 with `--members 12` then waited over 180 for a paused root, long after a hiccup. Common pressure now adds twice the lateness, and 18 runs of 18 still recover.
 - In a new view, another root's word does not count until the first has had its time. A joiner, which has no measure of lateness yet, had led everyone away.
 - A wary sender takes any other sender for company. Behind a queue chunks come in lumps, which looked like a quiet view, so it became a root.
 
@@ -74,7 +74,7 @@ A backlog makes a sender its own root only while it is calm and nobody is slow. 
 | --- | --- | --- |
 | in a calm view | about 7, and up to 18 more ([why](2027-01-10-leaving-a-paused-root.md)) | about 7 |
 | as its view begins, or within 500 of another | 5 to 14 | 50 |
-| under pressure | 105, and more if starved | 50 and twice the lateness, once any sender has left. Otherwise 105 and ten times the lateness, up to 500 |
+| under pressure | 105, and more if starved | 50 and twice the lateness, once any sender has left. Otherwise 105 and twice the lateness, or as before if starved |
 
 Those are the rules' own waits, with heavy traffic on short paths. Commits wait for that long. Stability waits for the stopped member in any case.
 

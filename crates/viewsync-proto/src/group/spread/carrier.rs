@@ -206,8 +206,13 @@ impl Carrier {
 /// How long a root whose latest wave had this header may take to commit a chunk, if a `round` takes at least so long.
 /// The chunk may just miss a wave, and the root may have to go around a relay.
 pub(super) fn patience(cx: &Context, header: &Header, round: Duration) -> Duration {
-    // The commit may only be unread, or in a queue.
-    let unread = if cx.pressure() == Pressure::Calm { Duration::ZERO } else { delay_of_load(cx) };
+    let unread = match cx.pressure() {
+        Pressure::Calm => Duration::ZERO,
+        // The commit may only be unread.
+        Pressure::Own => delay_of_load(cx),
+        // The post and the commit may each be in a queue.
+        Pressure::Common => 2 * cx.lateness(),
+    };
     2 * wave_timeout(cx, round.max(round_of(header)))
         + unread.min(LONGEST_RETRY)
         + interval_of(header).min(LIGHT_SEND_TAKES)
