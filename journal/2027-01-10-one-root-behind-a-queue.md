@@ -64,6 +64,8 @@ With 8 of 14 slow, the first two among them, this is the least per cent of its p
 So agreement is not complete when most are slow, and the story would fail with two of those seeds. That was not traced.
 All three may be slow, in one view of 60 on those machines. To let any rank be a root would cure that, but old members would not follow it. It was not built.
 
+**A crash that this brought.** A sender that passed over a slow root could choose rank 1 or 2 in a view that had no such member, and panicked. Seeds 7500007 and 8200997 found it minutes after it landed, and no seeds had been run after the last changes. The choice is now bounded by the view, and a unit test of `Carrier` holds that.
+
 ## Heavy senders and salvage
 
 A backlog makes a sender its own root only while it is calm and nobody is slow. Salvage is answered only with chunks that no other root carries, and from the budget. Before, a slow leaf's chunks were fetched while they were on their way, and so were everyone's if it had ever been a root.

@@ -156,7 +156,8 @@ impl Carrier {
             (is_late, now < slow_until, is_idle)
         };
         let is_usable = |it: &Rank| !flaws(it).0 || is_heard(*it);
-        let roots = (Ranks::all(SHARED_ROOTS) - self.failed).iter().filter(is_usable);
+        let roots = Ranks::all(SHARED_ROOTS.min(self.size)) - self.failed;
+        let roots = roots.iter().filter(is_usable);
         let root = roots.min_by_key(flaws).filter(|_| shares).unwrap_or(self.me);
         if root != self.root {
             if self.is_root_shunned(now) {
@@ -239,6 +240,16 @@ mod tests {
         let next_wave_at = wave_at + Duration::from_millis(100);
         assert!(carrier.is_crowded(next_wave_at, Duration::from_millis(50)));
         assert!(!carrier.is_crowded(next_wave_at, Duration::ZERO), "the view has gone quiet");
+    }
+
+    #[test]
+    fn a_sender_of_a_view_of_one_or_two_chooses_a_member_however_slow_they_all_are() {
+        for size in [1, 2] {
+            let (mut carrier, now) = (Carrier::new(size, 0, 0), Time::default());
+            carrier.standings[..size].iter_mut().for_each(|it| it.slow_until = Time::NEVER);
+            carrier.choose(now, Pressure::Own, true);
+            assert_eq!(carrier.root, 0);
+        }
     }
 
     #[test]
