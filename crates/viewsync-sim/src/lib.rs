@@ -27,6 +27,7 @@ mod recovery;
 mod refusals;
 mod restarts;
 mod run;
+mod squeeze;
 mod state;
 mod surge;
 mod violation;

@@ -20,6 +20,7 @@ use crate::operator::Operator;
 use crate::ordeal::Ordeal;
 use crate::recovery::{Recovery, heal};
 use crate::restarts::{calm_restart, cut_in_a_move};
+use crate::squeeze::{self, squeeze};
 use crate::surge::surge;
 use crate::violation::{Checked, Violation, require};
 use crate::world::World;
@@ -153,6 +154,13 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
     world.await_buyers()?;
     if world.layout().durable && world.layout().cache.is_none() && dice.one_in(3) {
         cut_in_a_move(world, operators, dice)?;
+    }
+    if squeeze::suits(world.layout()) {
+        restore(world, operators, dice)?;
+        come_to_rest(world, operators)?;
+        squeeze(world, dice)?;
+        restore(world, operators, dice)?;
+        come_to_rest(world, operators)?;
     }
     let named = world.reached().keys().any(|mark| mark.starts_with("two processes are running"));
     require!(!named, "no-crash", "a restart was taken for two processes under one name");

@@ -52,8 +52,8 @@ impl Uplink {
 impl Network {
     /// Servers are dealt among the zones in turn. Datagrams are not held up.
     pub fn narrow_uplinks(&mut self, zones: usize, bytes_a_second: u64) {
-        assert!(self.uplinks.is_empty(), "what waits for the old uplinks would be lost");
-        self.uplinks.resize_with(zones, || Uplink { bytes_a_second, ..Uplink::default() });
+        self.uplinks.resize_with(zones, Uplink::default);
+        self.uplinks.iter_mut().for_each(|it| it.bytes_a_second = bytes_a_second);
     }
 
     pub fn uplink_bytes(&self) -> Vec<u64> {
