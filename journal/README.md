@@ -356,6 +356,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A Redisson client with many locks loses them](2027-01-10-a-redisson-client-with-many-locks-loses-them.md)
 - [A backup replaced the only copy of a group that was made again](2027-01-10-a-backup-replaces-the-only-copy-of-a-group-that-was-made-again.md)
 - [A backup replaced the only copy of a removed group](2027-01-10-a-backup-replaces-the-only-copy-of-a-removed-group.md)
 - [A broken pipeline reordered a Java member's sends](2027-01-10-a-broken-pipeline-reorders-a-java-members-sends.md)
@@ -367,13 +368,17 @@ Since 0.4.0:
 - [A group was created before the audit (W615)](2027-01-10-a-group-is-created-before-the-audit.md)
 - [A long pipeline hid a hang-up (W626)](2027-01-10-a-long-pipeline-hides-a-hang-up.md)
 - [A merge made `status` forget lost keys (H614)](2027-01-10-a-merge-makes-status-forget-lost-keys.md)
+- [A pause under an old owner leaves a write in doubt](2027-01-10-a-pause-under-an-old-owner-leaves-a-write-in-doubt.md)
 - [A paused server confirmed a seat that had moved and been lost (W627)](2027-01-10-a-paused-server-confirms-a-seat-that-moved-and-was-lost.md)
+- [A pop behind a slow reply is lost](2027-01-10-a-pop-behind-a-slow-reply-is-lost.md)
 - [A pop for a client that has gone is not always put back (open)](2027-01-10-a-pop-for-a-client-that-has-gone-is-not-put-back.md)
+- [A pop that is put back undoes a delete](2027-01-10-a-pop-that-is-put-back-undoes-a-delete.md)
 - [A reader's refused scripts closed other users' connections](2027-01-10-refused-scripts-of-a-reader-close-other-users-connections.md)
 - [A repeated `apply` succeeded for a group that had not moved](2027-01-10-a-repeated-apply-succeeds-for-a-group-that-has-not-moved.md)
 - [A repeated `apply` succeeded for a group that was cut off](2027-01-10-a-repeated-apply-succeeds-for-a-group-that-is-cut-off.md)
 - [A scan missed keys when a group was made (W624)](2027-01-10-a-scan-at-a-server-with-a-slow-disk-misses-keys.md)
 - [A script stopped half way, at a table keyed by time](2027-01-10-a-script-stops-half-way-at-a-table-keyed-by-time.md)
+- [A second pop is put back in the wrong place](2027-01-10-a-second-pop-is-put-back-in-the-wrong-place.md)
 - [A server of the last release drops another from the roll](2027-01-10-a-server-of-the-last-release-drops-another-from-the-roll.md)
 - [A server that missed a merge listed and flushed too few keys (W625)](2027-01-10-a-server-that-missed-a-merge-lists-and-flushes-too-few-keys.md)
 - [A server that the record has lost exits at its start](2027-01-10-a-server-that-the-record-has-lost-exits-at-its-start.md)

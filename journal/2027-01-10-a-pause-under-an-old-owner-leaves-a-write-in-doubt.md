@@ -1,0 +1,11 @@
+# A pause under an old owner leaves a write in doubt
+
+Found by a model tester of the fixes. It is the cost of [this cure](2027-01-10-an-old-owner-confirms-a-seat-that-moved-and-was-lost.md), which only the journal states. A fleet that is all on either release does not have it. Open.
+
+**How it shows.** An upgraded server pauses for 0.5 s, in format 8, while the owner runs 0.4.0. Every write under way gets `INDOUBT`, and what a pop took is lost. The fleet is not managed, so no key can move. The changelog expects `INDOUBT` only if the key moves.
+
+**Cause.** `may_move` in `lane.rs` goes by the format alone.
+
+**To try.** Ask also whether the group is movable, and put the rest in the changelog.
+
+**Test.** The script of this name, which is expected to fail.
