@@ -6,6 +6,6 @@ Found by a model tester of the fixes. It is the cost of [this cure](2027-01-10-a
 
 **Cause.** `may_move` in `lane.rs` goes by the format alone.
 
-**To try.** Ask also whether the group is movable, and put the rest in the changelog.
+**Why it stays.** To ask also whether the group is movable would be unsafe. The router knows only what it heard before its pause, and a fleet can be adopted and split meanwhile. An owner of 0.4.0 says nothing that rules this out, so the router could confirm a seat that moved and was lost. `INDOUBT` is a true answer, and the bug ends with the upgrade. This was reasoned, and not staged.
 
 **Test.** The script of this name, which is expected to fail.

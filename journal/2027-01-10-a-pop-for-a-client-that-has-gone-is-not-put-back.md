@@ -34,6 +34,8 @@ A part that surely did nothing is sent again for a minute.
 
 **Cost.** About 20 bytes more in each pop's stored reply. `XREADGROUP BLOCK NOACK` now pays for the look at its socket, as pops do.
 
-**What is left.** An owner of 0.4.0 ignores receipts, so there the deadline and the order are lost, and `NOACK` entries stay pending. A job is lost if its server dies, or if the group refuses it for a minute, as a full one does if the job is over a sixteenth of its limit. The marks are not in snapshots, and are not comparable across a move, so the order can then differ.
+The marks and the plain commands were [later replaced](2027-01-10-a-pop-that-is-put-back-undoes-a-delete.md).
+
+**What was left.** An owner of 0.4.0 ignores receipts, so there the deadline and the order are lost, and `NOACK` entries stay pending. A job is lost if its server dies, or if the group refuses it for a minute, as a full one does if the job is over a sixteenth of its limit. The marks are not in snapshots, and are not comparable across a move, so the order can then differ.
 
 **Tests.** The script of this name in its four cases, `pops-that-are-put-back-reverse-their-queue`, the engine's `tests/engine/putting_back.rs`, and the router's `a_job_goes_back_with_its_receipt_and_is_offered_to_a_full_group_for_a_minute`.

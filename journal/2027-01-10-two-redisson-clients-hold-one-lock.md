@@ -6,7 +6,7 @@
 
 **Cause.** Redisson sends one script on `test1` and `test2` at its start. Unless that gets `CROSSSLOT`, it renews all its locks in one script for ever. Those two keys were in one piece, and the locks were not, or not for long.
 
-**Fix.** That script, word for word, always gets `CROSSSLOT`. Redisson then renews slot by slot, as it did already in a fleet that parts those two keys.
+**First fix,** [since replaced](2027-01-10-a-redisson-client-with-many-locks-loses-them.md). That script, word for word, always gets `CROSSSLOT`. Redisson then renews slot by slot, as it did already in a fleet that parts those two keys.
 
 | Option | Why not |
 | --- | --- |

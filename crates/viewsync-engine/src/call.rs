@@ -14,6 +14,7 @@ use crate::limits::{
     BYTES_PER_STEP, Budget, MAX_WRITE_BYTES, OUT_OF_MEMORY, REPLY_TOO_LARGE, STEPS_PER_EDIT,
     WRITE_TOO_LARGE, memory_ceiling,
 };
+use crate::loans::Loans;
 use crate::reply::Reply;
 use crate::script::Scripting;
 use crate::{Context, Host};
@@ -46,6 +47,7 @@ pub struct Call {
     pub copy: Option<PieceCopy>,
     /// See [`Engine::voidings`](crate::Engine::voidings).
     pub voidings: u64,
+    pub loans: Loans,
     /// The encoded [`Rules`](crate::Rules) of the present requests' user, if it has any.
     pub rules: Option<Vec<u8>>,
 
@@ -76,6 +78,7 @@ impl Call {
             needs_owner: false,
             copy: None,
             voidings: 0,
+            loans: Loans::default(),
             rules: None,
             context: Context::at(0),
             reply: Reply::default(),
@@ -147,6 +150,7 @@ impl Call {
             self.reply.error(&error);
         }
         self.announce("");
+        self.loans.note_command(&self.keys, command, words);
         if self.reply.is_too_large() {
             self.budget.refuse(REPLY_TOO_LARGE);
         }
@@ -211,6 +215,7 @@ impl Call {
             return Err(self.budget.refuse(NO_STREAMS));
         }
         self.budget.spend(STEPS_PER_EDIT)?;
+        self.loans.note_edit(edit);
         format::append(edit, &mut self.edits);
         if self.written_bytes() > MAX_WRITE_BYTES {
             return Err(self.budget.refuse(WRITE_TOO_LARGE));

@@ -78,9 +78,11 @@ impl Engine {
         self.answer(context, |call| run_alone(call, command, words))
     }
 
-    /// Likewise, for one of the commands that [undo a pop](crate::Wait::undoing).
+    /// Likewise, for one of the commands that [undo a pop](crate::Wait::undoing). It does nothing, and gives 0, if that might
+    /// undo a later delete.
     pub fn put_back(&mut self, context: &Context, words: &[&[u8]], receipt: Receipt) -> &[u8] {
-        self.answer(context, |call| put_back(call, words, receipt))
+        put_back(&mut self.call, context, words, receipt);
+        &self.call.reply.bytes
     }
 
     /// How often this copy has been asked to flush, or sent `VOIDSTAMPS`, as the owner. That need make no edit.

@@ -9,6 +9,7 @@ mod error;
 mod format;
 mod host;
 mod limits;
+mod loans;
 mod piece;
 mod rdb;
 mod reply;

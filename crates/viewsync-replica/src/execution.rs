@@ -190,7 +190,9 @@ impl<'a> Execution<'a> {
         let (version, start) = (self.state.engine.version(), self.bytes.len());
         self.context.protocol = if caller.speaks_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         self.context.author = caller.author;
-        self.context.gives_receipts = caller.wants_receipts == Some(true);
+        let uses_receipts = caller.wants_receipts == Some(true) || caller.puts_back.is_some();
+        self.context.tenure =
+            self.state.tenure.filter(|_| uses_receipts).map(|it| it.nonce(self.group));
         match self.check(caller, request) {
             Ok(command) if caller.wants_touched_keys == Some(true) => {
                 *self.state.host.touched() = Some(Touched::default());

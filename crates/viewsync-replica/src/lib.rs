@@ -49,6 +49,7 @@ mod settings;
 mod share;
 mod skipped;
 mod state;
+mod tenure;
 #[cfg(test)]
 mod tests;
 mod touched;

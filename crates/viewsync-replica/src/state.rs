@@ -17,6 +17,7 @@ use crate::moves::MoveRecord;
 use crate::reply_cache::{ReplyCache, reply_bytes};
 use crate::settings::{GroupSettings, OnLoss};
 use crate::skipped::Skipped;
+use crate::tenure::Tenure;
 
 pub type Unreadable = Box<dyn Error>;
 
@@ -32,6 +33,7 @@ pub struct State {
     pub has_reserve: bool,
     /// While it is this member's.
     pub owned_term: Option<Term>,
+    pub tenure: Option<Tenure>,
     /// The latest epoch in which, being movable, it began or may have lost data.
     unsure_since: Option<Epoch>,
     /// The engine's note, and what that says.
@@ -84,6 +86,7 @@ impl State {
             allows_streams: false,
             has_reserve: false,
             owned_term: None,
+            tenure: None,
             unsure_since: None,
             move_record: Default::default(),
             paused_piece: None,

@@ -74,7 +74,7 @@ pub fn dbsize(call: &mut Call, _: &Words) -> Result {
 
 pub fn void_stamps(call: &mut Call, _: &Words) -> Result {
     call.require_owner()?;
-    call.voidings += 1;
+    (call.voidings, call.loans) = (call.voidings + 1, Default::default());
     call.reply.ok();
     Ok(())
 }

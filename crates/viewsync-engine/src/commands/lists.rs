@@ -96,12 +96,7 @@ pub fn lpos(call: &mut Call, words: &Words) -> Result {
 /// Gives the new length.
 fn push_one(call: &mut Call, key: &[u8], end: End, element: &[u8]) -> Result<usize> {
     let len = call.keys.collection(key, List)?.len();
-    call.edit(Edit::Insert {
-        key,
-        rank: if end == End::Front { 0 } else { len },
-        element,
-        popped_at: None,
-    })?;
+    call.edit(Edit::Insert { key, rank: if end == End::Front { 0 } else { len }, element })?;
     Ok(len + 1)
 }
 
@@ -126,7 +121,7 @@ pub fn lset(call: &mut Call, words: &Words) -> Result {
     }
     let rank = rank_of(words[2], list)?.ok_or(Error::new("ERR index out of range"))?;
     call.reply.ok();
-    call.edit(Edit::Insert { key, rank, element: words[3], popped_at: None })?;
+    call.edit(Edit::Insert { key, rank, element: words[3] })?;
     call.remove_range(key, List, rank + 1..rank + 2)
 }
 
@@ -139,12 +134,7 @@ pub fn linsert(call: &mut Call, words: &Words) -> Result {
         return Ok(());
     };
     call.reply.integer(list.len() + 1);
-    call.edit(Edit::Insert {
-        key,
-        rank: pivot + usize::from(is_after),
-        element: words[4],
-        popped_at: None,
-    })
+    call.edit(Edit::Insert { key, rank: pivot + usize::from(is_after), element: words[4] })
 }
 
 pub fn lrem(call: &mut Call, words: &Words) -> Result {

@@ -18,7 +18,7 @@ fn pop_with(
     count: usize,
     answer: impl FnOnce(&mut Reply, Popped),
 ) -> Result {
-    give_receipt(call, key);
+    give_receipt(call, &[key]);
     let held = call.keys.collection(key, kind)?;
     let ranks = end.window(0..held.len(), 0, count);
     answer(&mut call.reply, &mut call.budget.visit_each(held.range(end.walk(ranks.clone())))?);

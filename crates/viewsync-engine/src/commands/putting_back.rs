@@ -1,10 +1,9 @@
 //! Putting back what a blocking command took for a client that has gone.
 //!
-//! The router makes plain commands of the reply, which an owner of any release carries out. One that is also given the
-//! pop's [`Receipt`] leaves the data as if there had been no pop: it uses the room beyond the limit on memory, restores
-//! the key's deadline, keeps the order of several pops, and has a consumer group read its entries again.
-
-use std::num::NonZeroI64;
+//! The router makes plain commands of the reply, and sends each inside a `PUTBACK`, with the pop's [`Receipt`]. If the
+//! owner still [has the loan](crate::loans), it leaves the data as if there had been no pop: it uses the room beyond the limit
+//! on memory, restores the key's deadline, keeps the order of several pops, and has a consumer group read its entries
+//! again. Release 0.4.0 refuses `PUTBACK`, as it must, since it cannot tell what that would undo.
 
 use minicbor::{Decode, Encode};
 
@@ -12,13 +11,15 @@ use super::arguments::End;
 use super::streams::groups;
 use super::streams::reading::Read;
 use super::{Command, Words};
+use crate::Context;
 use crate::call::Call;
 use crate::data::Kind;
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::format::edit::Edit;
+use crate::loans::Returned;
 use crate::text::number::integer;
 
-/// A line before a pop's reply, with the receipt's two numbers.
+/// A line before a pop's reply, with the receipt's numbers.
 const RECEIPT: &str = "+TAKEN ";
 /// A command puts back about this much, or so many elements, which is well within a request's limits.
 const PART_BYTES: usize = 1 << 20;
@@ -26,32 +27,38 @@ const PART_ELEMENTS: usize = 1000;
 /// So that `XCLAIM` leaves an entry that is pending already.
 const NEVER_IDLE: &[u8] = b"9223372036854775807";
 
-/// What a pop's reply does not say. The default is for one that came with none.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Encode, Decode)]
+/// What a pop's reply does not say.
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
 pub struct Receipt {
     /// How many edits the group had made before the pop.
     #[n(0)]
-    version: i64,
+    version: u64,
     /// That of its key.
     #[n(1)]
     pub deadline_ms: Option<u64>,
+    /// See [`Context::tenure`].
+    #[n(2)]
+    tenure: u64,
 }
 
 impl Receipt {
-    /// Takes it from the start of a reply, if that [has one](crate::Context::gives_receipts).
+    /// Takes it from the start of a reply, if that [has one](Context::tenure).
     pub fn take(reply: &mut &[u8]) -> Option<Receipt> {
         let mut rest = reply.strip_prefix(RECEIPT.as_bytes())?;
-        let (version, deadline_ms) = str::from_utf8(take_line(&mut rest)?).ok()?.split_once(' ')?;
+        let mut numbers = str::from_utf8(take_line(&mut rest)?).ok()?.split(' ');
+        let mut next = || numbers.next()?.parse().ok();
         *reply = rest;
-        Some(Receipt { version: version.parse().ok()?, deadline_ms: deadline_ms.parse().ok() })
+        Some(Receipt { tenure: next()?, version: next()?, deadline_ms: next() })
     }
 }
 
-/// Call it as a pop from this key begins.
-pub fn give_receipt(call: &mut Call, key: &[u8]) {
-    if call.may_wait && call.context.gives_receipts {
-        let deadline_ms = call.keys.deadline_ms(key).map_or("-".into(), |it| it.to_string());
-        let line = format!("{RECEIPT}{} {deadline_ms}\r\n", call.keys.version());
+/// Call it as a pop from these keys begins. Only a stream's has several, and that removes no key.
+pub fn give_receipt(call: &mut Call, keys: &Words) {
+    if let (true, Some(tenure)) = (call.may_wait, call.context.tenure) {
+        let version = call.keys.version();
+        keys.iter().for_each(|key| call.loans.lend(key, version));
+        let deadline_ms = call.keys.deadline_ms(keys[0]).map_or("-".into(), |it| it.to_string());
+        let line = format!("{RECEIPT}{tenure} {version} {deadline_ms}\r\n");
         call.reply.bytes.extend_from_slice(line.as_bytes());
     }
 }
@@ -123,7 +130,7 @@ fn claims(read: &Read, mut reply: &[u8]) -> Option<Vec<Vec<Vec<u8>>>> {
 /// An element has `width` words.
 fn parts(head: &Words, taken: &Words, width: usize, tail: &Words) -> Vec<Vec<Vec<u8>>> {
     let size = |words: &Words| words.iter().map(|it| it.len()).sum::<usize>();
-    let (mut parts, mut rest) = (Vec::new(), taken);
+    let (mut parts, mut rest, wrapping) = (Vec::new(), taken, [b"PUTBACK", head[1], head[0]]);
     while rest.len() >= width {
         let mut bytes = 0;
         // Each edit repeats the names.
@@ -136,7 +143,7 @@ fn parts(head: &Words, taken: &Words, width: usize, tail: &Words) -> Vec<Vec<Vec
         let part;
         (part, rest) = rest.split_at(count * width);
         // Backwards, the first element ends up outermost, and each score comes before its member.
-        let words = head.iter().chain(part.iter().rev()).chain(tail);
+        let words = wrapping.iter().chain(&head[2..]).chain(part.iter().rev()).chain(tail);
         parts.push(words.map(|it| it.to_vec()).collect());
     }
     parts
@@ -163,17 +170,50 @@ fn take_strings<'a>(reply: &mut &'a [u8], strings: &mut Vec<&'a [u8]>) -> Option
     Some(())
 }
 
-/// Carries out one of an [`Inverse`]'s commands.
-pub fn put_back(call: &mut Call, words: &Words, receipt: Receipt) -> Result {
-    let command = Command::resolve(words)?;
-    let (key, bytes) = (command.keys(words).next().unwrap_or_default(), call.keys.bytes());
-    call.expire_if_due(key)?;
+/// `PUTBACK` from a client.
+pub fn refuse(_: &mut Call, _: &Words) -> Result {
+    fail("ERR PUTBACK is only for servers")
+}
+
+/// Carries out one of an [`Inverse`]'s commands, as a request.
+pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Receipt) {
+    let mut before = None;
+    let [_, key, name, rest @ ..] = words else {
+        return drop(call.atomically(context, |call| refuse(call, words)));
+    };
+    let outcome = call.atomically(context, |call| {
+        call.require_owner()?;
+        call.expire_if_due(key)?;
+        // The horizon also moves when a piece comes back.
+        if context.tenure == Some(receipt.tenure) && call.keys.horizon() <= receipt.version {
+            before = call.loans.returned(key, receipt.version).map(std::mem::take);
+        }
+        let Some(returned) = &before else {
+            call.reply.integer(0);
+            return Ok(());
+        };
+        restore(call, &[&[*name, key], rest].concat(), receipt, returned)
+    });
+    if let (Some(before), Some(returned)) = (before, call.loans.returned(key, receipt.version)) {
+        *returned = before;
+        if outcome.is_ok() && name.ends_with(b"PUSH") {
+            returned[usize::from(*name == b"RPUSH")].push((receipt.version, rest.len()));
+        }
+    }
+}
+
+fn restore(call: &mut Call, words: &Words, receipt: Receipt, returned: &Returned) -> Result {
+    let (command, key, bytes) = (Command::resolve(words)?, words[1], call.keys.bytes());
     let is_new = call.keys.get(key).is_none();
+    // Elements go behind any that were popped earlier from the same end, and are back already.
+    let depth =
+        |end: usize| returned[end].iter().filter(|it| it.0 < receipt.version).map(|it| it.1).sum();
     call.announce(command.event);
     match command.name {
-        "lpush" => push(call, words, End::Front, receipt.version)?,
-        "rpush" => push(call, words, End::Back, receipt.version)?,
-        _ => (command.handler)(call, words)?,
+        "lpush" => push(call, words, End::Front, depth(0))?,
+        "rpush" => push(call, words, End::Back, depth(1))?,
+        "zadd" | "xclaim" => (command.handler)(call, words)?,
+        _ => return refuse(call, words),
     }
     if command.name == "xclaim" {
         groups::rewind(call, key, words[2])?;
@@ -187,21 +227,12 @@ pub fn put_back(call: &mut Call, words: &Words, receipt: Receipt) -> Result {
     Ok(())
 }
 
-/// The elements go behind any that were popped earlier from the same end, and are back already.
-fn push(call: &mut Call, words: &Words, end: End, version: i64) -> Result {
-    let (key, list) = (words[1], call.keys.collection(words[1], Kind::List)?);
-    let (len, sign) = (list.len(), if end == End::Front { 1 } else { -1 });
-    let mut depths = 0..len;
-    while !depths.is_empty() {
-        let middle = depths.start.midpoint(depths.end);
-        let other = list.at(if end == End::Front { middle } else { len - 1 - middle });
-        let is_earlier = (1..version).contains(&(other.score() as i64).saturating_mul(sign));
-        depths = if is_earlier { middle + 1..depths.end } else { depths.start..middle };
-    }
-    let popped_at = NonZeroI64::new(version.saturating_mul(sign));
+fn push(call: &mut Call, words: &Words, end: End, depth: usize) -> Result {
+    let (key, len) = (words[1], call.keys.collection(words[1], Kind::List)?.len());
+    let depth = depth.min(len);
     for (pushed, &element) in words[2..].iter().enumerate() {
-        let rank = if end == End::Front { depths.start } else { len + pushed - depths.start };
-        call.edit(Edit::Insert { key, rank, element, popped_at })?;
+        let rank = if end == End::Front { depth } else { len + pushed - depth };
+        call.edit(Edit::Insert { key, rank, element })?;
     }
     call.reply.integer(len + words.len() - 2);
     Ok(())

@@ -134,6 +134,8 @@ pub static COMMANDS: &[Command] = &[
         .help("[ASYNC|SYNC]", "Deletes every key"),
     writes("voidstamps", 1, keys::void_stamps).no_keys(EveryGroup)
         .help("", "Voids every reply to KEYSTAMP so far, for viewsync-cache import"),
+    writes("putback", -4, super::putting_back::refuse)
+        .help("key command argument [argument ...]", "Undoes a pop whose client has gone, for servers only"),
 
     // Hashes
     reads("hget", 3, hashes::hget)

@@ -100,13 +100,9 @@ impl Keyspace {
                 // The sum makes 0 of -0.
                 (!score.is_nan()).then(|| Change::Put(Member::new(member, b"", score + 0.0)))
             })?,
-            Edit::Insert { key, rank, element, popped_at } => {
-                self.add(key, Kind::List, log, |list| {
-                    let score = popped_at.map_or(0.0, |it| it.get() as f64);
-                    (rank <= list.len())
-                        .then(|| Change::InsertAt(rank, Member::new(element, b"", score)))
-                })?
-            }
+            Edit::Insert { key, rank, element } => self.add(key, Kind::List, log, |list| {
+                (rank <= list.len()).then(|| Change::InsertAt(rank, Member::new(element, b"", 0.0)))
+            })?,
             Edit::PutRecord { key, name, value } => self.add(key, Kind::Stream, log, |_| {
                 is_record(name, value).then(|| Change::Put(Member::new(name, value, 0.0)))
             })?,

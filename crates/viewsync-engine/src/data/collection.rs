@@ -44,7 +44,7 @@ pub struct Member(ThinArc<Header, u8>);
 #[derive(Clone, Copy)]
 struct Header {
     name_bytes: usize,
-    /// In a hash or a set, this rises with the time of arrival. In a list, it is `popped_at` of [`Edit::Insert`].
+    /// In a hash or a set, this rises with the time of arrival.
     score: f64,
 }
 
@@ -72,7 +72,7 @@ impl Member {
             Kind::Hash => Edit::PutField { key, field: name, value },
             Kind::Set => Edit::PutMember { key, member: name },
             Kind::Sorted => Edit::PutScore { key, member: name, score: self.score() },
-            Kind::List => Edit::Insert { key, rank, element: name, popped_at: None },
+            Kind::List => Edit::Insert { key, rank, element: name },
             Kind::Stream => Edit::PutRecord { key, name, value },
         }
     }

@@ -1,7 +1,5 @@
 //! The small changes that commands are turned into.
 
-use std::num::NonZeroI64;
-
 use minicbor::{Decode, Encode};
 
 /// A result, and never a command: applying one needs no clock, no randomness and no script.
@@ -67,9 +65,6 @@ pub enum Edit<'a> {
         #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
         #[n(1)] rank: usize,
         #[cbor(b(2), with = "minicbor::bytes")] element: &'a [u8],
-        /// For one that is put back: the version before its pop, negated if that was at the back. It only guides where
-        /// others are put back, so snapshots and older builds drop it.
-        #[n(3)] popped_at: Option<NonZeroI64>,
     },
     /// Takes from a hash, a set or a sorted set, and leaves something there.
     #[n(11)] Remove {

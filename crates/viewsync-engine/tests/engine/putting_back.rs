@@ -10,9 +10,9 @@ impl Member {
     fn take(&mut self, line: &str) -> Taken {
         let words = Vec::from_iter(line.split(' ').map(str::as_bytes));
         let wait = Wait::of(Command::resolve(&words).unwrap(), &words).unwrap();
-        self.context.gives_receipts = true;
+        self.context.tenure = Some(1);
         let mut reply = self.engine.execute(&self.context, &words);
-        let receipt = Receipt::take(&mut reply).unwrap_or_default();
+        let receipt = Receipt::take(&mut reply).unwrap();
         assert!(wait.pops(), "{line}");
         Taken(receipt, wait.undoing(reply))
     }
@@ -56,10 +56,10 @@ fn whatever_a_pop_takes_can_be_put_back_as_it_was() {
         let mut owner = Member::with_jobs();
         owner.context.protocol = protocol;
         let before = owner.contents();
-        // An owner of 0.4.0 runs them as plain commands.
         let taken = owner.take(pop);
         assert_ne!(owner.contents(), before);
-        taken.1.iter().rev().for_each(|words| _ = owner.ask(words));
+        owner.put_back(&taken).unwrap();
+        assert!(owner.ask(&taken.1[0]).to_string().contains("only for servers"));
         assert_eq!(owner.contents(), before, "{pop}");
 
         ["left", "z"].iter().for_each(|key| _ = owner.say(&format!("EXPIRE {key} 5")));
@@ -95,6 +95,73 @@ fn pops_leave_their_queue_in_order_whichever_is_put_back_first() {
         all.iter().for_each(|taken| owner.put_back(taken).unwrap());
         assert_eq!(owner.contents(), before, "{seed}");
     }
+}
+
+#[test]
+fn a_later_pop_goes_ahead_of_what_was_back_before_it() {
+    for pop in [POPS[0], POPS[1]] {
+        let mut owner = Member::with_jobs();
+        for count in [3, 1, 2] {
+            let before = owner.contents();
+            let all = Vec::from_iter((0..count).map(|_| owner.take(pop)));
+            for taken in &all {
+                owner.put_back(taken).unwrap();
+            }
+            assert_eq!(owner.contents(), before, "{pop}");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_put_back_after_a_delete_even_if_that_found_nothing() {
+    #[rustfmt::skip]
+    let deletes: [&[&str]; 11] = [
+        &["DEL K"], &["UNLINK K"], &["FLUSHALL"], &["PEXPIRE K 0"], &["RENAME other K"], &["COPY other K REPLACE"],
+        &["SET K x", "GETDEL K"], &["ZUNIONSTORE K 1 none"], &["EVAL redis.call('del','K') 0"],
+        &["LREM left 0 a", "ZREM z a"], &["DEL K", "RPUSH left a b", "ZADD z 1 a 2 b", "BLPOP left 0", "BZPOPMIN z 0"],
+    ];
+    for (pop, lines) in POPS.iter().flat_map(|pop| deletes.map(|it| (pop, it))) {
+        let (mut owner, key) =
+            (Member::with_jobs(), if pop.starts_with("BZ") { "z" } else { "left" });
+        owner.say(&format!("COPY {key} other"));
+        let taken = owner.take(pop);
+        for line in lines {
+            if line.starts_with('B') {
+                owner.take(line);
+                continue;
+            }
+            owner.say(&line.replace(" K", &format!(" {key}")).replace("'K'", &format!("'{key}'")));
+        }
+        let before = owner.contents();
+        owner.put_back(&taken).unwrap();
+        assert_eq!(owner.contents(), before, "{pop}, {lines:?}");
+    }
+}
+
+#[test]
+fn nor_by_another_owner_nor_after_a_group_has_been_set_back() {
+    let mut owner = Member::with_jobs();
+    let taken =
+        [POPS[0], "XREADGROUP GROUP g w BLOCK 0 NOACK STREAMS s >"].map(|it| owner.take(it));
+    owner.say("XGROUP SETID s g 0");
+    owner.unread("s");
+    let before = owner.engine.version();
+    owner.put_back(&taken[1]).unwrap();
+    owner.context.tenure = Some(2);
+    owner.put_back(&taken[0]).unwrap();
+    assert_eq!(owner.engine.version(), before);
+}
+
+#[test]
+fn other_work_on_a_queue_does_not_keep_a_pop_from_going_back() {
+    let mut owner = Member::new();
+    owner.say("RPUSH left a");
+    let taken = owner.take(POPS[0]);
+    for line in ["RPUSH left b", "LPOP left", "RPUSH left c", "EXPIRE left 9", "DEL other"] {
+        owner.say(line);
+    }
+    owner.put_back(&taken).unwrap();
+    assert_eq!(owner.ask(&["LPOS", "left", "c"]).integer(), Some(1));
 }
 
 #[test]

@@ -16,6 +16,7 @@ pub mod own;
 mod permissions;
 mod presence;
 mod rehoming;
+mod renewal;
 mod scatter;
 pub mod scripts;
 pub mod sentinel;

@@ -37,13 +37,13 @@ impl Outsider {
             let replies = Vec::from_iter(batch.runs.iter().map(|run| match &run.requests[3..6] {
                 b"BLP" if jobs.len > 0 => {
                     (jobs.tries, jobs.len) = (jobs.tries + 1, jobs.len - 1);
-                    JOB.into()
+                    format!("+TAKEN 1 7 -\r\n{JOB}")
                 }
                 b"BLP" => {
                     jobs.tries += 1;
                     "+WAIT\r\n".into()
                 }
-                b"LPU" => {
+                b"PUT" => {
                     jobs.len += 1;
                     ":1\r\n".into()
                 }
@@ -197,7 +197,10 @@ fn a_job_is_put_back_however_its_client_goes_while_the_try_is_under_way() {
         |it| it.router.handle_end_of_input(1),
         |it| it.router.close(1),
         |it| {
-            it.end(Reply::Answer(crate::pieces::replies(&[JOB], false)));
+            it.end(Reply::Answer(crate::pieces::replies(
+                &[&format!("+TAKEN 1 7 -\r\n{JOB}")],
+                false,
+            )));
             it.measure_sockets(true);
         },
     ];
@@ -218,7 +221,7 @@ fn a_job_goes_back_with_its_receipt_and_is_offered_to_a_full_group_for_a_minute(
     it.measure_sockets(false);
     it.router.close(1);
     let answer = |reply: &str| Reply::Answer(crate::pieces::replies(&[reply], false));
-    let pop = it.end(answer(&format!("+TAKEN 7 5000\r\n{JOB}")));
+    let pop = it.end(answer(&format!("+TAKEN 1 7 5000\r\n{JOB}")));
     assert_eq!(pop.runs[0].caller.wants_receipts, Some(true));
     let began = it.now;
     while !it.router.end_pops() {

@@ -97,6 +97,35 @@ fn what_is_turned_back_goes_on_in_order_and_is_divided_if_only_some_of_its_keys_
 }
 
 #[test]
+fn redissons_renewals_are_divided_both_during_a_move_and_after_it() {
+    #[rustfmt::skip]
+    let renewals = [
+        ("6a3d31570dc6f4b0bd32bcdc8e75667747c6f635", "3 c b {c}2 30 x y z", "1 b 30 y", "2 c {c}2 30 x z"),
+        ("38d2b478dfbe264ab67c221b7e4be62245f00ba0", "6 c {c} b {b} {c}2 {c} 30 2 w x 1 y 1 z", "2 b {b} 30 1 y", "4 c {c} {c}2 {c} 30 2 w x 1 z"),
+    ];
+    for (digest, whole, at_g, at_h) in renewals {
+        let (mut it, line) = (with_two_owners(), |rest| format!("EVALSHA {digest} {rest}"));
+        for is_moving in [true, false] {
+            it.say(&(line(whole) + "\n"));
+            if is_moving {
+                let moved = claims("h", 2, &[pieces()[1].in_slots(7000..8000)]);
+                it.end(Reply::TurnedBack(replies(&[], true), None, moved));
+            }
+            for _ in 0..2 {
+                let sent = it.batches[0].1.runs[0].requests.clone();
+                let is_for_g = sent == commands(&[&line(at_g)]);
+                assert!(is_for_g || sent == commands(&[&line(at_h)]), "{sent:?}");
+                let reply = if is_for_g { "*1\r\n:1\r\n" } else { "*2\r\n:0\r\n:1\r\n" };
+                it.end(Reply::Answer(replies(&[reply], false)));
+            }
+            assert_eq!(it.heard(), "*3\r\n:0\r\n:1\r\n:1\r\n");
+        }
+        it.say(&format!("{}\nEVAL return 2 b c 30 x y\n", line("2 b c 30")));
+        assert_eq!(it.heard().matches("-CROSSSLOT").count(), 2);
+    }
+}
+
+#[test]
 fn a_write_that_is_in_doubt_stays_with_the_group_that_can_settle_that() {
     let mut it = with_two_owners();
     it.say("SET seat ann\n");

@@ -9,6 +9,7 @@ use crate::call::Call;
 use crate::commands::Words;
 use crate::commands::arguments::{End, lower, name};
 use crate::commands::blocking::{find_nothing, timeout_in_ms};
+use crate::commands::putting_back::give_receipt;
 use crate::data::stream::{Id, Pending};
 use crate::error::{Result, SYNTAX, fail};
 use crate::reply::Reply;
@@ -183,6 +184,9 @@ pub fn xread(call: &mut Call, words: &Words) -> Result {
     let read = Read::parse(words)?;
     let starts = read.keys.iter().zip(read.ids).map(|(key, word)| read.start(call, key, word));
     let starts = starts.collect::<Result<Vec<Id>>>()?;
+    if !read.needs_ack && read.timeout.is_some() {
+        give_receipt(call, read.keys);
+    }
     let (first, mut found) = (call.reply.bytes.len(), 0);
     for (&key, start) in read.keys.iter().zip(&starts) {
         let before = call.reply.bytes.len();

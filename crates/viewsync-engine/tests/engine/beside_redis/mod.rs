@@ -58,7 +58,7 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
         "msetex" => command
             .windows(2)
             .any(|it| it[0].ends_with(b"XAT") && matches!(&it[1][..], b"1" | b"2")),
-        "xload" | "xunread" | "dumppage" | "voidstamps" => true,
+        "xload" | "xunread" | "dumppage" | "voidstamps" | "putback" => true,
         "memory" => !command.get(1).is_some_and(|it| it.eq_ignore_ascii_case(b"usage")),
         // So short an idle time would race with the clocks.
         "xclaim" | "xautoclaim" | "xpending" => {
@@ -305,7 +305,7 @@ impl<S: Subject> Pair<S> {
         assert!(
             matches!(
                 &*name(&command),
-                "spublish" | "xload" | "xunread" | "dumppage" | "voidstamps"
+                "spublish" | "xload" | "xunread" | "dumppage" | "voidstamps" | "putback"
             ) || theirs.is_empty() && name(&command) == "xinfo"
                 || ours.eq(theirs.iter().map(|it| &it.text)),
             "{}",
@@ -370,7 +370,14 @@ fn compare_with_redis(ours: impl Subject, lag_ms: u64) {
         is_redis_8
             && !matches!(
                 it.name,
-                "xgroup" | "xinfo" | "xload" | "xunread" | "dumppage" | "voidstamps" | "memory"
+                "xgroup"
+                    | "xinfo"
+                    | "xload"
+                    | "xunread"
+                    | "dumppage"
+                    | "voidstamps"
+                    | "putback"
+                    | "memory"
             )
     };
     for ours in viewsync_engine::COMMANDS.iter().filter(is_comparable) {

@@ -35,7 +35,8 @@ pub struct Waiting {
 /// What is to be put back.
 #[derive(Default)]
 struct Debt {
-    receipt: Receipt,
+    /// An owner of 0.4.0 gives none, and is owed nothing.
+    receipt: Option<Receipt>,
     /// The last is the next.
     commands: Vec<Vec<Vec<u8>>>,
     sent_at: Time,
@@ -96,7 +97,7 @@ impl Connection {
         } else if !is_probe && waiting.state != State::Trying(slot) {
             return reply;
         }
-        waiting.debt.receipt = Receipt::take(&mut reply).unwrap_or_default();
+        waiting.debt.receipt = Receipt::take(&mut reply);
         waiting.state = match waiting.wait.note_reply(reply) {
             true => State::FoundNothing,
             false if is_error => State::Answered,
@@ -127,6 +128,8 @@ impl Connection {
         let (client, now) = (self.id(), cx.net.clock.running);
         if let State::Holding(reply) = &waiting.state {
             if self.stage == Stage::Open {
+                // Behind an earlier reply it could be neither written nor put back.
+                self.once_settled()?;
                 self.await_presence(cx)?;
                 self.outbox.answer(reply);
                 (self.has_popped, waiting.state) = (true, State::Answered);
@@ -180,7 +183,9 @@ impl Connection {
     }
 
     fn put_back(&mut self, cx: &mut Context, debt: &mut Debt) -> Outcome<State> {
-        let Some(words) = debt.commands.last() else { return Ok(State::Answered) };
+        let Some((words, _)) = debt.commands.last().zip(debt.receipt) else {
+            return Ok(State::Answered);
+        };
         let now = cx.net.clock.running;
         if debt.is_refused && now - debt.sent_at < TICK {
             return Err(Halt::Later);
@@ -200,7 +205,7 @@ impl Connection {
     pub(super) fn putting_back(&self) -> Option<(u64, Receipt)> {
         let waiting = self.waiting.as_ref()?;
         let State::PuttingBack(slot) = waiting.state else { return None };
-        Some((slot, waiting.debt.receipt))
+        Some((slot, waiting.debt.receipt?))
     }
 
     fn look_again(&mut self, cx: &mut Context, waiting: &Waiting, cue: Cue) -> Outcome<State> {

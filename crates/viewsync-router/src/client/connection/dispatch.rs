@@ -51,13 +51,6 @@ pub fn encode_for(out: &mut BytesMut, piece: Option<Arc<Piece>>, words: &Words) 
     }
 }
 
-/// Redisson asks once whether keys of any two slots can share a script, and if so renews all its locks in one. Any two
-/// slots may be parted later, so the only answer that stays true is no.
-fn is_probe_for_a_cluster(words: &Words) -> bool {
-    const SCRIPT: &[u8] = b"redis.call('get', KEYS[1]) redis.call('get', KEYS[2])";
-    matches!(words, [b"EVAL", SCRIPT, b"2", b"test1", b"test2"])
-}
-
 impl Connection {
     pub(super) fn start(&mut self, cx: &mut Context, words: &Words) -> Outcome {
         if !self.handshake.is_admitted() {
@@ -75,9 +68,6 @@ impl Connection {
         }
         if self.rules().is_none_or(|it| it.allows(Category::Script)) {
             self.scripts.note_command(cx.texts, command, words);
-        }
-        if is_probe_for_a_cluster(words) {
-            return fail(CROSS_SLOT.text());
         }
         self.check_permitted(cx, command, words)?;
         self.orders.check_not_barred(&self.handshake)?;
@@ -163,6 +153,9 @@ impl Connection {
         match (span, command.route) {
             (Span::Several, Route::EachKey) => self.send_to_each_key(cx, command, words),
             (Span::Several, Route::EveryGroup) => self.send_to_every_group(cx, command, words),
+            (Span::Several, _) if matches!(command.name, "eval" | "evalsha") => {
+                self.send_renewal(cx, command, words)
+            }
             _ => {
                 let (id, kind) = (span.group(cx)?, Kind::Command(command));
                 let wait = Wait::of(command, words);

@@ -13,6 +13,7 @@ use viewsync_replica::request::{self, Destination};
 
 use super::Connection;
 use super::backlog::{Backlog, Kind, Request};
+use super::renewal::{Division, divide};
 use crate::net::{GroupId, Net};
 use crate::{ClientId, Stats};
 
@@ -90,7 +91,11 @@ impl Connection {
                     false if route == Route::EachKey => {
                         return Ok(self.split_by_keys(request, &encoded, &keys, &homes));
                     }
-                    false => return Err(CROSS_SLOT.text().into()),
+                    false => {
+                        return self
+                            .split_renewal(request, &encoded, &homes)
+                            .ok_or(CROSS_SLOT.text().into());
+                    }
                 }
             }
             Destination::Piece(piece) => match &net.groups.parts_of(&piece)[..] {
@@ -127,6 +132,21 @@ impl Connection {
         };
         let order = Vec::from_iter(homes.iter().map(|id| groups.partition_point(|it| it < id)));
         self.split(request, groups.iter().map(part).collect(), &order)
+    }
+
+    fn split_renewal(
+        &mut self,
+        request: Request,
+        encoded: &[u8],
+        homes: &[GroupId],
+    ) -> Option<Parts> {
+        let words = request::words(encoded);
+        let Division { parts, order } = divide(&words, homes)?;
+        let parts = parts.iter().map(|(id, words)| {
+            let arguments = Vec::from_iter(words[1..].iter().map(Vec::as_slice));
+            (*id, encode(|out| request::for_keys(out, encoded, &arguments)))
+        });
+        Some(self.split(request, parts.collect(), &order))
     }
 
     /// `order` has, for each of the request's keys, the part that it is now in.

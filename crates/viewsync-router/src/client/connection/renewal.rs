@@ -1,0 +1,51 @@
+//! Redisson's renewal of its locks, which is the only script that may span groups.
+//!
+//! Redisson asks once, at its start, whether two keys can share a script, and if so renews a hundred locks in each for
+//! ever. A later split would fail every renewal. To say no is no cure, since it then renews one slot at a time, and loses
+//! locks if it has thousands. Each lock's renewal stands alone, so the script is divided as `MGET` is.
+
+use viewsync_engine::{digest, parse_digest};
+
+use super::{Words, number};
+use crate::net::GroupId;
+
+/// In Redisson 4.8. After the lease, this script takes one argument for each key.
+const OF_LOCKS: &[u8] = b"6a3d31570dc6f4b0bd32bcdc8e75667747c6f635";
+/// This takes, for each two keys, a count and so many arguments.
+const OF_READ_LOCKS: &[u8] = b"38d2b478dfbe264ab67c221b7e4be62245f00ba0";
+
+pub struct Division {
+    /// A whole command for each group.
+    pub parts: Vec<(GroupId, Vec<Vec<u8>>)>,
+    /// For each item of the reply, the part that gives it.
+    pub order: Vec<usize>,
+}
+
+/// `None` unless it is a renewal, and each lock is in one group. `homes` has the group of each key.
+pub fn divide(words: &Words, homes: &[GroupId]) -> Option<Division> {
+    let [name, script, _, rest @ ..] = words else { return None };
+    let digest = match &name.to_ascii_lowercase()[..] {
+        b"eval" => digest(script),
+        b"evalsha" => parse_digest(script)?,
+        _ => return None,
+    };
+    let width = 1 + [OF_LOCKS, OF_READ_LOCKS].iter().position(|it| **it == digest)?;
+    let (keys, [lease, arguments @ ..]) = rest.split_at_checked(homes.len())? else { return None };
+    let (mut arguments, mut order) = (arguments, Vec::new());
+    let mut parts = Vec::<(GroupId, Vec<&[u8]>, Vec<&[u8]>)>::new();
+    for (keys, homes) in keys.chunks(width).zip(homes.chunks(width)) {
+        (homes.get(width - 1) == homes.first()).then_some(())?;
+        let more = if width == 1 { 0 } else { number::<usize>(arguments.first()?).ok()? };
+        let part = parts.iter().position(|it| it.0 == homes[0]).unwrap_or(parts.len());
+        parts.extend((part == parts.len()).then(|| (homes[0], Vec::new(), vec![*lease])));
+        parts[part].1.extend(keys);
+        parts[part].2.extend(arguments.split_off(..more.checked_add(1)?)?);
+        order.push(part);
+    }
+    let command = |(id, keys, arguments): (GroupId, Vec<&[u8]>, Vec<&[u8]>)| {
+        let count = keys.len().to_string();
+        let words = [&[*name, *script, count.as_bytes()], &keys[..], &arguments].concat();
+        (id, words.into_iter().map(Vec::from).collect())
+    };
+    Some(Division { parts: parts.into_iter().map(command).collect(), order })
+}
