@@ -12,9 +12,9 @@ use crate::timing::{BORNE_LATENESS, PAUSE_REMEMBERED_FOR, STALLED_AFTER};
 /// How soon lateness is forgotten, and how soon once it is chronic.
 const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
 const CHRONIC_HALVES_IN: Duration = Duration::from_secs(10);
-/// Lateness is chronic once it has shown in so many seconds of one spell. Of 42 servers that ran the main job through
-/// two crashes, none counted more than two.
-const CHRONIC_FROM: u32 = 4;
+/// Lateness is chronic once it has shown in so many seconds of one spell. On a calm machine, no server that ran the main
+/// job through two crashes counted more than one.
+const CHRONIC_FROM: u32 = 3;
 const SPELL_ENDS_AFTER: Duration = Duration::from_secs(20);
 /// In microseconds. A ping has no room for a flag, and 0.4.0 takes this for under a millisecond more. Its own pings bear
 /// the mark by chance once in a thousand, which only makes that connection patient until the next.
@@ -25,7 +25,7 @@ const TIMER_PERIOD: Duration = Duration::from_millis(50);
 /// A timer or an answer may be this late on a machine that has room to spare.
 const USUAL_LATENESS: Duration = Duration::from_millis(2);
 /// A peer that says that it is this late is starved of CPU, and no other way to it would be quicker.
-pub(crate) const STARVED_LATENESS: Duration = Duration::from_millis(20);
+const STARVED_LATENESS: Duration = Duration::from_millis(20);
 /// No timeout grows beyond what this much earns, and more would only take longer to forget.
 const MOST_LATENESS: Duration = Duration::from_millis(500);
 /// A mean up to this is no sign of load. Most of 600 servers that fill 32 cores have more.
@@ -130,6 +130,10 @@ impl Slowness {
         *worst = late.max(*worst);
         let repeated = late.min(*earlier);
         self.raise(now, repeated);
+        // A machine with few timers seldom has two late in a row.
+        if late >= STARVED_LATENESS {
+            self.count(now, late);
+        }
         let late = beyond_the_usual(late);
         if late > BORNE_LATENESS && late > self.worst_timer(now) {
             self.worst_timer = (late, now);
@@ -234,6 +238,16 @@ impl PeerLateness {
         }
     }
 
+    /// The part of a pong's delay that its own word accounts for.
+    pub fn explained(&self) -> Duration {
+        3 * self.said * (self.said >= STARVED_LATENESS).into()
+    }
+
+    /// Whether nothing suggests that its kernel's acknowledgements may be late.
+    pub fn is_prompt(&self, now: Uptime) -> bool {
+        self.explained().is_zero() && !self.has_shown(now) && !self.is_chronic()
+    }
+
     /// Whether its lateness explains a late pong, so that no other way to it would be quicker. That may hold of
     /// every peer at once, unlike being slow.
     pub fn is_excused(&self, now: Uptime) -> bool {
@@ -246,7 +260,7 @@ impl PeerLateness {
     }
 
     /// Whether any such pong is remembered.
-    pub fn has_shown(&self, now: Uptime) -> bool {
+    fn has_shown(&self, now: Uptime) -> bool {
         now < self.forgotten_at
     }
 
@@ -303,15 +317,15 @@ mod tests {
     #[test]
     fn lateness_that_keeps_coming_back_is_forgotten_slowly_and_only_for_a_while() {
         let seconds = each_second(|it| it <= 100 && it % 10 == 0);
-        assert_eq!([29, 30].map(|it| seconds[it].0), [false, true]);
+        assert_eq!([19, 20].map(|it| seconds[it].0), [false, true]);
         let end = [100, 110, 119, 120, 122, 124].map(|it| seconds[it]);
-        assert_eq!(end, [(true, 40), (true, 20), (true, 10), (false, 10), (false, 2), (false, 0)]);
+        assert_eq!(end, [(true, 40), (true, 20), (true, 10), (false, 9), (false, 2), (false, 0)]);
     }
 
     #[test]
     fn one_long_congestion_is_chronic_only_while_it_lasts() {
         let seconds = each_second(|it| it <= 100);
-        assert_eq!([2, 3, 101, 102].map(|it| seconds[it].0), [false, true, true, false]);
+        assert_eq!([1, 2, 101, 102].map(|it| seconds[it].0), [false, true, true, false]);
     }
 
     #[test]
@@ -328,7 +342,7 @@ mod tests {
 
     #[test]
     fn a_few_busy_seconds_now_and_then_are_not_chronic() {
-        assert!(each_second(|it| it % 30 < 3).iter().all(|it| !it.0));
+        assert!(each_second(|it| it % 30 < 2).iter().all(|it| !it.0));
     }
 
     #[test]

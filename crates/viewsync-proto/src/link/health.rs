@@ -10,7 +10,6 @@ use super::peer::Peer;
 use super::quality::Quality;
 use super::{Links, Machine};
 use crate::name::Name;
-use crate::slowness::STARVED_LATENESS;
 use crate::time::Uptime;
 use crate::timing::{LONGEST_ROUND_TRIP, SETTLES_IN, Timing};
 use crate::wire::PathFault;
@@ -39,11 +38,7 @@ impl Links {
 impl Health<'_> {
     /// The acknowledgements of a machine that has lately been slow may only be waiting in its queues.
     pub fn machine(self) -> Machine {
-        let is_quick = |it: &&Peer| {
-            it.lateness.said < STARVED_LATENESS
-                && !it.lateness.has_shown(self.now)
-                && !it.lateness.is_chronic()
-        };
+        let is_quick = |it: &&Peer| it.lateness.is_prompt(self.now);
         let is_trusted = self.links.inspections.are_trusted(self.now) && !self.is_starting();
         self.peer.filter(is_quick).filter(|_| is_trusted).map_or(Machine::Alive, |it| it.machine)
     }
@@ -91,7 +86,6 @@ impl Health<'_> {
     }
 
     /// Whether it is far later than most. This server may be so too.
-    #[allow(dead_code, reason = "its callers are being written")]
     pub fn is_slow(self) -> bool {
         self.peer.map_or(self.links.comparison.am_slow, |it| it.lateness.is_slow)
     }

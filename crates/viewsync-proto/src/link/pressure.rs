@@ -58,7 +58,6 @@ impl Links {
     }
 
     /// Whether so many bytes may be sent that a calm group would not send. If so, they are counted as spent.
-    #[allow(dead_code, reason = "its callers are being written")]
     pub fn may_repair(&mut self, now: Uptime, bytes: usize) -> bool {
         self.pressure(now) == Pressure::Calm || self.budget.spend(now, bytes)
     }
