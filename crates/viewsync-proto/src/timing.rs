@@ -34,12 +34,6 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest that a dialler waits between connecting and being answered. A driver should give a
 /// caller this long to finish TLS.
 pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
-/// For TLS and the hello. A peer whose host answers and whose process does not may be starved, and
-/// a fixed limit would have it spend all that it has on handshakes that come too late. So a dialler
-/// waits twice as long each time, and whoever is dialled always waits the longest. Brief dials
-/// are made meanwhile, in case the handshake was swallowed.
-pub(crate) const HELLO_TIMEOUTS: [Duration; 3] =
-    [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
 /// The wait between failed dials doubles from the first of these to the second.
 pub(crate) const QUICKEST_REDIAL: Duration = Duration::from_millis(2);
 pub(crate) const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
@@ -52,10 +46,7 @@ pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
 pub(crate) const LONGEST_UNANSWERED: Duration = Duration::from_millis(2500);
 /// A slow frame that has not moved for this long has stopped.
 pub(crate) const FRAME_STOPPED_AFTER: Duration = REDIAL_UNANSWERED;
-/// A peer that there is data for is pinged once nothing has come from it for this long. It does not
-/// grow with the timeout, since it leads to a relay and not to an eviction.
-pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
-/// It is pinged this often even if it is heard, since a slow path is never silent.
+/// A peer that there is data for is pinged this often even if it is heard, since a slow path is never silent.
 pub(crate) const UNTESTED_IN_USE: Duration = Duration::from_secs(1);
 /// Peers that no group watches are pinged at least this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(16);
@@ -63,9 +54,7 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(16);
 /// How long a server may go on starting a group by itself after its neighbours knew nothing of it.
 pub(crate) const START_PERMITTED_FOR: Duration = Duration::from_secs(30);
 
-/// The least time between two dials for them.
-pub(crate) const CALL_AGAIN_AFTER: Duration = Duration::from_millis(25);
-/// They are not sent to a server that has been silent for this long, or for `evict_after_ms` if that is more.
+/// Direct messages are not sent to a server that has been silent for this long, or for `evict_after_ms` if that is more.
 pub(crate) const CALL_UNANSWERED: Duration = Duration::from_millis(500);
 /// Under load that grows up to this. A guest's connection is closed after twice as long.
 pub(crate) const LONGEST_CALL_UNANSWERED: Duration = Duration::from_secs(4);
@@ -168,28 +157,10 @@ impl Timing {
         self.tick / 2 + (3 * lateness).min(SLOWEST_REDIAL)
     }
 
-    /// How long most peers may be silent before a server dials them afresh (100 ms).
-    pub fn rescue_dial_after(timeout: Duration, round_trip: Duration) -> Duration {
-        (timeout / 2).min(REDIAL_UNANSWERED / 2) + 2 * round_trip
-    }
-
-    /// How long a dial through a relay may take, if the offer took `way_round` to come (500 ms more
-    /// than four times that). Two connects, TLS and the hello take three times as long as an offer. An
-    /// offer may also have waited for a pause, so there is a limit to what that adds.
-    pub fn relayed_dial(self, timeout: Duration, way_round: Duration) -> Duration {
-        self.long_wait().max(timeout).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
-    }
-
     /// How long an answer may wait behind frames that keep moving (40 s). That is the largest frame and a
     /// full socket, at 20 KB a second.
     pub fn slowest_frame(self) -> Duration {
         400 * self.tick
-    }
-
-    /// How long an offer to relay waits, in case a pong that is so long `owed` is just behind it
-    /// (25 to 500 ms).
-    pub fn offer_settles_after(self, owed: Duration) -> Duration {
-        (owed / 2).min(5 * self.tick).min(SLOWEST_REDIAL)
     }
 
     /// The same for a new connection, whose hello has `waited` so long (up to 100 ms).

@@ -15,9 +15,11 @@ use super::peer::Peer;
 use crate::action::ConnectionId;
 use crate::name::Name;
 use crate::time::Uptime;
-use crate::timing::{CALL_AGAIN_AFTER, CALL_UNANSWERED, CONNECT_TIMEOUT, REDIAL_UNANSWERED};
+use crate::timing::{CALL_UNANSWERED, CONNECT_TIMEOUT, REDIAL_UNANSWERED};
 use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
 
+/// The least time between two dials for direct messages.
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// A connection that was made for direct messages is closed this long after the last.
 const CALL_LASTS: Duration = Duration::from_secs(5);
 

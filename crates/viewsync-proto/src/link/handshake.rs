@@ -14,9 +14,15 @@ use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId, Relay};
 use crate::name::Name;
 use crate::time::Uptime;
-use crate::timing::{CONNECT_TIMEOUT, HELLO_TIMEOUTS, LONGEST_HANDSHAKE, Timing};
+use crate::timing::{CONNECT_TIMEOUT, LONGEST_HANDSHAKE, Timing};
 use crate::wire::{Hello, MOST_TURNED_AWAY, UNVERIFIED_CALLER};
 
+/// For TLS and the hello. A peer whose host answers and whose process does not may be starved, and
+/// a fixed limit would have it spend all that it has on handshakes that come too late. So a dialler
+/// waits twice as long each time, and whoever is dialled always waits the longest. Brief dials
+/// are made meanwhile, in case the handshake was swallowed.
+const HELLO_TIMEOUTS: [Duration; 3] =
+    [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
 /// How long a caller that was turned away is remembered: several times the longest wait between
 /// its dials.
 const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
