@@ -32,7 +32,7 @@ These are simulated, with the zones' ways already kept and before the rules for 
 
 ## The chronic state
 
-A server counts the seconds in which lateness shows: repeated lateness or a queue of over 5 ms, or one timer that is 20 late. Three of them, each within 20 s of the last, make it chronic. That outlasts the latest by twice the longest gap, and 20 s at most.
+A server counts the seconds in which lateness shows: repeated lateness or a queue of over 5 ms, or one timer that is 20 late. Four of them, each within 20 s of the last, make it chronic. That outlasts the latest by twice the longest gap, and 20 s at most.
 Meanwhile lateness halves in 10 s, its falls are not told, and a probe brings a ping only after 16 times the lateness.
 
 **TCP's timers need both ends.** Quiet gave every server the kernel's timers. If only the slow one had them, it would delay its acknowledgements for 40 ms while its peers retransmit after 8, and so receive more packets than before. That is reckoned, and was not tried.
@@ -50,16 +50,18 @@ These ran on real processes. Forty servers had every packet delayed by 5 ms on a
 
 **So here it saves 3% of the packets, and no time.** Packets cost little on one machine and that delay is steady, so this shows only that the state engages and does no harm. What it gains where packets are dear is for the run on 100 machines to say.
 
+The runs of churn and loss below needed only three seconds.
+
 | where it must not engage | runs | chronic servers | most seconds counted | p50, p99, p99.9 |
 | --- | --- | --- | --- | --- |
 | `deployed-churn`, beside builds | 1 | 0 | 1 | 9.6, 22, 73 |
 | `deployed-loss`, for 12 s | 2 | 0 | 0 | 5.0, 7.7, 9.0 and 5.0, 8.8, 27 |
 | the same before all this work | 1 | | | 4.9, 7.6, 8.7 |
-| `deployed-power`, beside builds, with the first threshold | 1 | 0 | | 11, 102, 266, and 15, 221, 385 with every rule undone |
+| `deployed-power`, beside builds, before single timers counted | 1 | 0 | | 11, 102, 266, and 15, 221, 385 with every rule undone |
 
 **`deployed-power` was not run on a calm machine.** My one such run met the start of a full CI, which made the emulator over 20 ms late. Then 52 of 54 processes were chronic, and a machine without power took 1.2 s to leave. That is the cost: **a chronic fleet takes no machine for dead, and its timeouts stay long.**
 
-**The first threshold was too high.** It took four seconds, and no single timer. On 40 rented machines, half of the servers became chronic only about 8 s into a load of 20, and some after it. One that lost 46% of its time to its host took 22 s from its start, since a leaf has few timers. Three of 80 left the state and entered it again under load.
+**At first no single timer counted, and the state came late.** On 40 rented machines, half of the servers became chronic only about 8 s into a load of 20, and some after it. One that lost 46% of its time to its host took 22 s from its start, since a leaf has few timers. Three of 80 left the state and entered it again under load. The present rule has not run there.
 
 ## Where I left the plan, and why
 
@@ -76,4 +78,5 @@ These ran on real processes. Forty servers had every packet delayed by 5 ms on a
 
 - **That a path's fastest pong is its length for ever.** A route that grows by 40 ms would have been a queue until the connection closed, with timeouts of 1.5 s. A delay that no pong escapes for 30 s is now distance.
 - **A fixed memory of 20 s.** `long_timeouts_end_with_the_congestion` and `nobody_goes_if_every_link_is_slow_but_one_that_is_far_afterwards_does` failed, rightly: one congestion is no habit. Hence twice the longest gap.
+- **That three seconds would do.** One congestion of two seconds then counted, and `slow_paths_are_gone_around_just_after_the_whole_network_was_slow` failed.
 - **That `p` broke the story of light loss.** That story was one throw of the dice. It failed with 42 of 200 seeds before `p`, and 53 after. If the first loss hits a ping or an answer, parity begins before any send has waited. It now plays 40 times.

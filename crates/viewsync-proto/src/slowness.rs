@@ -14,7 +14,7 @@ const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
 const CHRONIC_HALVES_IN: Duration = Duration::from_secs(10);
 /// Lateness is chronic once it has shown in so many seconds of one spell. On a calm machine, no server that ran the main
 /// job through two crashes counted more than one.
-const CHRONIC_FROM: u32 = 3;
+const CHRONIC_FROM: u32 = 4;
 const SPELL_ENDS_AFTER: Duration = Duration::from_secs(20);
 /// In microseconds. A ping has no room for a flag, and 0.4.0 takes this for under a millisecond more. Its own pings bear
 /// the mark by chance once in a thousand, which only makes that connection patient until the next.
@@ -317,7 +317,7 @@ mod tests {
     #[test]
     fn lateness_that_keeps_coming_back_is_forgotten_slowly_and_only_for_a_while() {
         let seconds = each_second(|it| it <= 100 && it % 10 == 0);
-        assert_eq!([19, 20].map(|it| seconds[it].0), [false, true]);
+        assert_eq!([29, 30].map(|it| seconds[it].0), [false, true]);
         let end = [100, 110, 119, 120, 122, 124].map(|it| seconds[it]);
         assert_eq!(end, [(true, 40), (true, 20), (true, 10), (false, 9), (false, 2), (false, 0)]);
     }
@@ -325,7 +325,7 @@ mod tests {
     #[test]
     fn one_long_congestion_is_chronic_only_while_it_lasts() {
         let seconds = each_second(|it| it <= 100);
-        assert_eq!([1, 2, 101, 102].map(|it| seconds[it].0), [false, true, true, false]);
+        assert_eq!([2, 3, 101, 102].map(|it| seconds[it].0), [false, true, true, false]);
     }
 
     #[test]
@@ -341,8 +341,21 @@ mod tests {
     }
 
     #[test]
+    fn stalls_that_keep_coming_back_are_chronic_though_no_two_are_in_a_row() {
+        let (mut slowness, start) = <(Slowness, Uptime)>::default();
+        let found = [2, 4, 6, 8].map(|second| {
+            let now = start + Duration::from_secs(second);
+            slowness.record_timer(now - 2 * TIMER_PERIOD, Duration::ZERO);
+            slowness.record_timer(now, 30 * MS);
+            slowness.record_timer(now + TIMER_PERIOD, Duration::ZERO);
+            (slowness.is_chronic(now), slowness.lateness(now).is_zero())
+        });
+        assert_eq!(found, [(false, true), (false, true), (false, true), (true, true)]);
+    }
+
+    #[test]
     fn a_few_busy_seconds_now_and_then_are_not_chronic() {
-        assert!(each_second(|it| it % 30 < 2).iter().all(|it| !it.0));
+        assert!(each_second(|it| it % 30 < 3).iter().all(|it| !it.0));
     }
 
     #[test]
