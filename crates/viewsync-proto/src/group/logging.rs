@@ -390,6 +390,7 @@ impl Group {
         if let Role::Member(member) = &self.role
             && let Some(began) = member.unsynced_since().filter(|_| self.logging.is_first)
         {
+            self.app.inbox.checkpoint_moved_at = saver.progressed_at();
             let is_written = outcome == Some(Ok(()));
             self.app.inbox.disk_excused_until = cx.timing().first_checkpoint_excused_until(
                 began,

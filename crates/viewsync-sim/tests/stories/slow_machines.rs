@@ -51,6 +51,21 @@ fn a_first_checkpoint_that_crawls_is_given_five_seconds() {
 }
 
 #[test]
+fn a_starved_member_has_two_seconds_more_for_its_first_checkpoint() {
+    let (mut stage, slow) = begin_beside_a_slow_disk(QUICK_WRITE / 2);
+    let freeze = |stage: &mut Stage| {
+        stage.pause(slow, false);
+        stage.wait(52 * MS);
+        stage.resume(slow);
+        stage.wait(7 * MS);
+    };
+    assert_eq!(evicts_after(&mut stage, 5600 * MS, freeze), None);
+    assert!(!stage.has_log(slow, 0));
+    assert_eq!(evicts_after(&mut stage, 5 * SECOND, freeze), None);
+    assert!(stage.has_log(slow, 0));
+}
+
+#[test]
 fn a_first_checkpoint_that_stops_is_given_no_longer_than_any_hang_after_a_shared_backlog() {
     let (mut stage, slow) = begin_beside_a_slow_disk(QUICK_WRITE);
     stage.wait(500 * MS);
@@ -136,6 +151,20 @@ fn a_starved_member_whose_lag_keeps_growing_goes_two_seconds_after_it_fell_behin
     stage.set_pace(e, 0, 2 * MS);
     assert_eq!(evicts_after(&mut stage, SECOND, send_beside_frozen(a, e, 1)), None);
     assert!(evicts_after(&mut stage, 2300 * MS, send_beside_frozen(a, e, 10)).is_some());
+}
+
+#[test]
+fn an_application_that_blocks_its_server_earns_no_time_by_that() {
+    let (mut stage, [a, .., e]) = Stage::of::<5>();
+    let send = |stage: &mut Stage| {
+        stage.pause(e, false);
+        stage.chatter(&[a], 29 * MS);
+        stage.resume(e);
+        stage.wait(MS);
+    };
+    assert_eq!(evicts_after(&mut stage, SECOND, send), None);
+    stage.set_pace(e, 0, 20 * MS);
+    assert!(evicts_after(&mut stage, 700 * MS, send).is_some());
 }
 
 #[test]

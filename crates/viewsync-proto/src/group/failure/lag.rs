@@ -10,7 +10,7 @@ use crate::group::app::Inbox;
 use crate::group::context::Context;
 use crate::slowness::Pressure;
 use crate::time::Time;
-use crate::timing::Timing;
+use crate::timing::{SETTLES_IN, Timing};
 use crate::wire::Lag;
 
 /// How far an application has got.
@@ -22,6 +22,7 @@ pub(crate) struct Progress {
     pub is_the_disks: bool,
     /// Whether it is one that a log's first checkpoint explains.
     pub is_excused: bool,
+    pub checkpoint_moved_at: Time,
     /// What the lag will be at least, once the gate opens that it is waiting at.
     pub lag_at_gate: Option<Duration>,
     /// How many events it has ever acknowledged.
@@ -39,6 +40,7 @@ impl Progress {
             lag: inbox.lag(now),
             is_the_disks,
             is_excused: is_the_disks && now < inbox.disk_excused_until,
+            checkpoint_moved_at: inbox.checkpoint_moved_at,
             lag_at_gate: inbox.lag_at_gate(now),
             acknowledged: inbox.acknowledged(),
             captures: inbox.time_in_captures(),
@@ -84,9 +86,10 @@ impl LagMeter {
             .into_iter()
             .flatten()
             .for_each(|it| *it = *it + excused);
-        let has_moved = std::mem::replace(&mut self.acknowledged, acknowledged) != acknowledged;
-        let stuck_since =
-            self.stuck_since.filter(|_| !has_moved && !progress.is_excused).unwrap_or(now);
+        let has_moved = std::mem::replace(&mut self.acknowledged, acknowledged) != acknowledged
+            || progress.is_excused
+            || self.reviewed_at.is_some_and(|at| progress.checkpoint_moved_at > at);
+        let stuck_since = self.stuck_since.filter(|_| !has_moved).unwrap_or(now);
         // One that is behind has not caught up by reaching a gate. Whether a review fell in that moment
         // would otherwise decide who seems to outpace whom. But a gate that stays shut is not its fault.
         let is_passing = self.behind_since.is_some() && now - stuck_since < timing.held_up_after();
@@ -151,9 +154,12 @@ impl LagMeter {
         let behind_for = self.behind_since.map_or(Duration::ZERO, |since| now - since);
         let is_losing_ground =
             progress.lag >= timing.longest_timeout() && behind_for >= timing.streak_borne();
+        // An application that blocks the library's thread makes its timers a little late too.
+        let is_starved = cx.pressure() == Pressure::Own
+            && (progress.is_the_disks || cx.has_stalled_since(now - SETTLES_IN));
         self.is_lagging = (counts || self.is_lagging && spell.is_some())
             && behind_for >= timing.behind_borne()
-            && !(is_brief && !is_losing_ground && cx.pressure() == Pressure::Own);
+            && !(is_starved && is_brief && !is_losing_ground);
     }
 }
 
