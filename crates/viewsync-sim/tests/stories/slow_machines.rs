@@ -158,13 +158,13 @@ fn an_application_that_blocks_its_server_earns_no_time_by_that() {
     let (mut stage, [a, .., e]) = Stage::of::<5>();
     let send = |stage: &mut Stage| {
         stage.pause(e, false);
-        stage.chatter(&[a], 29 * MS);
+        stage.chatter(&[a], 25 * MS);
         stage.resume(e);
-        stage.wait(MS);
+        stage.wait(5 * MS);
     };
     assert_eq!(evicts_after(&mut stage, SECOND, send), None);
-    stage.set_pace(e, 0, 20 * MS);
-    assert!(evicts_after(&mut stage, 700 * MS, send).is_some());
+    stage.set_pace(e, 0, 2 * MS);
+    assert!(evicts_after(&mut stage, 800 * MS, send).is_some());
 }
 
 #[test]
