@@ -54,7 +54,19 @@ What each gains by itself, with seven members of which two are frozen for two th
 
 The choice of a donor was not measured.
 
-RESULTS
+## At full size
+
+These are runs of 30 s with the other changes of that day. The limits are a median of 22, a p99.9 of 90, and 7 copies.
+
+| | evicted | median | p99.9 | copies that cross |
+| --- | --- | --- | --- | --- |
+| `uneven-leaves` | 0, 0, 0, 0 | 31, 28, 27, 29 | 120, 109, 111, 1,360 | 6.9, 6.0, 6.0, 6.2 |
+| `uneven-roots` | 0, 0, 0, **3** | 31, 28, 27, 606 | 139, 143, 111, never | 6.5, 6.0, 6.0, 8.0 |
+
+The last run of each met other work on the machine: the emulator's own p99.9 was 11 and 77, against under 1. The three that were evicted then had not finished their first checkpoints in 5 s, and counted as hung, so they lost a starved member's two seconds. That was mended afterwards, and not run again at this size.
+No run met the limits of time. A stable send waits for five frozen members, whatever the rule on lag.
+
+With the final rule, and a busy machine, the row of 60% above evicted one member, which had been at the limit for 2,028, and the row of 71% none.
 
 ## What it costs
 
