@@ -84,6 +84,14 @@ impl ManagedFleet {
         let roll = RollFile::beside(file);
         let seen = roll.seen()?;
         let mut learned = learn(&client, &ports_of(seeds), None, Goal::Certainty(&seen)).await;
+        if let Some(Port { address, .. }) = &learned.stranger {
+            return Err(Error::Directory(format!(
+                "{} leads to a fleet of this name at {address}, which has none of this file's servers. If you \
+                 mean another fleet, rename the fleet file, or move the .roll file away. If you mean that one, \
+                 give `--seed {address}`",
+                roll.path().display()
+            )));
+        }
         let silent = std::mem::take(&mut learned.silent);
         let is_lost = seen.has_remains && !learned.answers.is_empty();
         let (has_noted_a_record, noted) =

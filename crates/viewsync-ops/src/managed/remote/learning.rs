@@ -39,6 +39,9 @@ pub(super) struct Learned {
     pub answers: BTreeMap<Name, Answer>,
     /// The ports that could not be reached.
     pub silent: BTreeMap<Port, RequestError>,
+    /// A port that only the notes led to, and whose record has no server that the caller knows. It may be another
+    /// fleet's, and then so may all the rest.
+    pub stranger: Option<Port>,
 }
 
 enum Reply {
@@ -64,6 +67,34 @@ struct Search<'a> {
     showing: usize,
     /// The record's version when the search last widened.
     widened: Option<Option<Version>>,
+    kin: Kin,
+}
+
+/// Which records are of the caller's fleet. The notes cannot tell, since the file may have been edited to list another.
+#[derive(Default)]
+struct Kin {
+    /// The file's servers, the seeds, and the servers of each record that those have led to.
+    ports: BTreeSet<Port>,
+    /// Those that such servers have. No two fleets share one, since its tiebreak is random.
+    generations: BTreeSet<Generation>,
+    /// Where the other records came from.
+    others: BTreeMap<Generation, Port>,
+}
+
+impl Kin {
+    fn meet(&mut self, port: Port, record: &Record) {
+        let mut serving = ports_in(record)
+            .filter(|it| it.server.as_ref().is_some_and(|name| !record.is_retired(name)));
+        if self.ports.contains(&port) || serving.any(|it| self.ports.contains(&it)) {
+            self.ports.extend(ports_in(record));
+        } else {
+            self.others.insert(record.version().generation, port);
+        }
+    }
+
+    fn stranger(self) -> Option<Port> {
+        self.others.into_iter().find(|(it, _)| !self.generations.contains(it)).map(|it| it.1)
+    }
 }
 
 /// Begins with the `known` record, or else with the `seeds`, or else with the client's own servers.
@@ -73,6 +104,8 @@ pub(super) async fn learn(
     known: Option<Arc<Record>>,
     goal: Goal<'_>,
 ) -> Learned {
+    let ports = ports_in_file(client).chain(seeds.to_vec());
+    let ports = ports.chain(known.iter().flat_map(|it| ports_in(it))).collect();
     let mut search = Search {
         client,
         goal,
@@ -87,6 +120,7 @@ pub(super) async fn learn(
         is_fetching: false,
         showing: 0,
         widened: None,
+        kin: Kin { ports, ..Kin::default() },
     };
     if search.learned.record.is_none() {
         search.look(if seeds.is_empty() { a_few(ports_in_file(client)) } else { seeds.to_vec() });
@@ -101,7 +135,7 @@ pub(super) async fn learn(
             None => break,
         }
     }
-    search.learned
+    Learned { stranger: search.kin.stranger(), ..search.learned }
 }
 
 impl Search<'_> {
@@ -164,9 +198,7 @@ impl Search<'_> {
         if self.widened.replace(self.version()) == Some(self.version()) {
             return;
         }
-        let recorded = record.iter().flat_map(|record| {
-            record.description().servers.keys().filter_map(|it| Port::of(record, it))
-        });
+        let recorded = record.iter().flat_map(|it| ports_in(it));
         let ports = match (self.goal, &record) {
             (Goal::Certainty(_), None) if !seeds.is_empty() => Vec::new(),
             (Goal::Certainty(seen), _) => {
@@ -201,18 +233,26 @@ impl Search<'_> {
                 self.learned.answers.extend(port.server.clone().map(|it| (it, answer)));
                 if let Some(version) = answer.version {
                     self.hear_of(version);
+                    if self.kin.ports.contains(&port) {
+                        self.kin.generations.insert(version.generation);
+                    }
                     self.copies.insert((version, port));
                 }
             }
             // An old file's address may be another server's by now.
             Reply::Looked(Err(RequestError::Refused(_))) => {
                 self.has_heard = true;
-                self.look(vec![Port { server: None, ..port }]);
+                let nameless = Port { server: None, address: port.address.clone() };
+                if self.kin.ports.contains(&port) {
+                    self.kin.ports.insert(nameless.clone());
+                }
+                self.look(vec![nameless]);
             }
             Reply::Looked(Err(error)) => _ = self.learned.silent.insert(port, error),
             Reply::Fetched(record) => {
                 self.is_fetching = false;
                 if let Some(record) = record {
+                    self.kin.meet(port, &record);
                     self.hear_of(record.version());
                     if Some(record.version()) > self.version() && !self.is_vouched_for() {
                         self.learned.record = Some(record.into());
@@ -255,6 +295,10 @@ pub(super) async fn show(
 fn ports_in_file(client: &Client) -> impl Iterator<Item = Port> {
     let servers = client.fleet().servers().iter();
     servers.filter_map(|it| Some(Port { address: it.http.clone()?, server: Some(it.name.clone()) }))
+}
+
+fn ports_in(record: &Record) -> impl Iterator<Item = Port> {
+    record.description().servers.keys().filter_map(|it| Port::of(record, it))
 }
 
 fn a_few(ports: impl Iterator<Item = Port>) -> Vec<Port> {
