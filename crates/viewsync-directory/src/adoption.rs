@@ -68,6 +68,14 @@ pub enum CannotAdopt {
     /// The record that was fetched is not the one that the answers lead to.
     #[error("the copies changed meanwhile: run this again")]
     WrongBase,
+    /// The first of these run release 0.4.0, whose controller would end the doubt without the second.
+    #[error(
+        "upgrade {} first, since 0.4.0 cannot wait for {}, which no copy lists. Or start those, or erase them \
+         and name them with --gone",
+        some_of(.0),
+        some_of(.1)
+    )]
+    NoRollCall(Vec<Name>, Vec<Name>),
     /// No server of the record has answered.
     #[error("no server of the fleet answered")]
     Nobody,
@@ -209,7 +217,19 @@ impl Adoption {
         }
         let (entry, mut record) = (Entry { generation, ..base.entry(changes) }, base.clone());
         record.apply(&entry);
+        self.check_releases(&record)?;
         Ok(Plan { record: record.into(), assurance, entry })
+    }
+
+    /// Any server that runs may come to be the controller, and one of 0.4.0 waits only for servers with an entry.
+    fn check_releases(&self, record: &Record) -> Result<(), CannotAdopt> {
+        let old = self.answers.iter().filter(|it| it.1.is_in_doubt.is_none());
+        let old = Vec::from_iter(old.map(|it| it.0.clone()));
+        let unlisted = Vec::from_iter(record.unlisted().filter(|it| !record.is_gone(it)).cloned());
+        match record.is_in_doubt() && !old.is_empty() && !unlisted.is_empty() {
+            true => Err(CannotAdopt::NoRollCall(old, unlisted)),
+            false => Ok(()),
+        }
     }
 
     /// A lost edit may have given such a group new data. If it has files left, the roll call takes it in again (D10).

@@ -92,7 +92,7 @@ impl LocalCopy {
     /// What to tell the controller, or an adoption.
     pub fn answer(&self) -> Answer {
         let version = self.record.as_ref().map(|it| it.version());
-        let is_in_doubt = self.record.as_ref().is_some_and(|it| it.is_in_doubt()).then_some(true);
+        let is_in_doubt = Some(self.record.as_ref().is_some_and(|it| it.is_in_doubt()));
         Answer { promise: self.promise, version, is_borrowed: self.is_borrowed, is_in_doubt }
     }
 

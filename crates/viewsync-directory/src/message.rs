@@ -24,7 +24,7 @@ pub struct Answer {
     /// Whether that copy came from a peer, to an empty disk. It may then lack what the server once acknowledged.
     #[n(2)]
     pub is_borrowed: bool,
-    /// Set if that copy is [in doubt](Record::is_in_doubt).
+    /// Whether that copy is [in doubt](Record::is_in_doubt). Release 0.4.0, which has no roll call, does not say.
     #[n(3)]
     pub is_in_doubt: Option<bool>,
 }
