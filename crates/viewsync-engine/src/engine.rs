@@ -78,7 +78,7 @@ impl Engine {
         self.answer(context, |call| run_alone(call, command, words))
     }
 
-    /// Likewise, for one of the commands that [undo a pop](crate::Wait::undoing). It does nothing, and gives 0, if that might
+    /// Likewise, for one of the commands that [undo a pop](crate::Wait::undoing). It is refused if that might
     /// undo a later delete.
     pub fn put_back(&mut self, context: &Context, words: &[&[u8]], receipt: Receipt) -> &[u8] {
         put_back(&mut self.call, context, words, receipt);

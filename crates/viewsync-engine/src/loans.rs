@@ -16,6 +16,12 @@ const MOST_KEYS: usize = 1 << 14;
 /// elements has the version of its pop, and a length.
 pub type Returned = [Vec<(u64, usize)>; 2];
 
+/// A popped member of a sorted set has a loan of its own, under this name, until it is added again. It could then be
+/// popped again, and would be sold twice if it came back too.
+pub fn name_of_member(key: &[u8], member: &[u8]) -> [u8; 16] {
+    (u128::from(order_of_name(key)) << 64 | u128::from(order_of_name(member))).to_le_bytes()
+}
+
 /// By the hash of a key. Keys that share one only end each other's loans.
 #[derive(Default)]
 pub struct Loans(BTreeMap<u64, Loan>);
@@ -77,6 +83,7 @@ impl Loans {
         let (key, ends) = match edit {
             _ if self.0.is_empty() => return,
             Edit::Expire { key } => return self.end(key),
+            Edit::PutScore { key, member, .. } => return self.end(&name_of_member(key, member)),
             Edit::Insert { key, rank, .. } | Edit::RemoveRange { key, rank, .. } => {
                 (key, if rank == 0 { 0..1 } else { 1..2 })
             }

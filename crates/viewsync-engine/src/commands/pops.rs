@@ -6,6 +6,7 @@ use super::putting_back::give_receipt;
 use crate::call::Call;
 use crate::data::{Kind, Member};
 use crate::error::{Error, Result, SYNTAX};
+use crate::loans::name_of_member;
 use crate::reply::Reply;
 
 type Popped<'a, 'b> = &'b mut dyn ExactSizeIterator<Item = &'a Member>;
@@ -22,6 +23,11 @@ fn pop_with(
     let held = call.keys.collection(key, kind)?;
     let ranks = end.window(0..held.len(), 0, count);
     answer(&mut call.reply, &mut call.budget.visit_each(held.range(end.walk(ranks.clone())))?);
+    if kind == Kind::Sorted && call.may_wait && call.context.tenure.is_some() {
+        for member in held.range(ranks.clone()) {
+            call.loans.lend(&name_of_member(key, member.name()), call.keys.version());
+        }
+    }
     call.announce(pop_event(kind, end));
     call.remove_range(key, kind, ranks)
 }

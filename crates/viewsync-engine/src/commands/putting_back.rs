@@ -16,7 +16,7 @@ use crate::call::Call;
 use crate::data::Kind;
 use crate::error::{Result, fail};
 use crate::format::edit::Edit;
-use crate::loans::Returned;
+use crate::loans::{Returned, name_of_member};
 use crate::text::number::integer;
 
 /// A line before a pop's reply, with the receipt's numbers.
@@ -177,29 +177,45 @@ pub fn refuse(_: &mut Call, _: &Words) -> Result {
 
 /// Carries out one of an [`Inverse`]'s commands, as a request.
 pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Receipt) {
-    let mut before = None;
     let [_, key, name, rest @ ..] = words else {
         return drop(call.atomically(context, |call| refuse(call, words)));
     };
+    // Its own edits end no loan, since it may be refused and come again.
+    let mut loans = std::mem::take(&mut call.loans);
     let outcome = call.atomically(context, |call| {
         call.require_owner()?;
-        call.expire_if_due(key)?;
-        // The horizon also moves when a piece comes back.
-        if context.tenure == Some(receipt.tenure) && call.keys.horizon() <= receipt.version {
-            before = call.loans.returned(key, receipt.version).map(std::mem::take);
-        }
-        let Some(returned) = &before else {
-            call.reply.integer(0);
-            return Ok(());
+        let is_due = call.keys.get(key).is_some_and(|it| it.is_due(context.expired_before_ms));
+        let is_wanted = |words: &&Words| match words {
+            [_, member] => loans.returned(&name_of_member(key, member), receipt.version).is_some(),
+            _ => false,
         };
-        restore(call, &[&[*name, key], rest].concat(), receipt, returned)
-    });
-    if let (Some(before), Some(returned)) = (before, call.loans.returned(key, receipt.version)) {
-        *returned = before;
-        if outcome.is_ok() && name.ends_with(b"PUSH") {
-            returned[usize::from(*name == b"RPUSH")].push((receipt.version, rest.len()));
+        let arguments = match (*name, rest) {
+            (b"ZADD", [option, pairs @ ..]) => [*option]
+                .into_iter()
+                .chain(pairs.chunks(2).filter(is_wanted).flatten().copied())
+                .collect(),
+            _ => rest.to_vec(),
+        };
+        // The horizon also moves when a piece comes back.
+        let is_valid =
+            context.tenure == Some(receipt.tenure) && call.keys.horizon() <= receipt.version;
+        let is_any = *name != b"ZADD" || arguments.len() > 1;
+        match loans.returned(key, receipt.version).filter(|_| is_valid && is_any && !is_due) {
+            Some(returned) => {
+                restore(call, &[&[*name, key], &arguments[..]].concat(), receipt, returned)
+            }
+            None => {
+                fail("ERR the owner cannot rule out that it has been deleted or replaced since")
+            }
         }
+    });
+    if outcome.is_ok()
+        && name.ends_with(b"PUSH")
+        && let Some(returned) = loans.returned(key, receipt.version)
+    {
+        returned[usize::from(*name == b"RPUSH")].push((receipt.version, rest.len()));
     }
+    call.loans = loans;
 }
 
 fn restore(call: &mut Call, words: &Words, receipt: Receipt, returned: &Returned) -> Result {

@@ -133,7 +133,7 @@ fn nothing_is_put_back_after_a_delete_even_if_that_found_nothing() {
             owner.say(&line.replace(" K", &format!(" {key}")).replace("'K'", &format!("'{key}'")));
         }
         let before = owner.contents();
-        owner.put_back(&taken).unwrap();
+        assert!(owner.put_back(&taken).unwrap_err().contains("cannot rule out"));
         assert_eq!(owner.contents(), before, "{pop}, {lines:?}");
     }
 }
@@ -146,10 +146,25 @@ fn nor_by_another_owner_nor_after_a_group_has_been_set_back() {
     owner.say("XGROUP SETID s g 0");
     owner.unread("s");
     let before = owner.engine.version();
-    owner.put_back(&taken[1]).unwrap();
+    owner.put_back(&taken[1]).unwrap_err();
     owner.context.tenure = Some(2);
-    owner.put_back(&taken[0]).unwrap();
+    owner.put_back(&taken[0]).unwrap_err();
     assert_eq!(owner.engine.version(), before);
+}
+
+#[test]
+fn a_member_that_has_been_added_and_popped_again_stays_away() {
+    let mut owner = Member::new();
+    owner.say("ZADD z 1 a 2 b 3 c");
+    let taken = owner.take("BZMPOP 0 1 z MIN COUNT 2");
+    owner.say("ZADD z NX 1 a 4 d");
+    owner.take("BZPOPMIN z 0");
+    let limit = std::mem::replace(&mut owner.context.max_memory_bytes, 1);
+    assert!(owner.put_back(&taken).unwrap_err().contains("OOM"));
+    owner.context.max_memory_bytes = limit;
+    owner.put_back(&taken).unwrap();
+    let ranks = ["a", "b", "d"].map(|it| owner.ask(&["ZRANK", "z", it]).integer());
+    assert_eq!(ranks, [None, Some(0), Some(2)]);
 }
 
 #[test]

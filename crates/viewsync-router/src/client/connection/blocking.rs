@@ -137,6 +137,11 @@ impl Connection {
             }
             self.give_up();
             waiting.debt.commands = waiting.wait.undoing(reply);
+            if waiting.debt.receipt.is_none() {
+                tracing::warn!(
+                    "an owner of 0.4.0 cannot put back what a client popped as it hung up"
+                );
+            }
             (waiting.debt.gives_up_at, waiting.state) = (now + PUTTING_BACK_LASTS, State::Owing);
         }
         if waiting.state == State::Owing {
