@@ -22,7 +22,19 @@ The stories are `all_senders_follow_the_first_that_leaves_a_paused_root_whoever_
 
 ## On real processes
 
-One run each of 15 s, on a machine that was not quiet, so that lateness set every timeout. The new build had no link-time optimisation. **These show no gain.**
+Three runs each, in turn, on a quiet machine of 32 cores, without link-time optimisation. The scenarios were cut to 20, 7 and 9 s. The new build is 19949bcf, with the round's other changes too.
+
+| to committed | | 0.3.0 | now |
+| --- | --- | --- | --- |
+| `hiccups` | p99.9 | 10.4, 10.2, 13.6 | **8.8, 8.6, 8.8** |
+| | longest | 19, 20, 22 | 15, 16, 15 |
+| `patient` | p99 | 0.58, 0.59, 0.58 | **1.41, 1.44, 1.47** |
+| | p99.9 | 4.0, 3.8, 3.3 | 2.5, **8.7, 7.1** |
+| `small-hiccups` | p99.9 | 2.8, 2.6, 2.6 | 2.5, 2.5, 2.4 |
+
+`patient` is within its limit of 10, but slower than in 0.3.0. Its view of three shares no root, so the cause is elsewhere, and was not traced.
+
+An earlier run of 15 s each was on a machine that was not quiet, so that lateness set every timeout. **It showed no gain.**
 
 | to committed | p50 | p99 | p99.9 | longest |
 | --- | --- | --- | --- | --- |
