@@ -29,6 +29,8 @@ const NO_SLOT: u16 = u16::MAX;
 
 pub struct Confinement {
     pub piece: Arc<Piece>,
+    /// Those of its other keys, if it is [a renewal](crate::request::keys_per_renewed_lock).
+    pub others: Vec<Arc<Piece>>,
     pub is_the_only_piece: bool,
 }
 
@@ -96,7 +98,10 @@ impl viewsync_engine::Host for Host {
         if ![NO_SLOT, slot].contains(&self.script_slot.swap(slot, Relaxed)) {
             self.note_across_slots("eval");
         }
-        self.confinement().as_ref().map_or_else(|| self.holds(key), |it| it.piece.contains(key))
+        self.confinement().as_ref().map_or_else(
+            || self.holds(key),
+            |it| it.piece.contains(key) || it.others.iter().any(|it| it.contains(key)),
+        )
     }
 
     fn serves_all(&self, prefix: &[u8]) -> bool {

@@ -8,7 +8,7 @@ use viewsync_engine::{CROSS_SLOT, Command, Piece, Route, slot};
 
 use crate::host::Confinement;
 use crate::refusal;
-use crate::request::{Request, Words};
+use crate::request::{Request, Words, keys_per_renewed_lock};
 use crate::state::State;
 
 /// What a request touches.
@@ -17,12 +17,12 @@ pub struct Reach<'a> {
     /// Until the group is first instructed, it has just its share.
     has_pieces: bool,
     piece: Option<&'a Arc<Piece>>,
+    other_pieces: Vec<Arc<Piece>>,
     has_keys: bool,
     /// Whether it may have several keys that must be together, and if so the slot of the last.
     compares_slots: bool,
     slot: Option<u16>,
     is_across_slots: bool,
-    has_several_pieces: bool,
     has_foreign_key: bool,
     has_script: bool,
     has_listing: bool,
@@ -41,7 +41,7 @@ pub enum Beyond {
 
 impl<'a> Reach<'a> {
     pub fn new(state: &'a State, request: &Request) -> Reach<'a> {
-        let (has_several_pieces, has_foreign_key, has_script, has_listing) = Default::default();
+        let (other_pieces, has_foreign_key, has_script, has_listing) = Default::default();
         Reach {
             state,
             has_pieces: state.engine.note().is_some(),
@@ -50,7 +50,7 @@ impl<'a> Reach<'a> {
             compares_slots: !matches!(request, Request::Command(_)),
             slot: None,
             is_across_slots: false,
-            has_several_pieces,
+            other_pieces,
             has_foreign_key,
             has_script,
             has_listing,
@@ -75,7 +75,10 @@ impl<'a> Reach<'a> {
         if !self.has_pieces {
             self.has_foreign_key |= !self.state.host.holds(key);
         } else if let Some(piece) = self.state.engine.served_piece(key) {
-            self.has_several_pieces |= !Arc::ptr_eq(self.piece.get_or_insert(piece), piece);
+            let first = *self.piece.get_or_insert(piece);
+            if !self.other_pieces.iter().chain([first]).any(|it| Arc::ptr_eq(it, piece)) {
+                self.other_pieces.push(piece.clone());
+            }
             self.is_paused |= self.state.paused_piece.as_ref() == Some(piece);
         } else {
             self.has_foreign_key = true;
@@ -91,14 +94,16 @@ impl<'a> Reach<'a> {
     pub fn confine(&self, request: &Request, last: Option<&Command>) -> Result<(), Beyond> {
         let state = self.state;
         // A router sends such a command to several groups too, so no program can rely on its being atomic.
-        let may_be_split = matches!(request, Request::Command(_))
-            && last.is_some_and(|it| it.route == Route::EachKey);
+        let may_be_split = || {
+            matches!(request, Request::Command(words)
+            if last.is_some_and(|it| it.route == Route::EachKey) || keys_per_renewed_lock(words).is_some())
+        };
         if self.has_foreign_key {
             return Err(match self.has_pieces {
                 true => Beyond::Elsewhere,
                 false => Beyond::Refused(refusal::foreign_key(&state.group)),
             });
-        } else if self.has_several_pieces && !may_be_split {
+        } else if !self.other_pieces.is_empty() && !may_be_split() {
             return Err(Beyond::Refused(CROSS_SLOT.text().into()));
         } else if self.is_paused {
             return Err(Beyond::Paused);
@@ -148,6 +153,10 @@ impl<'a> Reach<'a> {
         if state.paused_piece.as_ref().is_some_and(|it| piece.includes(it)) {
             return Err(Beyond::Paused);
         }
-        Ok(Some(Confinement { piece, is_the_only_piece: state.engine.pieces().count() == 1 }))
+        Ok(Some(Confinement {
+            piece,
+            others: self.other_pieces.clone(),
+            is_the_only_piece: state.engine.pieces().count() == 1,
+        }))
     }
 }

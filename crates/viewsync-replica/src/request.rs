@@ -133,6 +133,22 @@ pub fn for_keys(out: &mut impl BufMut, bytes: &[u8], keys: &[&[u8]]) {
     }
 }
 
+/// `None` unless this is a script with which Redisson renews many locks. Each stands alone, so it may span pieces.
+pub fn keys_per_renewed_lock(words: &[&[u8]]) -> Option<usize> {
+    /// In Redisson 4.8. After the lease, this script takes one argument for each key.
+    const OF_LOCKS: &[u8] = b"6a3d31570dc6f4b0bd32bcdc8e75667747c6f635";
+    /// This takes, for each two keys, a count and so many arguments.
+    const OF_READ_LOCKS: &[u8] = b"38d2b478dfbe264ab67c221b7e4be62245f00ba0";
+
+    let [name, script, ..] = words else { return None };
+    let digest = match &name.to_ascii_lowercase()[..] {
+        b"eval" => viewsync_engine::digest(script),
+        b"evalsha" => viewsync_engine::parse_digest(script)?,
+        _ => return None,
+    };
+    [OF_LOCKS, OF_READ_LOCKS].iter().position(|it| **it == digest).map(|it| it + 1)
+}
+
 /// Repeats the command in these bytes for another piece than it names.
 pub fn for_piece(out: &mut impl BufMut, bytes: &[u8], piece: &Piece) {
     if let Some(Request::InPiece(_, words)) = with_same_rules(out, bytes) {

@@ -4,15 +4,10 @@
 //! ever. A later split would fail every renewal. To say no is no cure, since it then renews one slot at a time, and loses
 //! locks if it has thousands. Each lock's renewal stands alone, so the script is divided as `MGET` is.
 
-use viewsync_engine::{digest, parse_digest};
+use viewsync_replica::request::keys_per_renewed_lock;
 
 use super::{Words, number};
 use crate::net::GroupId;
-
-/// In Redisson 4.8. After the lease, this script takes one argument for each key.
-const OF_LOCKS: &[u8] = b"6a3d31570dc6f4b0bd32bcdc8e75667747c6f635";
-/// This takes, for each two keys, a count and so many arguments.
-const OF_READ_LOCKS: &[u8] = b"38d2b478dfbe264ab67c221b7e4be62245f00ba0";
 
 pub struct Division {
     /// A whole command for each group.
@@ -24,12 +19,7 @@ pub struct Division {
 /// `None` unless it is a renewal, and each lock is in one group. `homes` has the group of each key.
 pub fn divide(words: &Words, homes: &[GroupId]) -> Option<Division> {
     let [name, script, _, rest @ ..] = words else { return None };
-    let digest = match &name.to_ascii_lowercase()[..] {
-        b"eval" => digest(script),
-        b"evalsha" => parse_digest(script)?,
-        _ => return None,
-    };
-    let width = 1 + [OF_LOCKS, OF_READ_LOCKS].iter().position(|it| **it == digest)?;
+    let width = keys_per_renewed_lock(words)?;
     let (keys, [lease, arguments @ ..]) = rest.split_at_checked(homes.len())? else { return None };
     let (mut arguments, mut order) = (arguments, Vec::new());
     let mut parts = Vec::<(GroupId, Vec<&[u8]>, Vec<&[u8]>)>::new();
