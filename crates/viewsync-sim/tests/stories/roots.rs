@@ -72,6 +72,40 @@ fn a_paused_root_is_left_as_soon_although_the_view_began_on_slow_paths() {
     assert!(took < 30 * MS, "{took} µs");
 }
 
+/// The segments that these senders have written to each of the first three in rank.
+fn posts(stage: &Stage, ranks: &[usize], senders: &[usize]) -> [u64; 3] {
+    [0, 1, 2].map(|root| senders.iter().map(|&it| stage.tcp_counts(it, ranks[root]).segments).sum())
+}
+
+/// These ranks are frozen for half of the time. Returns the per cent of posts that each shared root gets once that is known.
+fn posts_beside_slow(slow: &[usize]) -> [u64; 3] {
+    let (mut stage, ranks) = nearby::<14>();
+    let senders = &ranks[4..9];
+    let run = |stage: &mut Stage, rounds: usize| {
+        for burst in [4, 25, 10, 2, 40, 7].repeat(rounds) {
+            slow.iter().for_each(|&it| stage.pause(ranks[it], false));
+            load(stage, senders, 4000, burst * MS);
+            slow.iter().for_each(|&it| stage.resume(ranks[it]));
+            load(stage, senders, 4000, 15 * MS);
+        }
+    };
+    run(&mut stage, 5);
+    let before = posts(&stage, &ranks, senders);
+    run(&mut stage, 10);
+    assert_eq!(stage.views().len(), 1);
+    let after = posts(&stage, &ranks, senders);
+    let grown = [0, 1, 2].map(|it| after[it] - before[it]);
+    grown.map(|it| 100 * it / grown.iter().sum::<u64>())
+}
+
+#[test]
+fn senders_agree_on_the_first_root_that_is_not_slow() {
+    for (slow, root) in [(&[0][..], 1), (&[0, 1], 2), (&[1], 0)] {
+        let shares = posts_beside_slow(slow);
+        assert!(shares[root] > 90, "{shares:?} with {slow:?} slow");
+    }
+}
+
 /// These ranks are frozen for nearly half of the time. Returns the least per cent of its sends that any sender posts
 /// to this `root`, once that is known.
 fn least_posted_beside_slow(slow: &[usize], root: usize) -> u64 {
@@ -100,13 +134,11 @@ fn least_posted_beside_slow(slow: &[usize], root: usize) -> u64 {
     100 * grown.min().unwrap() / (SEGMENTS_A_SECOND * (stage.now() - began) / SECOND)
 }
 
+/// The senders are then the only fit relays, so what they write to the other roots is not only posts.
 #[test]
-fn senders_agree_on_the_first_root_that_is_not_slow() {
-    let most = &[0, 1, 3, 9, 10, 11, 12, 13];
-    for (slow, root) in [(&[0][..], 1), (&[0, 1], 2), (&[1], 0), (most, 2)] {
-        let share = least_posted_beside_slow(slow, root);
-        assert!(share > 75, "{share}% with {slow:?} slow");
-    }
+fn senders_move_to_the_quickest_of_three_although_most_members_are_slow() {
+    let share = least_posted_beside_slow(&[0, 1, 3, 9, 10, 11, 12, 13], 2);
+    assert!(share > 75, "{share}%");
 }
 
 const ZONES: usize = 3;
@@ -185,13 +217,16 @@ fn uplinks_that_are_half_full_recover_from_a_pause() {
 }
 
 #[test]
-fn a_view_that_becomes_slow_all_over_costs_one_turn_for_each_sender_at_most() {
+fn a_view_that_becomes_slow_all_over_has_no_more_than_two_roots() {
     let (mut stage, ranks) = nearby::<14>();
     let senders = &ranks[4..];
     load(&mut stage, senders, 100, 200 * MS);
     stage.set_paths(&ranks, &ranks, Path::Slow(15 * MS));
+    let before = posts(&stage, &ranks, senders);
     load(&mut stage, senders, 100, SECOND);
     assert!(stage.count(TURNED) <= senders.len() as u64, "{} turns", stage.count(TURNED));
+    let after = posts(&stage, &ranks, senders);
+    assert!(20 * (after[2] - before[2]) < after[0] + after[1] - before[0] - before[1]);
 }
 
 /// Its chunks are always on their way to some members, and those never hear from it.
