@@ -87,3 +87,9 @@ With the final rule, and a busy machine, the row of 60% above evicted one member
 ## Tests
 
 `tests/bugs/progress/a-slow-machine-is-evicted-for-its-first-checkpoint` evicts one member and refuses 96 sends without the fix. The stories are in `slow_machines.rs`. `scenarios/judge uneven` has the full size.
+
+## A checkpoint that never got its turn
+
+`deployed-slow-disk`, cut to eight servers with no network, then evicted its slow disk in five runs of six. Older builds did in none of five, and one without 4359a6cc in neither of two.
+That change fills new segments two at a time, so on a slow disk a growing log always needs tending, and tending went before a checkpoint's writes. The checkpoint stood still for four seconds, and by reckoning the log reached its bound.
+The two now take turns, and four runs of four evicted nobody. There is no test of it but that scenario.

@@ -88,14 +88,18 @@ impl Lines {
         mut worker: Worker,
         mut requests: mpsc::UnboundedReceiver<Request>,
     ) -> Option<()> {
+        let mut has_just_tended = false;
         loop {
             let rest = if self.log.has_room() { TEND_EVERY } else { LOOK_FOR_ROOM_EVERY };
+            // On a slow disk a growing log always needs tending, and only a checkpoint ends its growth.
+            let may_tend = self.log.has_room() && (!has_just_tended || requests.is_empty());
             let next = tokio::select! {
                 biased;
-                () = self.needs_tending.notified(), if self.log.has_room() => None,
+                () = self.needs_tending.notified(), if may_tend => None,
                 next = requests.recv() => Some(next?),
                 () = sleep(rest) => None,
             };
+            has_just_tended = next.is_none();
             let Some((store, request, waiter)) = next else {
                 let log = self.log.clone();
                 self.threads.upkeep.run(move || log.tend()).await?;
