@@ -288,6 +288,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Independent checks and reviews
 
+- [Testing the cures for pops, mixed fleets and stock clients](2027-01-10-testing-pops-and-mixed-fleets.md)
 - [Testing the audit](2027-01-10-testing-the-audit.md)
 - [Testing the cures for recovery after a move](2027-01-10-testing-recovery-after-a-move.md)
 - [Testing the cures for waits, import and export](2027-01-10-testing-waits-and-transfers.md)
