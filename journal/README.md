@@ -32,6 +32,16 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [A gate that asks its neighbours](2027-01-10-a-gate-that-asks-its-neighbours.md)
+- [A zone keeps its relays](2027-01-10-a-zone-keeps-its-relays.md)
+- [Lateness on many machines](2027-01-10-lateness-on-many-machines.md)
+- [Leaving a paused root](2027-01-10-leaving-a-paused-root.md)
+- [One root behind a queue](2027-01-10-one-root-behind-a-queue.md)
+- [One state of pressure](2027-01-10-one-state-of-pressure.md)
+- [Parity and tests of loss under pressure](2027-01-10-parity-under-pressure.md)
+- [The calm figure: a millisecond gained, and the targets missed](2027-01-10-the-calm-figure.md)
+- [The stall of a power cut](2027-01-10-the-stall-of-a-power-cut.md)
+- [Who is on the roll](2027-01-10-who-is-on-the-roll.md)
 - [A plan for lateness](2027-01-10-a-plan-for-lateness.md)
 - [A run of the lab that does not drain](2027-01-10-a-run-that-does-not-drain.md)
 - [A saved file stands in for a lost record](2027-01-10-a-saved-file-stands-in-for-the-record.md)
@@ -357,6 +367,17 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A controller of 0.4.0 ended the roll call](2027-01-10-a-controller-of-the-last-release-ends-the-roll-call.md)
+- [A member that is lossy beyond its rack came and went for ever (P601)](2027-01-10-a-member-that-is-lossy-beyond-its-rack.md)
+- [A move too large to record stops every move and resume](2027-01-10-a-move-too-large-to-record.md)
+- [A pop is not put back by a new owner](2027-01-10-a-pop-is-not-put-back-by-a-new-owner.md)
+- [A slow root of a view of one or two panicked](2027-01-10-a-slow-root-of-a-view-of-one-panics.md)
+- [Commands acted on a fleet that the file does not list](2027-01-10-commands-act-on-a-fleet-that-the-file-does-not-list.md)
+- [Doubled packets hid a lossy member (P602)](2027-01-10-doubled-packets-hide-a-lossy-member.md)
+- [ioredis forgot a watch, and its workers lost jobs (W629, W630)](2027-01-10-ioredis-forgets-a-watch.md)
+- [Redisson loses its locks after a merge](2027-01-10-redisson-loses-its-locks-after-a-merge.md)
+- [With no fault, members on slow machines were evicted](2027-01-10-slow-machines-are-evicted.md)
+- [Two Redisson clients held one lock (W628)](2027-01-10-two-redisson-clients-hold-one-lock.md)
 - [A Redisson client with many locks loses them](2027-01-10-a-redisson-client-with-many-locks-loses-them.md)
 - [A backup replaced the only copy of a group that was made again](2027-01-10-a-backup-replaces-the-only-copy-of-a-group-that-was-made-again.md)
 - [A backup replaced the only copy of a removed group](2027-01-10-a-backup-replaces-the-only-copy-of-a-removed-group.md)
