@@ -27,7 +27,7 @@ const LONGEST_REST: Duration = Duration::from_millis(200);
 pub enum Goal {
     /// Whatever it runs with, on its members' disks.
     Running,
-    /// The same after a `force`, which may have left it only one.
+    /// The same after a `force`, which may have left it only one server that runs it.
     Forced,
     /// What most of its servers ask for, also on the disks of those that it has left. It need not be running.
     Wanted {
@@ -281,8 +281,10 @@ fn saving(
         Progress::Saving(unsaved.into_iter().cloned().collect())
     } else if agreed.durable && members.len() < agreed.roster.len().min(2) {
         // A founder that is still alone has the only copy.
+        let may_join = |it: &Name| !members.contains(&it) && survey.status(it, name).is_some();
+        let is_left_alone = matches!(goal, Goal::Forced) && !agreed.roster.iter().any(may_join);
         match Vec::from_iter(agreed.roster.iter().filter(is_learning).cloned()) {
-            none if none.is_empty() && matches!(goal, Goal::Forced) => Progress::Done(agreed),
+            none if none.is_empty() && is_left_alone => Progress::Done(agreed),
             none if none.is_empty() => Progress::Blocked("it is on only one server's disk".into()),
             learners => Progress::Saving(learners),
         }
