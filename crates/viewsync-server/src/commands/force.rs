@@ -121,7 +121,7 @@ impl Forcing {
                 ));
             }
         }
-        check_names(&order, &names, fleet, &survey)?;
+        check_names(&order, &names, fleet, &survey, managed.as_ref().map(|it| &**it.record()))?;
         let may_hide_a_record = survey.may_hide_a_record(fleet);
         let absent = args.absent.iter().filter(|it| !survey.answers.contains_key(*it));
         let absent = few(absent.filter(|it| may_hide_a_record && !args.gone.contains(it)), 8);

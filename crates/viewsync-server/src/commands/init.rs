@@ -158,7 +158,7 @@ async fn prepare(client: &Client, args: &Args, order: &Order) -> anyhow::Result<
     loop {
         let began = Instant::now();
         let (survey, is_late) = (client.survey().await, began >= deadline);
-        check_names(order, &groups, fleet, &survey)?;
+        check_names(order, &groups, fleet, &survey, None)?;
         // Groups that start by themselves may be caught half way.
         let is_starting = fleet.auto_init() && !is_late;
         if args.groups.is_empty() && !is_starting {

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use viewsync::directory::Record;
 use viewsync::{Fleet, Name, Order, Plan, UNVERIFIED_CALLER};
 use viewsync_ops::{Client, Goal, Survey, explain_disks, explain_loss};
 
@@ -30,6 +31,7 @@ pub fn check_names(
     groups: &[Name],
     fleet: &Fleet,
     survey: &Survey,
+    record: Option<&Record>,
 ) -> anyhow::Result<()> {
     for server in order.excused().iter().filter(|server| fleet.server(server).is_none()) {
         let is_known = |group: &Name| {
@@ -41,7 +43,9 @@ pub fn check_names(
                 || survey.missing(group, fleet).iter().any(|it| it.server == *server)
         };
         anyhow::ensure!(
-            &**server == UNVERIFIED_CALLER || groups.iter().any(is_known),
+            &**server == UNVERIFIED_CALLER
+                || record.is_some_and(|it| it.is_on_the_roll(server))
+                || groups.iter().any(is_known),
             "{server} is not one of the servers of {}",
             few(groups, 8)
         );
