@@ -223,10 +223,10 @@ impl Adoption {
 
     /// Any server that runs may come to be the controller, and one of 0.4.0 waits only for servers with an entry.
     fn check_releases(&self, record: &Record) -> Result<(), CannotAdopt> {
-        let old = self.answers.iter().filter(|it| it.1.is_in_doubt.is_none());
+        let old = self.answers.iter().filter(|it| !it.1.can_call_the_roll());
         let old = Vec::from_iter(old.map(|it| it.0.clone()));
-        let unlisted = Vec::from_iter(record.unlisted().filter(|it| !record.is_gone(it)).cloned());
-        match record.is_in_doubt() && !old.is_empty() && !unlisted.is_empty() {
+        let unlisted = Vec::from_iter(record.awaited_by_name().cloned());
+        match !old.is_empty() && !unlisted.is_empty() {
             true => Err(CannotAdopt::NoRollCall(old, unlisted)),
             false => Ok(()),
         }

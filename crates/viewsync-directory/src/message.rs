@@ -45,6 +45,11 @@ impl Answer {
         self.is_in_doubt == Some(true) && is_apart && !record.is_in_doubt()
     }
 
+    /// Whether the server's release has the roll call, and so may run a directory that awaits servers by name.
+    pub(crate) fn can_call_the_roll(&self) -> bool {
+        self.is_in_doubt.is_some()
+    }
+
     /// The version that counts in a quorum.
     pub(crate) fn vote(&self) -> Option<Version> {
         self.version.filter(|_| !self.is_borrowed)

@@ -198,7 +198,10 @@ impl Controller {
     /// Whether the controller may put a group there.
     fn may_take(&self, now: Time, record: &Record, healing: &Healing, server: &Name) -> bool {
         let is_fit = |it: &Report| {
-            !it.is_stopping && it.disk.version.is_some() && !healing.is_shunned(server, it.process)
+            !it.is_stopping
+                && it.disk.version.is_some()
+                && !healing.is_shunned(server, it.process)
+                && (it.disk.can_call_the_roll() || record.awaited_by_name().next().is_none())
         };
         self.fresh(now, server).is_some_and(is_fit)
             && !record.is_drained(server)
