@@ -13,6 +13,6 @@ Found by a model tester of [the `.roll` file](2027-01-10-who-is-on-the-roll.md).
 | Refuse every adoption in doubt beside 0.4.0 | The first adoption is one. And survivors may hold the last copy of a group in memory, so they should be restarted only where it is needed. |
 | Make up an entry for the name | The notes have only its operator port. |
 
-**Cost.** In this case the survivors are upgraded before they are recovered. Until the upgrade ends, a controller of 0.4.0 still ends any other doubt by its own rules. That includes one which was silent in the adoption, and later comes to run the directory, which no test has tried.
+**Cost.** In this case the survivors are upgraded before they are recovered. Until the upgrade ends, a controller of 0.4.0 still ends any other doubt by its own rules. [One that was silent in the adoption](2027-01-10-a-late-server-of-the-last-release-ends-the-roll-call.md) was a second bug.
 
 **Test.** `a-controller-of-the-last-release-ends-the-roll-call`. Its operator now does what the refusal says.

@@ -15,6 +15,6 @@ Found by a model tester of [the `.roll` file](2027-01-10-who-is-on-the-roll.md),
 | Search without the notes first | It doubles the wait for silent servers. |
 | Compare only with the file and the seeds | A seed can be any name for a server, and its copy can lead to a later generation. |
 
-**Cost.** A file whose servers have all been retired needs `--seed`, as in 0.4.0. If the old fleet is silent, nothing is refused, and `init` begins the notes anew.
+**Cost.** A file whose servers have all been retired needs `--seed`, as in 0.4.0. If the old fleet is silent, nothing is refused, and `init` begins the notes anew. A file that keeps one of the old fleet's unretired servers, at the same address, still leads to that fleet.
 
 **Tests.** `commands-act-on-a-fleet-that-the-file-does-not-list` and `the-roll-file-leads-only-to-the-files-own-fleet`.
