@@ -367,6 +367,10 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A late server of 0.4.0 ends the roll call](2027-01-10-a-late-server-of-the-last-release-ends-the-roll-call.md)
+- [`force` succeeds while its founder is alone](2027-01-10-force-succeeds-while-its-founder-is-alone.md)
+- [`recover` refuses a lost server that is named as gone](2027-01-10-recover-refuses-a-lost-server-that-is-named-as-gone.md)
+- [Reordered packets evict a healthy member](2027-01-10-reordered-packets-evict-a-healthy-member.md)
 - [A controller of 0.4.0 ended the roll call](2027-01-10-a-controller-of-the-last-release-ends-the-roll-call.md)
 - [A member that is lossy beyond its rack came and went for ever (P601)](2027-01-10-a-member-that-is-lossy-beyond-its-rack.md)
 - [A move too large to record stops every move and resume](2027-01-10-a-move-too-large-to-record.md)

@@ -2,6 +2,7 @@
 //!
 //! A machine that stalls acknowledges late, and then reports what came twice. Such a report cancels a retransmission.
 //! But a peer also reports the packets that the network has doubled, and those must hide no loss.
+//! Until there have been clearly more reports than retransmissions, any may be of a copy that was overtaken.
 
 use super::TcpCounts;
 
@@ -9,6 +10,11 @@ use super::TcpCounts;
 const DISBELIEVED_FOR_EACH: f32 = 16.0;
 const MOST_DISBELIEVED: f32 = 64.0;
 const DISBELIEF_HALVES_IN_SEGMENTS: f32 = 256.0;
+/// The kernel itself counts a few reports too many, so an explained one makes up for part of an unexplained one.
+const SURPLUS_OF_DOUBLING: f32 = 8.0;
+const EXPLAINED_FOR_EACH: f32 = 8.0;
+/// Or old losses would explain any number of reports.
+const MOST_OPEN: u32 = 256;
 
 /// Running totals, which may wrap.
 #[derive(Debug, Clone, Copy, Default)]
@@ -31,13 +37,15 @@ impl Totals {
 pub(in crate::link) struct Tally {
     last: TcpCounts,
     lost: u32,
-    /// Retransmissions that the peer may yet report. It has reported the older ones, if it ever will, once it has
-    /// acknowledged more new segments than had been sent when they became the older.
+    /// Retransmissions that the peer may yet report. Where packets are doubled, it is taken to have reported the older
+    /// ones once it has acknowledged more new segments than had been sent when they became the older.
     older: u32,
     older_until: u32,
     newer: u32,
     /// So many reports cancel nothing.
     disbelief: f32,
+    /// Unexplained reports. Once they reach [`SURPLUS_OF_DOUBLING`], the network is known to double packets.
+    surplus: f32,
 }
 
 impl Tally {
@@ -57,6 +65,13 @@ impl Tally {
         (self.older, self.newer) = (self.older - of_older, self.newer - of_newer);
 
         let explained = of_older + of_newer;
+        if self.surplus < SURPLUS_OF_DOUBLING {
+            let excess = (reported - explained) as f32 - explained as f32 / EXPLAINED_FOR_EACH;
+            self.surplus = (self.surplus + excess).max(0.0);
+            self.newer = self.newer.min(MOST_OPEN.saturating_add(in_flight));
+            self.lost = self.lost.wrapping_add(resent).wrapping_sub(explained);
+            return Totals { sent, lost: self.lost, in_flight };
+        }
         if self.disbelief > 0.0 {
             let halvings = sent.wrapping_sub(last.sent) as f32 / DISBELIEF_HALVES_IN_SEGMENTS;
             self.disbelief *= (-halvings).exp2();
@@ -118,11 +133,26 @@ mod tests {
         for doubled in [0, 10, 30, 60, 100, 130, 200, 500, 1000] {
             let mut warned = Tally::default();
             assert_eq!(found(&mut warned, [0, 0, doubled], 1), 0);
-            for mut tally in [Tally::default(), warned] {
+            // Reports that begin with the loss, and do not outnumber it, look just like those of overtaken copies.
+            let unwarned = (!(60..=130).contains(&doubled)).then(Tally::default);
+            for mut tally in unwarned.into_iter().chain([warned]) {
                 let lost = found(&mut tally, [130, 0, doubled], 1);
                 assert!((90..140).contains(&lost), "{lost} with {doubled} doubled");
             }
         }
+    }
+
+    #[test]
+    fn a_report_cancels_its_retransmission_although_later_segments_were_acknowledged_first() {
+        let (mut tally, mut counts) = (Tally::default(), TcpCounts::default());
+        let needless = |sample| u32::from((0..1000).contains(&sample)) * 2;
+        for sample in 0..1005 {
+            counts.sent += 10;
+            counts.retransmitted += needless(sample);
+            counts.duplicates += needless(sample - 5) + u32::from(sample % 50 == 0);
+            assert!(tally.add(counts).lost <= 10);
+        }
+        assert_eq!(tally.lost, 0);
     }
 
     #[test]
