@@ -15,5 +15,4 @@ A model tester ran the real programs against the day's changes to waves, roots, 
 ## Leads
 
 - If a root pauses just as a group falls idle, slow members can lack its last committed chunks for over 3 s, under a long `evict_after_ms`. With one member paused and four slow, that was 4 of 112 pauses, and none in 0.4.0. With three paused, both releases show it. Probably no wave follows to start the salvage.
-- A connection that has once seen doubled packets keeps the strict tally for good, so later reordering can still evict its member.
 - Not tried: a log that grows on a nearly full disk, the excuse for a first checkpoint after a failed write, and TLS.
