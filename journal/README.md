@@ -32,6 +32,8 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [Testing the cures for lateness](2027-01-10-testing-the-cures-for-lateness.md)
+- [Testing the `.roll` file, large moves and `force`](2027-01-10-testing-the-roll-file.md)
 - [A gate that asks its neighbours](2027-01-10-a-gate-that-asks-its-neighbours.md)
 - [A zone keeps its relays](2027-01-10-a-zone-keeps-its-relays.md)
 - [Lateness on many machines](2027-01-10-lateness-on-many-machines.md)
@@ -367,6 +369,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [Reordering after doubled packets evicts a member](2027-01-10-reordering-after-doubled-packets-evicts-a-member.md)
 - [A late server of 0.4.0 ends the roll call](2027-01-10-a-late-server-of-the-last-release-ends-the-roll-call.md)
 - [`force` succeeds while its founder is alone](2027-01-10-force-succeeds-while-its-founder-is-alone.md)
 - [`recover` refuses a lost server that is named as gone](2027-01-10-recover-refuses-a-lost-server-that-is-named-as-gone.md)
