@@ -8,6 +8,6 @@ Found by a model tester of [the `.roll` file](2027-01-10-who-is-on-the-roll.md).
 
 **Fix.** While a roll call waits for a server with no entry, the controller places no group on a server of 0.4.0. It is the rule by which [an adoption refuses](2027-01-10-a-controller-of-the-last-release-ends-the-roll-call.md). The directory stays smaller until the upgrade. The script therefore no longer demands that it grow.
 
-**Not covered.** By reading, an old server can still end the doubt if it was in the directory before such a name was learnt, or is put there by `apply` or a rollback. No test has tried those.
+**Not covered.** By reading, an old server can still end the doubt if it was in the directory before such a name was learnt, or is put there by `apply` or a rollback. [A test shows it for `apply`](2027-01-10-a-directory-of-the-last-release-ends-the-roll-call.md).
 
 **Test.** `a-late-server-of-the-last-release-ends-the-roll-call`.
