@@ -369,6 +369,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A relay was sent its own post](2027-01-10-a-relay-was-sent-its-own-post.md)
 - [A borrowed server leads commands to its old fleet](2027-01-10-a-borrowed-server-leads-commands-to-its-old-fleet.md)
 - [A directory of 0.4.0 ends a roll call early](2027-01-10-a-directory-of-the-last-release-ends-the-roll-call.md)
 - [Reordering after doubled packets evicts a member](2027-01-10-reordering-after-doubled-packets-evicts-a-member.md)

@@ -255,8 +255,9 @@ impl Follower {
         answer.gap = gap.map(|frame| Gap { frame, held: streams.all_held() });
         let tree = &mut self.tree;
         let cursor = if to == tree.root { &mut self.to_root } else { &mut self.to_parent };
-        let posters =
-            if to == tree.root || tree.header.is_followed { tree.posters() } else { Ranks::NONE };
+        // A relay that is only told of a gap is not on the posts' way, and may have made some of them.
+        let takes_posts = to == tree.root || to == cursor.to && tree.header.is_followed;
+        let posters = if takes_posts { tree.posters() } else { Ranks::NONE };
         let posters: Ranks =
             posters.iter().filter(|&it| cursor.sent[it] < tree.posted[it]).collect();
         posters.iter().for_each(|it| cursor.sent[it] = cursor.sent[it].max(tree.last[it]));

@@ -258,3 +258,18 @@ fn a_member_is_greeted_on_a_new_connection_and_again_until_it_is_heard() {
     scene.hear(C, Data::Greeted, &[]).unwrap();
     assert!(scene.poll_after(1_000).is_empty());
 }
+
+#[test]
+fn a_relay_that_was_a_leaf_is_told_of_a_gap_and_not_sent_its_own_post() {
+    let mut scene = Scene::of(12, B);
+    scene.hear(A, wave(1, &[C], true), &[]).unwrap();
+    let news = vec![News::new(C, 2, Agreed::default(), 0)];
+    scene.hear(C, Data::Answer(Answer { news, ..Answer::default() }), &[(C, 2)]).unwrap();
+
+    let Data::Wave(mut next) = wave(2, &[], true) else { unreachable!() };
+    (next.header.stamp, next.branch.answers_root) = (2, true);
+    scene.hear(C, Data::Wave(next), &[]).unwrap();
+    let sent = Vec::from_iter(scene.poll().into_iter().filter(|it| it.to == C));
+    assert!(only_answer(&sent).gap.is_some());
+    assert_eq!(chunks_in(&sent), []);
+}
