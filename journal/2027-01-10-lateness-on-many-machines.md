@@ -48,7 +48,7 @@ In the last run the busiest sender of packets, which I take for the root, had 44
 
 ## A hundred machines
 
-[The on-sale](2027-01-10-pacing-by-the-members.md) ran for 20 s at a time, on machines of two cores with packets of 1,500 bytes. The new build lacks only the last three cures, of a slow disk's checkpoint, of reordering and of a relay's own post. No seat was lost or sold twice in the five runs whose verdicts I read.
+[The on-sale](2027-01-10-pacing-by-the-members.md) ran for 20 s at a time, on machines of two cores with packets of 1,500 bytes. Of the protocol's cures, the new build lacks only the last three, of a slow disk's checkpoint, of reordering and of a relay's own post. No seat was lost or sold twice in the five runs whose verdicts I read.
 
 | | all requests | p99.9 in groups of 3 | in groups of 40 | cores |
 | --- | --- | --- | --- | --- |
