@@ -21,7 +21,7 @@ Format 9 is still unused. Also open are H603 to H608, H615 to H617, P606 to P613
 
 ## Lateness and speed
 
-H601, H602, P601 and P602 no longer show in their scripts. [The figures](2027-01-10-lateness-in-turn.md) miss most targets for time, and [the calm figure's entry](2027-01-10-the-calm-figure.md#what-stands-in-the-way) says what stands in the way.
+H601, H602, P601 and P602 no longer show in their scripts. [The figures](2027-01-10-lateness-in-turn.md) miss most targets for time. The main job's p99.9 shows no gain, and [the calm figure's entry](2027-01-10-the-calm-figure.md#what-stands-in-the-way) says what stands in the way.
 
 - **Still collapses:** a whole zone's return on half-full links, and [a few seeds](2027-01-10-seeds-after-the-cures-for-lateness.md). Feeds across zones and the flush's search for chunks are the loads that no rule yet rations.
 - **A regression is open:** [reordering after a second of doubled packets](2027-01-10-reordering-after-doubled-packets-evicts-a-member.md) evicts a member, since the tally's `surplus` never falls.

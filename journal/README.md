@@ -32,6 +32,8 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [The cures for lateness, in turn with 0.4.0](2027-01-10-lateness-in-turn.md)
+- [200,000 seeds after the cures for lateness](2027-01-10-seeds-after-the-cures-for-lateness.md)
 - [Testing the cures for lateness](2027-01-10-testing-the-cures-for-lateness.md)
 - [Testing the `.roll` file, large moves and `force`](2027-01-10-testing-the-roll-file.md)
 - [A gate that asks its neighbours](2027-01-10-a-gate-that-asks-its-neighbours.md)
