@@ -107,8 +107,8 @@ impl Client {
         timeout: Duration,
     ) -> Result<Client, Error> {
         token.iter().try_for_each(Client::check_token)?;
-        let authority = fleet.tls_dir().map(viewsync::tls::client_config).transpose()?;
-        let keys = authority.zip(known).map(|(authority, known)| Keys::new(authority, known, None));
+        let keys = fleet.tls_dir().zip(known).map(|(dir, known)| Keys::of_command(dir, known));
+        let keys = keys.transpose()?;
         Ok(Client::with_secrets(fleet, token, keys, timeout))
     }
 

@@ -2,9 +2,11 @@
 //!
 //! It may if it is not revoked, and shows in its [greeting](super::greeting) that it has that token. A server of
 //! release 0.4.0 cannot, and a thief can pose as one. So such a key is trusted only once most servers have been
-//! asked for their revocations, and never on its own word.
+//! asked for their revocations, and never on its own word. Those of 0.4.0 tell only their peers, so any other caller
+//! must also hear one that proves the token, unless it signs the lists itself.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +19,8 @@ use viewsync::tls::rustls::pki_types::{CertificateDer, ServerName};
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::tokio_rustls::client::TlsStream;
 use viewsync::tls::{
-    HOW_TO_TURN_ON, Revocations, answered_in_plaintext, explain_handshake, met_plaintext,
+    Authority, HOW_TO_TURN_ON, Revocations, TlsError, answered_in_plaintext, explain_handshake,
+    met_plaintext,
 };
 use viewsync::{Name, Plaintext, Token};
 
@@ -32,6 +35,8 @@ const POLL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 pub(crate) const WRONG_TOKEN: &str = "the operator token is missing or wrong";
 const UNVOUCHED: &str = "it cannot show that it has the operator token, and too few others answer to tell whether \
      its key is revoked: if it runs 0.4.0, give several seeds, or use that release's own command";
+const UNINFORMED: &str = "it cannot show that it has the operator token, and no server that answers can tell whether \
+     its key is revoked: upgrade one from 0.4.0, or run this where ca.key is";
 
 /// What a client knows of the fleet's keys.
 #[derive(Clone)]
@@ -44,6 +49,8 @@ pub(super) struct Keys {
     /// Whom to ask for revocations, in place of the fleet's servers.
     seeds: Arc<[String]>,
     witnesses: Witnesses,
+    /// Whether the lists reach the caller even if every server runs 0.4.0.
+    has_own_source: bool,
 }
 
 /// What a caller has learnt from asking the fleet. It holds for as long as the caller has the same token, since the
@@ -57,6 +64,8 @@ struct Poll {
     token: Option<Token>,
     answered: BTreeSet<Name>,
     needed: usize,
+    /// Whether one of them has proved the token, and so has handed over true lists.
+    has_lists: bool,
     ended: Instant,
 }
 
@@ -69,7 +78,22 @@ impl Keys {
         let (greeting, seeds) = (greeting::connector(&authority), [].into());
         let (me, witnesses) =
             (server.as_ref().map(|it| it.0.clone()), server.map(|it| it.1).unwrap_or_default());
-        Keys { plain: authority.into(), greeting, revocations, me, seeds, witnesses }
+        let has_own_source = me.is_some();
+        Keys {
+            plain: authority.into(),
+            greeting,
+            revocations,
+            me,
+            seeds,
+            witnesses,
+            has_own_source,
+        }
+    }
+
+    /// For a caller that is no server, and has its certificates in this folder.
+    pub fn of_command(dir: &Path, revocations: Revocations) -> Result<Keys, TlsError> {
+        let keys = Keys::new(viewsync::tls::client_config(dir)?, revocations, None);
+        Ok(Keys { has_own_source: Authority::load(dir).is_ok(), ..keys })
     }
 
     fn check(&self, leaf: &CertificateDer<'_>) -> Result<(), RequestError> {
@@ -162,21 +186,27 @@ impl Client {
         leaf: &CertificateDer<'_>,
     ) -> Result<(), RequestError> {
         let server = keys.revocations.server_of(leaf);
-        let is_enough = |poll: &Poll| {
+        let lack = |poll: &Poll| {
             let all = BTreeSet::from_iter(poll.answered.iter().chain(&server));
-            all.iter().filter(|it| !keys.revocations.covers_name(it)).count() >= poll.needed
+            if all.iter().filter(|it| !keys.revocations.covers_name(it)).count() < poll.needed {
+                return Some(UNVOUCHED);
+            }
+            (!poll.has_lists && !keys.has_own_source).then_some(UNINFORMED)
         };
         let mut poll = keys.witnesses.0.lock().await;
         poll.take_if(|it| {
             it.token.as_ref().map(Token::reveal) != self.token.as_ref().map(Token::reveal)
         });
-        if poll.as_ref().is_none_or(|it| !is_enough(it) && it.ended.elapsed() > POLL_AGAIN_AFTER) {
+        if poll
+            .as_ref()
+            .is_none_or(|it| lack(it).is_some() && it.ended.elapsed() > POLL_AGAIN_AFTER)
+        {
             *poll = Some(self.poll(keys, LONGEST_POLL.min(self.timeout / 2)).await);
         }
-        poll.as_ref().filter(|it| is_enough(it)).map(drop).ok_or_else(|| unreachable(UNVOUCHED))
+        poll.as_ref().map_or(Some(UNVOUCHED), lack).map_or(Ok(()), |why| Err(unreachable(why)))
     }
 
-    /// Asks some servers for their revocations, which needs no token, and gives them the client's timeout to answer.
+    /// Asks some servers for their revocations, which they give with any token or none, and gives them the client's timeout to answer.
     pub(crate) async fn learn_revocations(&self) {
         if let Some(keys) = &self.keys {
             self.poll(keys, self.timeout).await;
@@ -200,18 +230,20 @@ impl Client {
             asking.spawn(timeout(within, async move { client.ask_for_lists(&address).await }));
         }
         let needed = least.max(asking.len() / 2 + 1);
-        let answered = asking.join_all().await.into_iter().flatten().flatten();
+        let answers = Vec::from_iter(asking.join_all().await.into_iter().flatten().flatten());
+        let has_lists = answers.iter().any(|it| it.1 == Shown::SameToken);
+        let answered = answers.into_iter().map(|it| it.0);
         let answered = answered.filter(|it| Some(it) != keys.me.as_ref()).collect();
-        Poll { token: self.token.clone(), answered, needed, ended: Instant::now() }
+        Poll { token: self.token.clone(), answered, needed, has_lists, ended: Instant::now() }
     }
 
-    /// Returns whose key has answered.
-    async fn ask_for_lists(&self, address: &str) -> Option<Name> {
+    /// Returns whose key has answered, and what it has shown.
+    async fn ask_for_lists(&self, address: &str) -> Option<(Name, Shown)> {
         let known = &self.keys.as_ref()?.revocations;
         match self.dial(address, |it| &it.greeting).await.ok()? {
             Dialled::Tls(mut stream, leaf) => {
-                greeting::greet(&mut stream, None, known).await.ok()?;
-                known.server_of(&leaf)
+                let shown = greeting::greet(&mut stream, self.token.as_ref(), known).await.ok()?;
+                Some((known.server_of(&leaf)?, shown))
             }
             Dialled::Plain(_) => None,
         }
