@@ -86,7 +86,7 @@ impl ManagedFleet {
         let mut learned = learn(&client, &ports_of(seeds), None, Goal::Certainty(&seen)).await;
         if let Some(Port { address, .. }) = &learned.stranger {
             return Err(Error::Directory(format!(
-                "{} leads to a fleet of this name at {address}, which has none of this file's servers. If you \
+                "{} leads to a fleet of this name at {address}, which does not have all this file's servers. If you \
                  mean another fleet, rename the fleet file, or move the .roll file away. If you mean that one, \
                  give `--seed {address}`",
                 roll.path().display()

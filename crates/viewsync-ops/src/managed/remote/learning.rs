@@ -39,7 +39,7 @@ pub(super) struct Learned {
     pub answers: BTreeMap<Name, Answer>,
     /// The ports that could not be reached.
     pub silent: BTreeMap<Port, RequestError>,
-    /// A port that only the notes led to, and whose record has no server that the caller knows. It may be another
+    /// A port that only the notes led to, and whose record lacks a server that the caller knows. It may be another
     /// fleet's, and then so may all the rest.
     pub stranger: Option<Port>,
 }
@@ -82,10 +82,12 @@ struct Kin {
 }
 
 impl Kin {
+    /// One that only the notes lead to must account for every server that the caller knows, since two fleets can share some.
     fn meet(&mut self, port: Port, record: &Record) {
-        let mut serving = ports_in(record)
-            .filter(|it| it.server.as_ref().is_some_and(|name| !record.is_retired(name)));
-        if self.ports.contains(&port) || serving.any(|it| self.ports.contains(&it)) {
+        let known = self.ports.iter().filter_map(|it| Some((it.server.as_ref()?, it)));
+        let serving = Vec::from_iter(known.filter(|(name, _)| !record.is_retired(name)));
+        let has_all = serving.iter().all(|(name, it)| Port::of(record, name).as_ref() == Some(*it));
+        if self.ports.contains(&port) || has_all && !serving.is_empty() {
             self.ports.extend(ports_in(record));
         } else {
             self.others.insert(record.version().generation, port);
