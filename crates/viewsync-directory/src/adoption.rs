@@ -68,14 +68,9 @@ pub enum CannotAdopt {
     /// The record that was fetched is not the one that the answers lead to.
     #[error("the copies changed meanwhile: run this again")]
     WrongBase,
-    /// The first of these run release 0.4.0, whose controller would end the doubt without the second.
-    #[error(
-        "upgrade {} first, since 0.4.0 cannot wait for {}, which no copy lists. Or start those, or erase them \
-         and name them with --gone",
-        some_of(.0),
-        some_of(.1)
-    )]
-    NoRollCall(Vec<Name>, Vec<Name>),
+    /// The record would be in doubt, and all these run release 0.4.0, which has no roll call.
+    #[error("upgrade one of {} first: the record may have lost edits, and 0.4.0 has no roll call", some_of(.0))]
+    NoRollCall(Vec<Name>),
     /// No server of the record has answered.
     #[error("no server of the fleet answered")]
     Nobody,
@@ -197,12 +192,14 @@ impl Adoption {
         let lost = Vec::from_iter(lost.cloned());
         changes.extend(lost.iter().cloned().map(Change::Name));
         changes.extend(self.gone.iter().cloned().map(Change::Park));
-        if changes.contains(&Change::SetDoubt(true)) {
+        let is_in_doubt = changes.contains(&Change::SetDoubt(true));
+        if is_in_doubt {
             changes.extend(self.void_tombstones(base, &lost));
         }
         changes.extend(running.iter().filter(|it| base.is_parked(it)).cloned().map(Change::Unpark));
-        let size = if running.len() < REPLICAS.into() { SMALL_DIRECTORY } else { REPLICAS.into() };
-        let servers = running.iter().map(|it| (it, fleet.servers[it].rack.as_deref()));
+        let hosts = self.hosts(&running, is_in_doubt)?;
+        let size = if hosts.len() < REPLICAS.into() { SMALL_DIRECTORY } else { REPLICAS.into() };
+        let servers = hosts.iter().map(|it| (it, fleet.servers[it].rack.as_deref()));
         let roster =
             Placement::new(servers, std::iter::empty(), |_| true).place(&generation.group(), size);
         let group =
@@ -217,18 +214,20 @@ impl Adoption {
         }
         let (entry, mut record) = (Entry { generation, ..base.entry(changes) }, base.clone());
         record.apply(&entry);
-        self.check_releases(&record)?;
         Ok(Plan { record: record.into(), assurance, entry })
     }
 
-    /// Any server that runs may come to be the controller, and one of 0.4.0 waits only for servers with an entry.
-    fn check_releases(&self, record: &Record) -> Result<(), CannotAdopt> {
-        let old = self.answers.iter().filter(|it| !it.1.can_call_the_roll());
-        let old = Vec::from_iter(old.map(|it| it.0.clone()));
-        let unlisted = Vec::from_iter(record.awaited_by_name().cloned());
-        match !old.is_empty() && !unlisted.is_empty() {
-            true => Err(CannotAdopt::NoRollCall(old, unlisted)),
-            false => Ok(()),
+    /// Those that may run the new directory. One of release 0.4.0 would end a doubt by its own rules, which is harmless
+    /// only if no fleet has been managed before, and no server has a roll call to answer.
+    fn hosts(&self, running: &[Name], is_in_doubt: bool) -> Result<Vec<Name>, CannotAdopt> {
+        let upgraded = running.iter().filter(|it| self.answers[*it].can_call_the_roll());
+        let is_first = self.copies().next().is_none()
+            && self.remains.is_none()
+            && self.seen.noted.generation.is_none();
+        match Vec::from_iter(upgraded.cloned()) {
+            upgraded if is_in_doubt && !upgraded.is_empty() => Ok(upgraded),
+            _ if is_in_doubt && !is_first => Err(CannotAdopt::NoRollCall(running.into())),
+            _ => Ok(running.into()),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use viewsync_proto::tagged;
 
-use crate::entry::Entry;
+use crate::entry::{Change, Entry};
 use crate::message::Offer;
 use crate::record::Record;
 use crate::version::Version;
@@ -20,8 +20,12 @@ pub struct Directory {
     #[n(0)]
     #[cbor(with = "tagged::arc")]
     record: Arc<Record>,
+    /// Release 0.4.0 reads this as a possible loss, and stops. It is also set during a doubt, which that would end early.
     #[n(1)]
-    pub(crate) may_have_lost: bool,
+    stops_old_builds: bool,
+    /// Release 0.4.0 has only the other.
+    #[n(2)]
+    may_have_lost: Option<bool>,
     #[cbor(skip)]
     recent: VecDeque<Entry>,
 }
@@ -29,7 +33,8 @@ pub struct Directory {
 impl Directory {
     /// The state that a new group starts with, from the record that its adoption made.
     pub fn new(record: Arc<Record>) -> Directory {
-        Directory { record, may_have_lost: false, recent: VecDeque::new() }
+        let stops_old_builds = record.is_in_doubt();
+        Directory { record, stops_old_builds, may_have_lost: Some(false), recent: VecDeque::new() }
     }
 
     /// The newest version.
@@ -39,9 +44,10 @@ impl Directory {
 
     /// Takes one message of the group, in total order. Returns false, and does nothing, if another entry got there first.
     pub fn handle_entry(&mut self, entry: Entry) -> bool {
-        if self.may_have_lost || !Arc::make_mut(&mut self.record).apply(&entry) {
+        if self.may_have_lost() || !Arc::make_mut(&mut self.record).apply(&entry) {
             return false;
         }
+        (self.stops_old_builds, self.may_have_lost) = (self.record.is_in_doubt(), Some(false));
         self.recent.push_back(entry);
         let mut changes = 0;
         let kept = self.recent.iter().rev().take_while(|it| {
@@ -54,7 +60,16 @@ impl Directory {
 
     /// Call when the group begins an epoch that may have lost messages. The directory then stops for good (D3).
     pub fn handle_possible_loss(&mut self) {
-        self.may_have_lost = true;
+        (self.stops_old_builds, self.may_have_lost) = (true, Some(true));
+    }
+
+    pub(crate) fn may_have_lost(&self) -> bool {
+        self.may_have_lost.unwrap_or(self.stops_old_builds)
+    }
+
+    /// Whether this entry begins a doubt, or is made during one. No member of release 0.4.0 may then read it (D10).
+    pub fn is_for_the_roll_call(&self, entry: &Entry) -> bool {
+        self.record.is_in_doubt() || entry.changes.contains(&Change::SetDoubt(true))
     }
 
     /// It is empty if the copy is up to date, or cannot go there.

@@ -45,7 +45,7 @@ impl Answer {
         self.is_in_doubt == Some(true) && is_apart && !record.is_in_doubt()
     }
 
-    /// Whether the server's release has the roll call, and so may run a directory that awaits servers by name.
+    /// Whether the server's release has the roll call, and so may run the directory of a record in doubt.
     pub(crate) fn can_call_the_roll(&self) -> bool {
         self.is_in_doubt.is_some()
     }

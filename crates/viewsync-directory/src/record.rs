@@ -232,11 +232,6 @@ impl Record {
         self.named.iter().filter(|it| !self.description.servers.contains_key(*it))
     }
 
-    /// Those of them that a roll call waits for. A controller of 0.4.0 would end the doubt without them.
-    pub(crate) fn awaited_by_name(&self) -> impl Iterator<Item = &Name> {
-        self.unlisted().filter(|it| self.is_in_doubt && !self.is_gone(it))
-    }
-
     /// Whether it has no entry for this server, and has not retired it.
     pub fn lacks(&self, server: &Name) -> bool {
         !self.description.servers.contains_key(server) && !self.is_retired(server)

@@ -92,8 +92,8 @@ impl Controller {
 
     /// What to send a server: in reply to its report, and whenever the record or [`Controller::published`] changes.
     pub fn offer(&self, directory: &Directory, to: &Name) -> Offer {
-        let Some(heard) = self.heard.get(to).filter(|_| !directory.may_have_lost) else {
-            return Offer { may_stop: directory.may_have_lost, ..Offer::default() };
+        let Some(heard) = self.heard.get(to).filter(|_| !directory.may_have_lost()) else {
+            return Offer { may_stop: directory.may_have_lost(), ..Offer::default() };
         };
         let (record, Report { disk, process, is_stopping, .. }) =
             (directory.record(), &heard.report);
@@ -159,7 +159,7 @@ impl Controller {
 
     /// What keeps the directory from editing, for `status` to show.
     pub fn trouble(&self, now: Time, directory: &Directory) -> Option<Trouble> {
-        if directory.may_have_lost {
+        if directory.may_have_lost() {
             return Some(Trouble::MayHaveLost);
         }
         self.reports(now).find_map(|(from, report)| trouble_with(directory.record(), from, report))
@@ -201,7 +201,7 @@ impl Controller {
             !it.is_stopping
                 && it.disk.version.is_some()
                 && !healing.is_shunned(server, it.process)
-                && (it.disk.can_call_the_roll() || record.awaited_by_name().next().is_none())
+                && (it.disk.can_call_the_roll() || !record.is_in_doubt())
         };
         self.fresh(now, server).is_some_and(is_fit)
             && !record.is_drained(server)

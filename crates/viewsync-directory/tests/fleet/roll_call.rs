@@ -137,6 +137,37 @@ fn a_server_of_the_last_release_has_not_answered() {
     assert_eq!(world.summary().roll_call.unwrap()[&Key::Server(server(0))], "upgrade it");
 }
 
+/// What release 0.4.0 keeps of the directory's state. It makes no edit after a possible loss.
+#[derive(minicbor::Encode, minicbor::Decode)]
+struct OldDirectory {
+    #[n(0)]
+    record: Record,
+    #[n(1)]
+    may_have_lost: bool,
+}
+
+#[test]
+fn the_last_release_takes_a_directory_in_doubt_for_a_lost_one() {
+    let as_old = |it: &Directory| decode::<OldDirectory>(&encode(it)).unwrap();
+    let controller = Controller::new(Time::default());
+    let trouble =
+        |bytes: Vec<u8>| controller.trouble(Time::default(), &decode::<Directory>(&bytes).unwrap());
+    let world = World::new(2, &[1]);
+    let mut directory = Directory::new(world.copy(0).record().unwrap().clone());
+    assert!(!as_old(&directory).may_have_lost);
+    assert_eq!(trouble(encode(&as_old(&directory))), None);
+
+    let version = directory.record().version();
+    let entry = controller.doubt(Time::default(), &directory, version).unwrap().unwrap();
+    assert!(directory.is_for_the_roll_call(&entry) && directory.handle_entry(entry));
+    for directory in [&directory, &Directory::new(directory.record().clone())] {
+        assert!(as_old(directory).may_have_lost);
+        assert_eq!(trouble(encode(directory)), None);
+        // It has dropped every entry since, so it stays stopped when it is upgraded.
+        assert_eq!(trouble(encode(&as_old(directory))), Some(Trouble::MayHaveLost));
+    }
+}
+
 #[test]
 fn an_old_tombstone_is_dropped_and_its_group_taken_in_again() {
     let mut world = with_gala(3, &[1]);

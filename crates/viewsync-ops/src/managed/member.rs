@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use viewsync::directory::{
-    Answer, Controller, Directory, Offer, REPORT_EVERY, Record, Report, Time, Version, decode,
-    encode,
+    Answer, Controller, Directory, Entry, Offer, REPORT_EVERY, Record, Report, Time, Version,
+    decode, encode,
 };
 use viewsync::{Bytes, Event, Events, Group, Name, Origin, ViewId};
 
@@ -168,6 +168,11 @@ impl Member {
         Ok(())
     }
 
+    async fn broadcast_entry(&self, view: ViewId, entry: Entry) -> Result<(), String> {
+        let message = self.as_controller(|_, directory| Message::of(entry, directory))?;
+        self.broadcast(view, &message).await
+    }
+
     async fn control(&self, first: Arc<Record>) {
         let mut published = None;
         loop {
@@ -217,7 +222,7 @@ impl Member {
                 for (group, roster) in entry.placings() {
                     tracing::info!(%group, roster = roster.join(","), "placing a group");
                 }
-                self.broadcast(view, &Message::Entry(entry)).await
+                self.broadcast_entry(view, entry).await
             }
             None => Ok(()),
         }

@@ -21,9 +21,19 @@ pub(super) enum Message {
     },
     #[n(1)]
     Entry(#[n(0)] Entry),
+    /// The same during a doubt. A member of release 0.4.0, which would end that early, cannot read it, and so stops.
+    #[n(2)]
+    RollCall(#[n(0)] Entry),
 }
 
 impl Message {
+    pub fn of(entry: Entry, directory: &Directory) -> Message {
+        match directory.is_for_the_roll_call(&entry) {
+            true => Message::RollCall(entry),
+            false => Message::Entry(entry),
+        }
+    }
+
     pub fn first(directory: &Directory) -> Vec<Message> {
         let bytes = encode(directory);
         let part = |(index, part): (usize, &[u8])| Message::First {
@@ -47,7 +57,9 @@ pub(super) struct Replicated {
 impl Replicated {
     pub fn apply(&mut self, payload: &[u8]) {
         match (decode(payload), &mut self.directory) {
-            (Ok(Message::Entry(entry)), Some(directory)) => _ = directory.handle_entry(entry),
+            (Ok(Message::Entry(entry) | Message::RollCall(entry)), Some(directory)) => {
+                directory.handle_entry(entry);
+            }
             (Ok(Message::First { offset, total, part }), None) => {
                 self.parts.truncate(offset);
                 self.parts.extend(part);

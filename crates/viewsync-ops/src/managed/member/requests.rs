@@ -8,7 +8,6 @@ use tokio::sync::{Notify, watch};
 use viewsync::Name;
 use viewsync::directory::{Controller, Directory, Entry, Offer, Refusal, Version};
 
-use super::replicated::Message;
 use super::{Member, NOT_CONTROLLER};
 use crate::client::directory::{Command, Outcome, Shown};
 use crate::files::Secrets;
@@ -108,7 +107,7 @@ impl Member {
             Err(why) => return Ok(Outcome::Refused(why.to_string())),
         };
         let version = entry.version();
-        self.broadcast(view, &Message::Entry(entry)).await?;
+        self.broadcast_entry(view, entry).await?;
         let is_made = self.as_controller(|_, directory| directory.record().extends(version))?;
         is_made.then_some(Outcome::Done(version)).ok_or_else(|| NOT_CONTROLLER.into())
     }
