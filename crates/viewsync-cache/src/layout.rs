@@ -35,6 +35,6 @@ impl FiledServers for ServersOf {
         let is_trusted = !self.1.as_ref().is_some_and(|it| it.covers_name(server));
         let [client, cluster] =
             [&spec.client, &spec.cluster].map(|it| it.as_deref().filter(|_| is_trusted));
-        Some(FiledServer { address: &spec.address, client, cluster })
+        Some(FiledServer { address: &spec.address, client, cluster, rack: spec.rack.as_deref() })
     }
 }

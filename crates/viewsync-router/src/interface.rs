@@ -68,6 +68,8 @@ pub struct FiledServer<'a> {
     pub client: Option<&'a str>,
     /// Where Redis Cluster clients do.
     pub cluster: Option<&'a str>,
+    /// Its rack.
+    pub rack: Option<&'a str>,
 }
 
 impl<'a> FiledServer<'a> {

@@ -487,7 +487,8 @@ impl Router {
             | Purpose::Census(_)
             | Purpose::Inquiry(_)
             | Purpose::Notice
-            | Purpose::Referral(_) => {}
+            | Purpose::Referral(_)
+            | Purpose::Trial => {}
         }
     }
 }

@@ -442,6 +442,51 @@ fn a_relay_that_withholds_a_confirmation_is_not_used_for_the_next_attempt() {
     assert_ne!(first_hops[0], first_hops[1]);
 }
 
+/// Of 600 servers only the owner answers. A call to any other fails when its dial times out.
+#[test]
+fn silent_relays_delay_the_first_write_and_no_other() {
+    let mut it = Outsider::new();
+    let servers = (0..600).map(|number| format!("s{number:03}").parse().unwrap());
+    let group = FiledGroup { roster: vec!["a".parse().unwrap()], ..FiledGroup::default() };
+    let layout = || Layout {
+        groups: [("g".parse().unwrap(), group.clone())].into(),
+        servers: Box::new(std::collections::BTreeSet::from_iter(servers.clone())),
+    };
+    let (mut dials, mut waits) = (VecDeque::new(), Vec::new());
+    for _ in 0..10 {
+        it.router.set_layout(layout());
+        it.router.handle_input(it.now, 1, b"SET seat ann\n", false);
+        let began = it.now;
+        while it.now - began < Duration::from_secs(12) {
+            it.now = it.now + Duration::from_millis(10);
+            while let Some((_, ticket)) = dials.pop_front_if(|(at, _)| *at <= it.now) {
+                it.router.handle_reply(it.now, ticket, Err(AskFailure::NotDelivered));
+            }
+            it.router.poll(it.now);
+            while let Some(action) = it.router.poll_action() {
+                let Action::Ask(ticket, to, question) = action else { continue };
+                let reply = match minicbor::decode(&question).unwrap() {
+                    _ if &*to != "a" => {
+                        dials.push_back((it.now + Duration::from_secs(2), ticket));
+                        continue;
+                    }
+                    Question::Execute(_, batch, _) => {
+                        waits.push((it.now - began).as_millis());
+                        it.batches.push_back((ticket, batch));
+                        it.serve();
+                        continue;
+                    }
+                    Question::Locate { known: Some(_), .. } => Reply::SameTerm,
+                    _ => lead(Route::Primary(PLACEMENT.clone())),
+                };
+                it.router.handle_reply(it.now, ticket, Ok(encode(&reply)));
+            }
+        }
+        assert_eq!(it.heard(), "+OK\r\n");
+    }
+    assert!(waits[0] < 7000 && waits[1..].iter().all(|it| *it < 100), "{waits:?}");
+}
+
 #[test]
 fn a_server_off_the_roster_is_not_believed_about_the_operator_by_an_owner_or_a_relay() {
     let mut it = Outsider::new();

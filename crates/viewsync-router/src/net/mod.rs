@@ -51,6 +51,8 @@ pub enum Purpose {
     /// Only to tell.
     Notice,
     Referral(GroupId),
+    /// To see whether a relay that has failed is back.
+    Trial,
 }
 
 /// A question that is under way.
@@ -277,6 +279,9 @@ impl Net {
     }
 
     fn ask(&mut self, to: Name, way: Way, question: Question, purpose: Purpose) -> u64 {
+        if let Some(relay) = self.paths.begin_trial(&to, self.clock.now) {
+            self.ask(relay, Way::Direct, Question::Groups(None), Purpose::Trial);
+        }
         let (ticket, mut first_hop) = (self.new_ticket(), to.clone());
         if to == self.config.server {
             self.own_questions.push_back((ticket, question));
@@ -333,6 +338,12 @@ impl Net {
             | Purpose::Feed(id)
             | Purpose::Test(id) => id,
             Purpose::Notice => return None,
+            Purpose::Trial => {
+                if !matches!(reply, Reply::Failed(_)) {
+                    self.paths.note_passed_trial(&asked.to);
+                }
+                return None;
+            }
             Purpose::Census(extent) => {
                 self.handle_census_reply(extent, &asked, reply);
                 return None;
@@ -385,7 +396,7 @@ impl Net {
         let next = match failed.way {
             Way::Usual if failed.first_hop != failed.to => Some(Way::Aside),
             Way::Usual | Way::Aside => self.random.choice(others).map(Way::Through),
-            Way::Through(_) => None,
+            Way::Through(_) | Way::Direct => None,
         };
         self.groups[id].approach.detour = next.map(|way| (way, self.clock.now + DETOUR_LASTS));
     }

@@ -4,15 +4,17 @@
 //! servers are divided into rows, and the first few of each row relay for the rest, each to its share of the fleet.
 //! One alone would need a whole row's CPU time, which it cannot get on a crowded machine. A server calls an owner itself
 //! only if the two have a connection anyway, or enough traffic to pay for one.
+//!
+//! Rows follow racks, so a rack that fails takes no relay from the servers that are left.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync_engine::slot;
 use viewsync_proto::{Name, Time};
 
-use crate::Layout;
 use crate::limits::{BATCHES_WORTH_A_CONNECTION, NEIGHBOURS, ROW_RELAYS, ROW_SERVERS};
 use crate::timing::{DETOUR_LASTS, NEWS_LASTS};
+use crate::{FiledServers, Layout};
 
 #[derive(Debug, Clone, PartialEq)]
 pub enum Way {
@@ -22,13 +24,20 @@ pub enum Way {
     Aside,
     /// Through this member, since the direct path is dead.
     Through(Name),
+    /// Through nobody, since every relay that has been asked is silent.
+    Direct,
 }
+
+/// How many relays are tried before a server calls for itself. Each that is silent costs a dial's timeout.
+const RELAYS_TRIED: usize = 3;
 
 #[derive(Default)]
 pub struct Paths {
-    /// For each share: its own row's and then the others', each with the time until which it is avoided. Another
-    /// row's has its connections already, so a failure costs one dial. A relay has none for its own share.
-    relays: [Vec<(Name, Time)>; ROW_RELAYS],
+    /// For each share, the best first. Another row's has its connections already, so a failure costs one dial.
+    /// A relay has none for its own share.
+    relays: [Vec<Name>; ROW_RELAYS],
+    /// The relays that have failed, and when each is next due for a trial. Until it passes one, it is not used.
+    avoided: BTreeMap<Name, Time>,
     /// Those that share a group with this one.
     partners: BTreeSet<Name>,
     /// The next few in the order of names.
@@ -51,17 +60,10 @@ struct Contact {
 
 impl Paths {
     pub fn file(&mut self, me: &Name, layout: &Layout) {
+        self.relays = relays_of(me, &*layout.servers);
+        self.avoided.retain(|it, _| self.relays.iter().any(|relays| relays.contains(it)));
         let servers = layout.servers.names().into_iter();
         let rank = servers.clone().take_while(|it| *it < me).count();
-        let rows = if servers.len() > ROW_SERVERS { usize::MAX } else { 0 };
-        self.relays = std::array::from_fn(|place| {
-            let column = servers.clone().skip(place).step_by(ROW_SERVERS).take(rows);
-            let from_own_row = column.clone().cycle().skip(rank / ROW_SERVERS).take(column.len());
-            from_own_row
-                .take_while(|it| *it != me)
-                .map(|it| (it.clone(), Time::default()))
-                .collect()
-        });
         let around = servers.clone().skip(rank).chain(servers.take(rank));
         let around = Vec::from_iter(around.filter(|it| *it != me));
         self.other_servers = around.len();
@@ -76,14 +78,15 @@ impl Paths {
     pub fn relay_to(&self, server: &Name, way: &Way, now: Time) -> Option<Name> {
         let relay = match way {
             Way::Through(member) => member,
+            Way::Direct => return None,
             _ if self.partners.contains(server) => return None,
             _ if self.contacts.get(server).is_some_and(|it| now < it.busy_until) => {
                 return None;
             }
             Way::Usual | Way::Aside => {
-                let relays = &self.relays[usize::from(slot(server.as_bytes())) % ROW_RELAYS];
-                let working = relays.iter().filter(|(_, until)| *until <= now);
-                &working.take(if *way == Way::Aside { 2 } else { 1 }).last()?.0
+                let relays = self.relays[share_of(server)].iter();
+                let working = relays.filter(|it| !self.avoided.contains_key(*it));
+                working.take(if *way == Way::Aside { 2 } else { 1 }).last()?
             }
         };
         (relay != server).then(|| relay.clone())
@@ -111,13 +114,51 @@ impl Paths {
 
     pub fn note_failure(&mut self, server: &Name, now: Time, may_turn: impl FnOnce() -> bool) {
         self.contacts.remove(server);
-        if let Some((_, until)) =
-            self.relays.iter_mut().flatten().find(|(relay, _)| relay == server)
-            && (now < *until || may_turn())
+        if self.relays.iter().any(|it| it.contains(server))
+            && (self.avoided.contains_key(server) || may_turn())
         {
-            *until = now + DETOUR_LASTS;
+            self.avoided.insert(server.clone(), now + DETOUR_LASTS);
         }
     }
+
+    /// A relay to this server that is due to be asked whether it is back. No request waits for the answer.
+    pub fn begin_trial(&mut self, server: &Name, now: Time) -> Option<Name> {
+        if self.avoided.is_empty() {
+            return None;
+        }
+        let relays = &self.relays[share_of(server)];
+        let due = relays.iter().find(|it| self.avoided.get(*it).is_some_and(|at| *at <= now))?;
+        self.avoided.insert(due.clone(), Time::NEVER);
+        Some(due.clone())
+    }
+
+    pub fn note_passed_trial(&mut self, relay: &Name) {
+        self.avoided.remove(relay);
+    }
+}
+
+fn share_of(server: &Name) -> usize {
+    usize::from(slot(server.as_bytes())) % ROW_RELAYS
+}
+
+/// For each share: its own row's relay and then those of the next rows, with any in its own rack first.
+fn relays_of(me: &Name, servers: &dyn FiledServers) -> [Vec<Name>; ROW_RELAYS] {
+    let placed = |it| (servers.get(it).and_then(|it| it.rack), it);
+    let mut all = Vec::from_iter(servers.names().into_iter().map(placed));
+    if all.len() <= ROW_SERVERS {
+        return Default::default();
+    }
+    all.sort();
+    let (own, rows) = (placed(me), all.chunks(ROW_SERVERS).enumerate());
+    let own_row = all.partition_point(|it| *it < own) / ROW_SERVERS;
+    std::array::from_fn(|share| {
+        // The places shift, or racks that are dealt out in turn could have one share's relays in every row.
+        let relays = rows.clone().cycle().skip(own_row).take(rows.len());
+        let relays = relays.filter_map(|(number, row)| row.get((share + number / 2) % ROW_RELAYS));
+        let mut relays = Vec::from_iter(relays.take_while(|it| **it != own));
+        relays.sort_by_key(|it| it.0 != own.0);
+        relays.into_iter().take(RELAYS_TRIED).map(|it| it.1.clone()).collect()
+    })
 }
 
 #[cfg(test)]
@@ -158,10 +199,53 @@ mod tests {
         paths.note_failure(&name(32), now, || false);
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(32)));
         paths.note_failure(&name(32), now, || true);
-        assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(64)));
+        assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(65)));
         (0..BATCHES_WORTH_A_CONNECTION).for_each(|_| paths.note_batch(&owner, now));
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now), None);
-        assert_eq!(paths.relay_to(&owner, &Way::Usual, now + DETOUR_LASTS), Some(name(32)));
+        let later = now + DETOUR_LASTS;
+        assert_eq!(paths.relay_to(&owner, &Way::Usual, later), Some(name(65)));
+        assert_eq!(paths.begin_trial(&owner, now), None);
+        assert_eq!(paths.begin_trial(&owner, later), Some(name(32)));
+        assert_eq!(paths.begin_trial(&owner, later), None);
+        paths.note_passed_trial(&name(32));
+        assert_eq!(paths.relay_to(&owner, &Way::Usual, later), Some(name(32)));
+    }
+
+    /// So many servers, which are dealt out to so many racks in turn.
+    #[derive(Debug)]
+    struct Dealt(Vec<Name>, usize);
+
+    impl FiledServers for Dealt {
+        fn names(&self) -> Vec<&Name> {
+            self.0.iter().collect()
+        }
+
+        fn get(&self, server: &Name) -> Option<crate::FiledServer<'_>> {
+            let rack = ["a", "b", "c", "d", "e"][self.0.binary_search(server).ok()? % self.1];
+            Some(crate::FiledServer { rack: Some(rack), ..Default::default() })
+        }
+    }
+
+    #[test]
+    fn a_server_uses_the_relays_of_its_own_rack() {
+        for (servers, racks) in [(600, 3), (600, 5), (192, 4), (200, 2)] {
+            let fleet = Dealt((0..servers).map(name).collect(), racks);
+            let rack = |it: &Name| fleet.get(it).unwrap().rack;
+            for server in &fleet.0 {
+                let relays = relays_of(server, &fleet);
+                assert!(relays.iter().flat_map(|it| it.first()).all(|it| rack(it) == rack(server)));
+            }
+        }
+    }
+
+    #[test]
+    fn racks_that_the_file_does_not_name_never_have_all_of_a_servers_relays() {
+        for (server, racks) in (0..512).flat_map(|it| (2..=8).map(move |racks| (it, racks))) {
+            for relays in paths_of(server, 600).relays.iter().filter(|it| !it.is_empty()) {
+                let rack = |it: &Name| it[1..].parse::<usize>().unwrap() % racks;
+                assert!(relays.iter().any(|it| rack(it) != rack(&relays[0])), "{relays:?}");
+            }
+        }
     }
 
     #[test]

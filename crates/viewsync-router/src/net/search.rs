@@ -49,6 +49,8 @@ pub struct Search {
 struct Candidate {
     server: Name,
     is_being_asked: bool,
+    /// A relay has that question, and it has yet to be asked without one.
+    is_behind_relay: bool,
     /// What its latest answer would mean.
     said: Option<Reach>,
     /// It is asked only for referrals.
@@ -81,8 +83,9 @@ impl Search {
             let is_new = self.candidates.iter().all(|it| it.server != server);
             if is_new && self.candidates.len() < MOST_CANDIDATES {
                 let place = if is_neighbour { self.candidates.len() } else { 0 };
+                let (is_being_asked, is_behind_relay, said) = Default::default();
                 let candidate =
-                    Candidate { server, is_being_asked: false, said: None, is_neighbour };
+                    Candidate { server, is_being_asked, is_behind_relay, said, is_neighbour };
                 self.candidates.insert(place, candidate);
             }
         }
@@ -92,13 +95,18 @@ impl Search {
         self.candidates.iter().position(|it| !it.is_being_asked && it.said.is_none())
     }
 
-    fn take_turn(&mut self, may_repeat: bool) -> Option<Name> {
+    /// A member whose silence may be only its relay's. That must not be held against the group.
+    fn behind_a_silent_relay(&self, clock: &Clock) -> Option<usize> {
+        let is_silent = clock.running - self.unanswered_since? >= clock.paced(BELIEVE_CUT_OFF / 4);
+        let is_hidden = |it: &Candidate| it.is_behind_relay && !it.is_neighbour;
+        let is_untried = |it: &Candidate| !it.is_being_asked && it.said.is_none();
+        let are_all_tried = self.candidates.iter().all(|it| it.is_neighbour || !is_untried(it));
+        self.candidates.iter().position(is_hidden).filter(|_| is_silent && are_all_tried)
+    }
+
+    fn whose_turn(&self, may_repeat: bool) -> Option<usize> {
         let idle = || self.candidates.iter().position(|it| may_repeat && !it.is_being_asked);
-        let mut candidate = self.candidates.remove(self.untried().or_else(idle)?)?;
-        let server = candidate.server.clone();
-        candidate.is_being_asked = true;
-        self.candidates.push_back(candidate);
-        Some(server)
+        self.untried().or_else(idle)
     }
 
     /// What to believe, once no member has given a view for long enough.
@@ -287,7 +295,10 @@ impl Net {
         }
         search.asked_at = now;
         search.unanswered_since.get_or_insert(now);
-        let Some(server) = search.take_turn(is_for_owner) else { return };
+        let hidden = search.behind_a_silent_relay(&self.clock);
+        let hidden = hidden.filter(|_| self.allowance.spend(&self.clock, Expense::Detour));
+        let turn = hidden.or_else(|| search.whose_turn(is_for_owner));
+        let Some(mut candidate) = turn.and_then(|it| search.candidates.remove(it)) else { return };
         let question = match goal {
             Goal::Key(_) => Question::LocateKey(search.key.clone().unwrap_or_default()),
             Goal::Owner(id) | Goal::Roster(id) => Question::Locate {
@@ -298,12 +309,15 @@ impl Net {
         };
         // The relay may be the one that is cut off.
         let trusts_relay = now - search.vouched_at < self.clock.paced(BELIEVE_NO_VIEW);
-        self.ask(
-            server,
-            if trusts_relay { Way::Usual } else { Way::Aside },
-            question,
-            Purpose::Search(goal),
-        );
+        let way = match hidden {
+            Some(_) => Way::Direct,
+            None if trusts_relay => Way::Usual,
+            None => Way::Aside,
+        };
+        let relay = self.paths.relay_to(&candidate.server, &way, self.clock.now);
+        (candidate.is_being_asked, candidate.is_behind_relay) = (true, relay.is_some());
+        self.ask(candidate.server.clone(), way, question, Purpose::Search(goal));
+        search.candidates.push_back(candidate);
     }
 
     pub(super) fn handle_search_reply(&mut self, goal: Goal, asked: &Asked, reply: Reply) {
@@ -332,7 +346,8 @@ impl Net {
         search.add(referrals, false);
         let place = search.candidates.iter().position(|it| it.server == asked.to);
         let Some(mut candidate) = place.and_then(|it| search.candidates.remove(it)) else { return };
-        (candidate.is_being_asked, candidate.said) = (false, said);
+        (candidate.is_being_asked, candidate.is_behind_relay, candidate.said) =
+            (false, false, said);
         if candidate.said.is_some() {
             // Made-up servers fail at once, and each that has lately been called slows every turn of the links.
             if search.untried().is_some() && self.servers.get(&candidate.server).is_some() {
