@@ -68,7 +68,7 @@ class Sale:
             try:
                 while self.is_open and self.fleet.running.get(server) is life:
                     await self.claim(reader, writer)
-                    await asyncio.sleep(random.expovariate(self.rate))
+                    await asyncio.sleep(random.uniform(0, 2 / self.rate))
             except (OSError, EOFError):
                 if self.fleet.running.get(server) is life:
                     self.errors["BROKEN"] += 1
