@@ -8,6 +8,6 @@ A model tester, reading the cure for W613, removed gala, created it again and me
 
 **Cost.** After a `merge`, a backup does not replace a file from before it if a lasting key of the merged group has since changed or gone. The operator moves that file away, once.
 
-**Left.** The giver may still be there, while its piece has gone through a group that was removed, and the origin has been made again and merged away, all between two backups.
+**Left.** The giver may still be there, while its piece has gone through a group that was removed, and the origin has been made again and merged away, all between two backups. [That is now cured](2027-01-10-a-chain-of-moves-hides-a-removal-from-backup.md).
 
 **Test.** `tests/bugs/backups/a-backup-replaces-the-only-copy-of-a-group-that-was-made-again`.

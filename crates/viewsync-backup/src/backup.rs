@@ -84,9 +84,9 @@ impl Backup {
             few(missed, 8)
         );
         lacks.extend(missed);
+        let ledger = record.map(pieces::ledger).transpose()?.unwrap_or_default();
         ensure!(
-            !self.groups.is_empty()
-                || !record.map(pieces::ledger).transpose()?.is_some_and(|it| it.has_orphans()),
+            !self.groups.is_empty() || !ledger.has_orphans(),
             "nothing was written, since some keys have no group until the roll call ends: name the groups to copy"
         );
         let mut recorded = record.map(pieces::of_record).transpose()?.unwrap_or_default();
@@ -102,12 +102,7 @@ impl Backup {
         let (draft, file) = Draft::begin(dir, &path).with_context(cannot_write)?;
 
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let header = Header::new(
-            client.fleet().cluster().clone(),
-            now_ms,
-            lacks.clone(),
-            record.is_some_and(|it| !it.custody().is_empty()),
-        );
+        let header = Header::new(client.fleet().cluster().clone(), now_ms, lacks.clone(), record);
         let mut writer = Writer::new(BufWriter::new(&file), &header)?;
         let mut epochs = BTreeMap::new();
         for group in &groups {
@@ -127,7 +122,9 @@ impl Backup {
         let (_, held) = Reader::open(draft.path())?.check().context("the copy is not sound")?;
         ensure!(has_each_key_once(&header, &held, &recorded), KeysMoved);
         if let Some(earlier) = &earlier {
-            check_no_key_is_lost((&self.file, earlier), (draft.path(), &held), &epochs)
+            let new = earlier.0.record_version.into_iter().flat_map(|it| ledger.begun_since(it));
+            let new = Vec::from_iter(new.cloned());
+            check_no_key_is_lost((&self.file, earlier), (draft.path(), &held), &epochs, &new)
                 .with_context(will_not_replace)?;
         }
         let earlier = earlier.map(|it| it.0);

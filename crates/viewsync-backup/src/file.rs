@@ -12,6 +12,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
+use viewsync::directory::{self, Version};
 use viewsync::{Format, Identity, Name, app_table};
 use viewsync_engine::{Edit, Loader, Piece};
 use viewsync_replica::Share;
@@ -38,12 +39,21 @@ pub struct Header {
     /// The fleet's groups that were not asked for. Format 1 does not say.
     #[n(3)]
     pub lacks: Option<Vec<Name>>,
+    /// The version of a managed fleet's record as it began. Release 0.4.0 does not say.
+    #[n(4)]
+    pub record_version: Option<Version>,
 }
 
 impl Header {
-    pub fn new(cluster: Name, taken_at_ms: u64, lacks: Vec<Name>, has_pieces: bool) -> Header {
-        let version = VERSION - u32::from(!has_pieces);
-        Header { version, cluster, taken_at_ms, lacks: Some(lacks) }
+    pub fn new(
+        cluster: Name,
+        taken_at_ms: u64,
+        lacks: Vec<Name>,
+        record: Option<&directory::Record>,
+    ) -> Header {
+        let version = VERSION - u32::from(record.is_none_or(|it| it.custody().is_empty()));
+        let record_version = record.map(directory::Record::version);
+        Header { version, cluster, taken_at_ms, lacks: Some(lacks), record_version }
     }
 
     pub fn may_have_pieces(&self) -> bool {

@@ -19,13 +19,14 @@ const CLOCKS_DIFFER_MS: u64 = 3_600_000;
 
 type Groups = BTreeMap<Name, Held>;
 
-/// `epochs` are those in which the new copies were taken.
+/// `epochs` are those in which the new copies were taken. The `new` pieces may have begun, empty, since the earlier file.
 pub fn check_no_key_is_lost(
     (earlier, (header, before)): (&Path, &(Header, Groups)),
     (draft, now): (&Path, &Groups),
     epochs: &BTreeMap<&Name, Epoch>,
+    new: &[Piece],
 ) -> anyhow::Result<()> {
-    let history = History { taken_at_ms: header.taken_at_ms, before, now, epochs };
+    let history = History { taken_at_ms: header.taken_at_ms, before, now, epochs, new };
     let (mut files, all) = (None, Vec::from_iter(now.values().flat_map(|it| &it.pieces).cloned()));
     for (giver, old) in before {
         let holders = now.iter().filter(|(_, new)| overlap(&old.pieces, &new.pieces));
@@ -69,6 +70,7 @@ struct History<'a> {
     before: &'a Groups,
     now: &'a Groups,
     epochs: &'a BTreeMap<&'a Name, Epoch>,
+    new: &'a [Piece],
 }
 
 impl History<'_> {
@@ -78,6 +80,13 @@ impl History<'_> {
             let inherited = self.now[lost].lineage.and_then(|it| it.inherited_loss);
             let givers = inherited.map_or("", |_| ", or a group that gave it keys,");
             return Some(format!("{lost}{givers} may have lost data since"));
+        }
+        let is_new = |it: &Piece| {
+            let it = std::slice::from_ref(it);
+            overlap(it, &self.before[giver].pieces) && overlap(it, &self.now[holder].pieces)
+        };
+        if self.new.iter().any(is_new) {
+            return Some(format!("{holder} has been given keys of a group that was created since"));
         }
         // Only a move carries keys, and it tells their holder of any loss. But a giver that has gone
         // may have been removed with its keys, and another of its name merged away.
@@ -153,8 +162,13 @@ mod tests {
             (groups(&[("hall", 3, true), ("gala", 4, true)]), false),
             (groups(&[("hall", 3, true), ("gala", 1, true), ("first", 4, true)]), false),
         ] {
-            let history =
-                History { taken_at_ms: 0, before: &before, now: &now, epochs: &BTreeMap::new() };
+            let history = History {
+                taken_at_ms: 0,
+                before: &before,
+                now: &now,
+                epochs: &BTreeMap::new(),
+                new: &[],
+            };
             let doubt = history.doubt(&"gala".parse().unwrap(), &"hall".parse().unwrap());
             assert_eq!(doubt.is_none(), is_trusted, "{now:?}");
         }

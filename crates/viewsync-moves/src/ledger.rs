@@ -45,6 +45,9 @@ pub struct Holding {
     /// What its last plan was for, if that was a split, and it has been given nothing since.
     #[n(8)]
     pub split: Option<Split>,
+    /// The creation of the youngest group that began, empty, with any of its pieces. It is for backups.
+    #[n(9)]
+    pub(crate) youngest: Option<Serial>,
 }
 
 /// The half that a split chose. A repeat goes by it, since half of what is left would be another quarter.
@@ -117,6 +120,12 @@ impl Ledger {
     /// Every piece, with its group.
     pub fn pieces(&self) -> impl Iterator<Item = (&Name, &Piece)> + Clone {
         self.groups.iter().flat_map(|(group, it)| it.pieces().map(move |piece| (group, piece)))
+    }
+
+    /// The pieces that have changed groups since this version, and may have begun since too, in the place of removed keys.
+    pub fn begun_since(&self, version: Serial) -> impl Iterator<Item = &Piece> {
+        let holdings = self.groups.values().filter(move |it| it.youngest > Some(version));
+        holdings.flat_map(|it| &it.pieces).filter(move |it| it.1 > version).map(|it| &it.0)
     }
 
     /// Whether release 0.4.0 has left pieces with no group.

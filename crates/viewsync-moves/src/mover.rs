@@ -172,8 +172,8 @@ impl Mover {
         let ledger = &facts.ledger;
         for group in facts.movable.iter().filter(|it| !ledger.groups.contains_key(*it)) {
             let pieces = facts.groups[group].iter().map(|it| (it.clone(), Serial::default()));
-            next.groups
-                .insert(group.clone(), Holding { pieces: pieces.collect(), ..Holding::default() });
+            let (pieces, youngest) = (pieces.collect(), facts.created.get(group).copied());
+            next.groups.insert(group.clone(), Holding { pieces, youngest, ..Holding::default() });
         }
         for (from, plan) in ledger.plans() {
             let has_lost = |it| self.report(it).is_some_and(|it| it.may_have_lost);
@@ -245,10 +245,12 @@ impl Mover {
             && !(self.carries_on(facts, from) && self.carries_on(facts, &plan.to));
         let (to, piece) = (plan.to.clone(), plan.pieces.remove(0));
         tracing::info!(%from, %to, has_moved, "the directory ends the move of {piece}");
+        let youngest = next.groups[from].youngest;
         next.groups.entry(to).and_modify(|target| {
             target.last_move = Some((open, has_moved));
             if has_moved {
                 target.gain(piece.clone(), serial);
+                target.youngest = target.youngest.max(youngest);
             }
         });
         next.groups.entry(from.clone()).and_modify(|source| {

@@ -119,8 +119,11 @@ pub fn place_pieces(facts: &Facts, answers: &BTreeMap<Name, Report>, serial: Ser
     for (group, piece) in placed.by_prefix.into_values().flatten() {
         ledger.groups.entry(group.clone()).or_default().gain(piece, serial);
     }
+    let known = facts.ledger.groups.values().filter_map(|it| it.youngest);
+    let youngest = known.chain(facts.created.values().copied()).max();
     for (group, report) in answers {
         let holding = ledger.groups.entry(group.clone()).or_default();
+        holding.youngest = youngest;
         let is_kept = |it: &Move| it.piece.without(holding.pieces()).is_empty();
         holding.last_move =
             report.record.under_way.as_ref().map(|it| (it.progress.serial, is_kept(it)));

@@ -25,6 +25,8 @@ pub struct Facts {
     pub needs_roll_call: bool,
     /// Every cache group that has started, with the pieces that it began with.
     pub groups: BTreeMap<Name, Vec<Piece>>,
+    /// The version that created each of them, if that began with any pieces.
+    pub created: BTreeMap<Name, Serial>,
     /// Those of them whose settings say so.
     pub movable: BTreeSet<Name>,
     /// Those of them whose settings say to halt after a loss.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use viewsync::directory::{Edit, GroupEntry, Record, Stage, decode, is_directory_group};
+use viewsync::directory::{Edit, GroupEntry, Record, Stage, Version, decode, is_directory_group};
 use viewsync::{Name, app_table, toml};
 use viewsync_moves::{Facts, Ledger};
 use viewsync_ops::Client;
@@ -55,6 +55,11 @@ pub fn facts(record: &Record) -> anyhow::Result<Facts> {
         // One whose table cannot be read is halted, or is no cache's.
         if let Some(Ok(began)) = life.and_then(|it| Some(settings::from_agreed(it.app.as_ref()?))) {
             facts.groups.insert(group.clone(), Vec::from_iter(began.share.first_piece(group)));
+            // A count is all that is kept. This generation can only make it seem later.
+            let created = life.filter(|it| it.mark != 0 && !facts.groups[group].is_empty());
+            let created =
+                created.map(|it| Version { count: it.ordered_at, hash: 0, ..facts.version });
+            facts.created.extend(created.map(|it| (group.clone(), it)));
             facts.movable.extend(is_movable(entry).then(|| group.clone()));
             facts.set_to_halt.extend((!carries_on(entry)).then(|| group.clone()));
         }
