@@ -6,6 +6,7 @@ mod concerns;
 mod figures;
 mod group;
 mod moves;
+mod only_copy;
 mod remedy;
 mod sides;
 

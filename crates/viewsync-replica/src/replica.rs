@@ -61,6 +61,8 @@ pub struct Replica {
     suspected: Option<Term>,
     /// Why the snapshot that the state came from was given up on, if it was.
     unreadable_snapshot: Option<String>,
+    /// It has refused one that may lack sales, since its last view. Operators must hear of that between its tries too.
+    may_have_only_copy: bool,
     /// Its latest [`Announcement`], with the view and the digest.
     announced: Option<(ViewId, u64, Box<dyn Receipt>)>,
     /// That of the last [`Output::Pieces`].
@@ -99,6 +101,7 @@ impl Replica {
             polled_at: now.steady(),
             suspected: None,
             unreadable_snapshot: None,
+            may_have_only_copy: false,
             announced: None,
             told_of_pieces: None,
             is_unassigned: false,
@@ -324,6 +327,9 @@ impl Replica {
         let (state, limit) = (&self.state, self.settings.max_memory_bytes());
         let can_evict = self.settings.evicts() && state.engine.next_deadline_ms().is_some();
         Some(match (self.ownership.assignment(), &self.unreadable_snapshot) {
+            (None, _) if self.may_have_only_copy => {
+                Trouble::UnreadableSnapshot(MAY_LACK_SALES.into())
+            }
             (None, Some(why)) => Trouble::UnreadableSnapshot(why.clone()),
             (None, None) if self.ownership.has_stopped() => Trouble::Stopped,
             (None, None) if state.is_halted => Trouble::JoiningHalted,
@@ -407,6 +413,7 @@ impl Replica {
                 let mut restored = self.state.restore(&part, now);
                 if self.state.may_lack_sales && !self.is_from_disk {
                     restored = restored.and(Err(MAY_LACK_SALES.into()));
+                    self.may_have_only_copy = true;
                 }
                 if self.state.skipped.may_differ_from_others() && !self.is_from_disk {
                     restored =
@@ -414,7 +421,10 @@ impl Replica {
                 }
                 return self.judge_snapshot(network, restored);
             }
-            Update::View(view) => self.enter(&view, now),
+            Update::View(view) => {
+                self.may_have_only_copy = false;
+                self.enter(&view, now)
+            }
             Update::Moved(_) => {}
             Update::Primary => self.is_in_minority = false,
             Update::Minority => {

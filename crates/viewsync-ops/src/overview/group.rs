@@ -13,6 +13,7 @@ use viewsync::{
 
 use super::figures::GroupFigures;
 use super::moves::Move;
+use super::only_copy;
 use super::remedy::Remedy;
 use super::sides::Side;
 use crate::survey::{Survey, in_primary};
@@ -245,6 +246,7 @@ impl GroupOverview {
         if let Some((asked, view)) = overview.epoch_asked_for().zip(overview.view.as_mut()) {
             view.epoch = asked;
         }
+        only_copy::put_it_first(group, &mut overview.servers);
         overview.remedy = match (&overview.hung_founder, &obstacle) {
             _ if overview.sides.len() > 1 => {
                 Some(Remedy::choose_a_side(group, &overview.sides, survey))
