@@ -3,7 +3,7 @@
 use viewsync_harness::Signal;
 use viewsync_resp::Value;
 
-use crate::client::{Client, Event, STABLE, assert_error, eventually, words};
+use crate::client::{Client, STABLE, assert_error, eventually, words};
 use crate::cluster::{Cluster, NO_EVICTION};
 use crate::replica::{Replica, three};
 
@@ -173,8 +173,10 @@ fn with_a_channel_and_an_old_file() -> Cluster {
     cluster
 }
 
-/// `None` if its sidecar has noticed first that the donor has gone, and has withdrawn the snapshot unread.
-fn what_a_slow_client_reads_once_the_edit_is_undone() -> Option<Event> {
+/// Its sidecar may notice first that the donor has gone, and withdraw the snapshot unread. `channel_snapshots.rs`
+/// has the other order without that race.
+#[test]
+fn a_client_that_is_slow_to_read_a_channels_snapshot_does_not_take_it_once_the_edit_is_undone() {
     let cluster = with_a_channel_and_an_old_file();
     let mut slow = cluster.connect(2);
     slow.call("JOIN g");
@@ -183,18 +185,13 @@ fn what_a_slow_client_reads_once_the_edit_is_undone() -> Option<Event> {
     eventually("the edit to be undone", || {
         matches!(cluster.connect(0).call("NEXT g TIMEOUT 1"), Value::Error(_)).then_some(())
     });
-    eventually("an event, or the end of its transfer", || {
+    let event = eventually("an event, or the end of its transfer", || {
         let event = slow.events("NEXT g COUNT 1 TIMEOUT 100").pop();
         let is_seeking =
             words(slow.call("GROUPS")).join(" ").contains("g kind group phase seeking");
         (event.is_some() || is_seeking).then_some(event)
-    })
-}
-
-#[test]
-fn a_client_that_is_slow_to_read_a_channels_snapshot_does_not_take_it_once_the_edit_is_undone() {
-    let event = (0..10).find_map(|_| what_a_slow_client_reads_once_the_edit_is_undone());
-    assert_eq!(event.expect("the snapshot was always withdrawn first")[0], "left");
+    });
+    assert!(event.as_ref().is_none_or(|it| it[0] == "left"), "{event:?}");
 }
 
 /// Were the edit undone, that client would go on as a holder of the group's state, and give it to others.

@@ -69,6 +69,11 @@ impl Cluster {
         (0..self.size).for_each(|index| drop(self.tcp(index)));
     }
 
+    pub fn stop(&mut self, index: usize) {
+        self.signal(index, Signal::TERM);
+        self.servers[index].wait().unwrap();
+    }
+
     /// Stops a server gracefully, and starts it with whatever the fleet file now says.
     pub fn restart(&mut self, index: u16) {
         self.signal(index.into(), Signal::TERM);

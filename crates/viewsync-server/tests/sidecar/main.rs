@@ -2,6 +2,7 @@
 // crowd: 2
 
 mod calls;
+mod channel_snapshots;
 mod channels;
 mod client;
 mod cluster;
