@@ -12,7 +12,9 @@ const MOST_DISBELIEVED: f32 = 64.0;
 const DISBELIEF_HALVES_IN_SEGMENTS: f32 = 256.0;
 /// The kernel itself counts a few reports too many, so an explained one makes up for part of an unexplained one.
 const SURPLUS_OF_DOUBLING: f32 = 8.0;
-const EXPLAINED_FOR_EACH: f32 = 8.0;
+const EXPLAINED_FOR_EACH: f32 = 4.0;
+/// The doubling is over once reports have long been rarer than this, which is too few to hide a lossy path.
+const HARMLESS_SHARE: f32 = 0.03;
 /// Or old losses would explain any number of reports.
 const MOST_OPEN: u32 = 256;
 
@@ -44,7 +46,7 @@ pub(in crate::link) struct Tally {
     newer: u32,
     /// So many reports cancel nothing.
     disbelief: f32,
-    /// Unexplained reports. Once they reach [`SURPLUS_OF_DOUBLING`], the network is known to double packets.
+    /// Unexplained reports. From [`SURPLUS_OF_DOUBLING`] the network is known to double packets, and every report counts.
     surplus: f32,
 }
 
@@ -72,10 +74,8 @@ impl Tally {
             self.lost = self.lost.wrapping_add(resent).wrapping_sub(explained);
             return Totals { sent, lost: self.lost, in_flight };
         }
-        if self.disbelief > 0.0 {
-            let halvings = sent.wrapping_sub(last.sent) as f32 / DISBELIEF_HALVES_IN_SEGMENTS;
-            self.disbelief *= (-halvings).exp2();
-        }
+        let segments = sent.wrapping_sub(last.sent) as f32;
+        self.disbelief *= (-segments / DISBELIEF_HALVES_IN_SEGMENTS).exp2();
         self.disbelief += DISBELIEVED_FOR_EACH * (reported - explained) as f32;
         self.disbelief = self.disbelief.min(MOST_DISBELIEVED);
         let disbelieved = explained.min(self.disbelief as u32);
@@ -86,6 +86,11 @@ impl Tally {
         let acknowledged = new.wrapping_sub(in_flight);
         if self.older == 0 || acknowledged.wrapping_sub(self.older_until).cast_signed() > 0 {
             (self.older, self.older_until) = (std::mem::take(&mut self.newer), new);
+        }
+        self.surplus += reported as f32 - HARMLESS_SHARE * segments;
+        self.surplus = self.surplus.min(2.0 * SURPLUS_OF_DOUBLING);
+        if self.surplus < SURPLUS_OF_DOUBLING {
+            (self.surplus, self.disbelief) = (0.0, 0.0);
         }
         Totals { sent, lost: self.lost, in_flight }
     }
@@ -144,15 +149,21 @@ mod tests {
 
     #[test]
     fn a_report_cancels_its_retransmission_although_later_segments_were_acknowledged_first() {
-        let (mut tally, mut counts) = (Tally::default(), TcpCounts::default());
-        let needless = |sample| u32::from((0..1000).contains(&sample)) * 2;
-        for sample in 0..1005 {
-            counts.sent += 10;
-            counts.retransmitted += needless(sample);
-            counts.duplicates += needless(sample - 5) + u32::from(sample % 50 == 0);
-            assert!(tally.add(counts).lost <= 10);
+        let mut once_doubled = Tally::default();
+        found(&mut once_doubled, [0, 0, 300], 1);
+        found(&mut once_doubled, [0, 10, 0], 1);
+        once_doubled.lost = 0;
+        for mut tally in [Tally::default(), once_doubled] {
+            let mut counts = tally.last;
+            let needless = |sample| u32::from((0..1000).contains(&sample)) * 2;
+            for sample in 0..1005 {
+                counts.sent += 10;
+                counts.retransmitted += needless(sample);
+                counts.duplicates += needless(sample - 5) + u32::from(sample % 50 == 0);
+                assert!(tally.add(counts).lost <= 10);
+            }
+            assert_eq!(tally.lost, 0);
         }
-        assert_eq!(tally.lost, 0);
     }
 
     #[test]
