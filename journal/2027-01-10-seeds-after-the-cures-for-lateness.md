@@ -12,5 +12,5 @@ These ran at f113a0c0, with `viewsync-sim --from N --seeds 50000`. **None showed
 | [A relay is sent its own post](2027-01-10-a-relay-was-sent-its-own-post.md), since cured | | | 44753 | 34125 |
 
 - **H602's kind is not gone.** Only large groups get narrow uplinks, and with `--members 18` two seeds in 1,000 left one full (925000000674 and 925000000971, at about f2b70493). Two of the four above begin with a crash, and two with a cut. With the last cure, which changes their course, 24366 passes and the rest still fail.
-- **The false alarm of two primaries** is also seed 7500494. There a server that had recorded an order took a later, lossless epoch of a roster of one for the side that it had passed over. The others were not read. Before these cures, 927860bc failed 4 of the same 50,000 durable seeds, where this build fails 6, and two of those also log two primaries.
+- **The false alarm of two primaries** is also seed 7500494. All five were read later, and are the known issue "An unfinished order stops a group that has moved". An order is recorded and never carried out, the group goes on, and its roster then moves to one server that the order had passed over. Before these cures, 927860bc failed 4 of the same 50,000 durable seeds, where this build fails 6, and two of those also log two primaries.
 - `--cache` 684 and `--moves` 1216, at about 25eaaf05, also ended in a restart that needs an operator.
