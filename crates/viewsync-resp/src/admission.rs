@@ -14,7 +14,6 @@ use crate::limits::Limits;
 
 pub(crate) const LINGER: Duration = Duration::from_secs(5);
 const LINGER_WHEN_CROWDED: Duration = Duration::from_millis(100);
-const HANDSHAKES_PER_TURN: usize = 8;
 /// However many places are free, since anybody can be a stranger and each takes memory.
 const MOST_STRANGERS: usize = 8192;
 const MOST_KNOWN_SOURCES: usize = 1 << 16;
@@ -207,7 +206,6 @@ pub(crate) struct Admission {
     /// What small commands may have of that. They can wait long for their answers, and a large one has
     /// no memory of its own to fall back on.
     pub small_commands: Arc<Semaphore>,
-    handshakes: Semaphore,
     /// By connection id, so oldest first. Dropping the sender closes the connection.
     strangers: Mutex<BTreeMap<u64, (Source, oneshot::Sender<()>)>>,
     /// By which conversations count those of them that have much to write.
@@ -232,7 +230,6 @@ impl Admission {
             known_sources: Mutex::default(),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
             small_commands: Arc::new(Semaphore::new(limits.shared_bytes / 2)),
-            handshakes: Semaphore::new(HANDSHAKES_PER_TURN),
             strangers: Mutex::default(),
             limits,
             gate,
@@ -244,12 +241,6 @@ impl Admission {
     pub fn linger(&self) -> Duration {
         let is_crowded = self.places.available_permits() < self.limits.clients / 8;
         if is_crowded { LINGER_WHEN_CROWDED } else { LINGER }
-    }
-
-    /// Waits for a turn to begin TLS. A rush of handshakes would otherwise keep the runtime from all else.
-    pub async fn handshake_turn(&self) {
-        let _turn = self.handshakes.acquire().await;
-        tokio::task::yield_now().await;
     }
 
     /// A caller has given up before its first turn. It counts only if clients come from its address, so that strangers

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 
 use crate::admission::Admission;
 use crate::command::CommandSpec;
@@ -105,11 +105,12 @@ impl Crew {
     ) {
         let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
         *lock(&self.stations[at].scheduler) = Some(waker);
-        scheduler::run(|may_displace| {
+        // Tokio's count of calls would end a slice in the middle of a connection's read.
+        unconstrained(scheduler::run(|may_displace| {
             let (caller, counted) = self.accept(at, may_displace)?;
             let (begin, commands) = (begin.clone(), self.commands);
             Some(move |task| connection::converse(caller, task, commands, begin, counted))
-        })
+        }))
         .await;
     }
 

@@ -24,6 +24,7 @@ use crate::fronts;
 use crate::handshake::Handshake;
 use crate::limits::Limits;
 use crate::line::RawSocket;
+use crate::scheduler;
 use crate::session::Session;
 use crate::throttle::{BACKLOG, Throttle};
 
@@ -133,23 +134,29 @@ impl Listener {
         Ok(())
     }
 
-    /// Serves each connection on a task of its own. Never returns: dropping the future closes the
-    /// sockets and every connection.
-    pub async fn serve<S: Session>(mut self, mut new_session: impl FnMut() -> S) {
-        let mut connections = JoinSet::new();
-        loop {
-            let caller = poll_fn(|cx| self.poll_caller(cx)).await;
-            while connections.try_join_next().is_some() {}
-            connections.spawn(connection::run(caller, new_session()));
-            // Let it start, and a displaced one close, before taking another descriptor.
-            tokio::task::yield_now().await;
-        }
+    /// Serves each connection with a [`Session`]. However many are busy, they never keep this runtime from its other
+    /// tasks for long. Never returns: dropping the future closes the sockets and every connection.
+    pub async fn serve<S: Session>(mut self, mut new_session: impl FnMut() -> S + Send + 'static) {
+        let mut alone = JoinSet::new();
+        alone.spawn(async move {
+            let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+            scheduler::run(|may_displace| {
+                // One that is displaced must close before another descriptor is taken.
+                (may_displace || self.admission.has_room_for_a_stranger()).then_some(())?;
+                let Poll::Ready(caller) = self.poll_caller(&mut Context::from_waker(&waker)) else {
+                    return None;
+                };
+                let session = new_session();
+                Some(move |task| connection::run(caller, task, session))
+            })
+            .await;
+        });
+        alone.join_all().await;
     }
 
     /// The same, with a [`Conversation`] for each connection. `commands` are for `COMMAND` to describe.
     ///
-    /// The conversations stay on this runtime, and never keep it from its other tasks for long. Once there are many,
-    /// their sockets are served by threads of their own.
+    /// The conversations stay on this runtime. Once there are many, their sockets are served by threads of their own.
     pub async fn converse<C: Conversation>(
         self,
         commands: &'static [CommandSpec],

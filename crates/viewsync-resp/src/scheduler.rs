@@ -6,6 +6,8 @@
 //! A connection is a *newcomer* until its costliest step is over. Newcomers get a share of the time, which is small while
 //! the others are late, since to let more in would then only make more of them late. The newest goes first, because it
 //! is the least likely to have been given up on.
+//!
+//! An *urgent* connection is one that a group waits for. Those go ahead of all others, for up to half of the time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -15,7 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use tokio::task::unconstrained;
+use tokio::task::coop;
 
 /// With a quarter of this, a few deep pipelines made smaller batches, and lost a seventh of their rate.
 pub(crate) const SLICE: Duration = Duration::from_millis(1);
@@ -38,11 +40,15 @@ pub(crate) struct Task {
     is_queued: AtomicBool,
     has_settled_in: AtomicBool,
     is_late: AtomicBool,
+    is_urgent: AtomicBool,
+    /// When its present turn began.
+    turn_began_at: Mutex<Option<Instant>>,
 }
 
 /// Those that have been woken, oldest first.
 #[derive(Default)]
 struct Queues {
+    urgent: VecDeque<Woken>,
     regulars: VecDeque<Woken>,
     newcomers: BTreeMap<u64, Woken>,
     /// It runs only while some connection is waiting.
@@ -67,6 +73,8 @@ struct Scheduler<F> {
     /// The time that regulars get before newcomers have any more.
     owed: Duration,
     are_regulars_late: bool,
+    /// The time that all others get before urgent ones have any more.
+    owed_by_urgent: Duration,
     /// When the last slice ended, if that left work to do.
     gave_way_at: Option<Instant>,
 }
@@ -81,6 +89,22 @@ impl Task {
     /// Whether it has had to wait long for its present turn.
     pub fn is_late(&self) -> bool {
         self.is_late.load(Relaxed)
+    }
+
+    /// Gives way to others, if it has had a whole slice since it first called this in its present turn.
+    pub async fn yield_if_long(&self) {
+        let now = Instant::now();
+        if now - *self.turn_began_at().get_or_insert(now) >= SLICE {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn turn_began_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.turn_began_at.lock().expect("nothing panics while holding this lock")
+    }
+
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.is_urgent.store(is_urgent, Relaxed);
     }
 
     /// It is no longer a newcomer.
@@ -99,6 +123,7 @@ impl Wake for Task {
         if !self.is_queued.swap(true, Relaxed) {
             let woken = Woken { task: self.clone(), at: queues.clock };
             match self.has_settled_in.load(Relaxed) {
+                true if self.is_urgent.load(Relaxed) => queues.urgent.push_back(woken),
                 true => queues.regulars.push_back(woken),
                 false => _ = queues.newcomers.insert(self.number, woken),
             }
@@ -111,6 +136,8 @@ impl Wake for Task {
 
 /// Never returns. `accept` gives what begins the next connection, and is told whether that may displace another.
 /// If it has none even then, it must see that the task is woken when it has.
+///
+/// A slice also ends when tokio's count of calls does, unless the caller has turned that off.
 pub(crate) async fn run<F, B>(mut accept: impl FnMut(bool) -> Option<B>)
 where
     F: Future<Output = ()>,
@@ -125,10 +152,10 @@ where
         newest_served: 0,
         owed: Duration::ZERO,
         are_regulars_late: false,
+        owed_by_urgent: Duration::ZERO,
         gave_way_at: None,
     };
-    // Tokio's count of calls would end a slice in the middle of a connection's read.
-    unconstrained(poll_fn(|cx| scheduler.run_slice(cx, &mut accept))).await
+    poll_fn(|cx| scheduler.run_slice(cx, &mut accept)).await
 }
 
 impl<F: Future<Output = ()>> Scheduler<F> {
@@ -141,10 +168,20 @@ impl<F: Future<Output = ()>> Scheduler<F> {
         let gap = self.gave_way_at.take().map(|at| (began - at).min(LONGEST_STEP));
         lock(&self.queues).clock += gap.unwrap_or_default();
         let (mut now, mut has_newcomers) = (began, true);
-        while now - began < SLICE {
+        while now - began < SLICE && coop::has_budget_remaining() {
             let is_newcomers_turn = has_newcomers && self.owed.is_zero();
-            let regular =
-                if is_newcomers_turn { None } else { lock(&self.queues).regulars.pop_front() };
+            let mut queues = lock(&self.queues);
+            if self.owed_by_urgent.is_zero()
+                && let Some(woken) = queues.urgent.pop_front()
+            {
+                drop(queues);
+                self.poll(woken);
+                self.owed_by_urgent = lap(&mut now).min(2 * LONGEST_STEP);
+                continue;
+            }
+            let before = now;
+            let regular = if is_newcomers_turn { None } else { queues.regulars.pop_front() };
+            drop(queues);
             if let Some(woken) = regular {
                 self.are_regulars_late = self.poll(woken);
                 self.owed = self.owed.saturating_sub(lap(&mut now));
@@ -155,12 +192,17 @@ impl<F: Future<Output = ()>> Scheduler<F> {
             } else {
                 let mut queues = lock(&self.queues);
                 if queues.regulars.is_empty() && queues.newcomers.is_empty() {
+                    self.owed_by_urgent = Duration::ZERO;
+                    if !queues.urgent.is_empty() {
+                        continue;
+                    }
                     (self.owed, self.are_regulars_late) = Default::default();
                     queues.idle_scheduler = Some(cx.waker().clone());
                     return Poll::Pending;
                 }
                 has_newcomers = true;
             }
+            self.owed_by_urgent = self.owed_by_urgent.saturating_sub(now - before);
         }
         lock(&self.queues).clock += (now - began).min(LONGEST_STEP);
         self.gave_way_at = Some(now);
@@ -226,6 +268,7 @@ impl<F: Future<Output = ()>> Scheduler<F> {
         // A connection can be woken after it has ended.
         if let Some(connection) = entry.as_mut().filter(|it| Arc::ptr_eq(&it.task, &task)) {
             task.is_late.store(is_late, Relaxed);
+            task.turn_began_at().take();
             let cx = &mut Context::from_waker(&connection.waker);
             if connection.future.as_mut().poll(cx).is_ready() {
                 *entry = None;
@@ -303,6 +346,24 @@ mod tests {
         })
         .await;
         assert!(most <= 5, "{most} turns in a row");
+    }
+
+    #[tokio::test]
+    async fn an_urgent_connection_waits_for_no_crowd_and_starves_nobody() {
+        static ORDER: Mutex<Vec<bool>> = Mutex::new(Vec::new());
+        let busy = |number, task: Arc<Task>| {
+            task.settle_in();
+            task.set_urgent(number == 0);
+            poll_fn(move |cx| {
+                std::thread::sleep(SLICE / 10);
+                ORDER.lock().unwrap().push(number == 0);
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            })
+        };
+        run_all(1000, busy, || ORDER.lock().unwrap().len() >= 2000).await;
+        let urgent = ORDER.lock().unwrap()[..2000].iter().filter(|it| **it).count();
+        assert!((10..=1000).contains(&urgent), "{urgent} turns, where a regular has two");
     }
 
     #[tokio::test]

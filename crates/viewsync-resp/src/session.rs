@@ -29,6 +29,11 @@ pub trait Session: Send + 'static {
         None
     }
 
+    /// Whether a group waits for this connection. It then has its turns ahead of any crowd.
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
     /// Starts a command of an authenticated client.
     ///
     /// Commands start in order, and the next does not start until this returns (earlier replies

@@ -36,6 +36,7 @@ fn connect(admission: &Arc<Admission>, id: u64, from: &str) -> DuplexStream {
     tokio::spawn(run(
         Caller::new(Box::new(far), source.map(|ip| SocketAddr::new(ip, 1)), false, id, admission)
             .unwrap(),
+        Arc::default(),
         NoCommands,
     ));
     near

@@ -28,6 +28,7 @@ pub struct Client {
     /// The groups in which it has read `left`, until a `JOIN` tells it that one has become a channel.
     /// Before that it would apply the channel's events to the group's state.
     left: HashSet<Name>,
+    has_given_a_snapshot: bool,
 }
 
 impl Session for Client {
@@ -42,6 +43,10 @@ impl Session for Client {
 
     fn reserve(&self) -> Option<Reserve> {
         self.streams.values().next().map(Stream::reserve)
+    }
+
+    fn is_urgent(&self) -> bool {
+        !self.streams.is_empty() || self.has_given_a_snapshot
     }
 
     async fn call(&mut self, command: Command) -> Reply {
@@ -61,8 +66,9 @@ impl Client {
         admin: GroupAdmin,
         account: Arc<Account>,
     ) -> Client {
-        let (streams, cursors, left) = Default::default();
-        Client { slots, channels, admin: admin::Admin::new(admin), account, streams, cursors, left }
+        let (streams, cursors, left, has_given_a_snapshot) = Default::default();
+        let admin = admin::Admin::new(admin);
+        Client { slots, channels, admin, account, streams, cursors, left, has_given_a_snapshot }
     }
 
     async fn call_on_group(&mut self, command: Command) -> Result<Reply, Value> {
@@ -102,6 +108,7 @@ impl Client {
                 let (bytes, step) = (step.bytes(), membership.snapshots.step(id, step));
                 let done = self.slots.waiting.hold(Queue::Snapshots(group), bytes, step).await;
                 done.ok_or_else(snapshots::cancelled)??;
+                self.has_given_a_snapshot = true;
             }
         }
         Ok(Value::OK.into())
@@ -227,8 +234,9 @@ impl Client {
     fn groups(&self) -> Value {
         let server = &self.slots.server;
         let joined = server.status().groups;
+        let joined = HashMap::<_, _>::from_iter(joined.iter().map(|it| (&it.group, it)));
         Value::array(server.groups().into_iter().map(|group| {
-            let status = joined.iter().find(|status| status.group == group);
+            let status = joined.get(&group);
             let view = status.and_then(|status| status.view.as_ref());
             let needs = status.and_then(|status| status.needs);
             let kind = if self.channels.contains(&group) { "channel" } else { "group" };

@@ -91,13 +91,17 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
     let channels = Arc::new(Channels::new(slots.clone()));
     let (gate, unread) = (listener.gate(), Unread::new(MAX_UNREAD_BYTES));
     let admin = service.operations().group_admin();
+    let new_client = {
+        let channels = channels.clone();
+        move || Client::new(slots.clone(), channels.clone(), admin.clone(), unread.open())
+    };
     let mut status = ExitCode::FAILURE;
     tokio::select! {
         biased;
         () = channels.run() => {}
         () = heap::keep_trimmed() => {}
         () = follow_reloads(&server, secrets, gate) => {}
-        () = listener.serve(|| Client::new(slots.clone(), channels.clone(), admin.clone(), unread.open())) => {}
+        () = listener.serve(new_client) => {}
         () = async {
             status = service.run().await;
             tokio::time::sleep(FAREWELL).await;
