@@ -20,7 +20,7 @@ use crate::script::Scripting;
 use crate::{Context, Host};
 
 /// A buffer that one large request has grown is cut back to this.
-pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
+pub const KEPT_BUFFER_BYTES: usize = 256 << 10;
 /// So many of a range are removed between two looks at the time.
 const MEMBERS_PER_SLICE: usize = 1000;
 /// No client is given this.
@@ -99,7 +99,6 @@ impl Call {
     ) -> Result {
         self.context = *context;
         self.reply.bytes.clear();
-        self.reply.bytes.shrink_to(KEPT_BUFFER_BYTES);
         self.reply.protocol = context.protocol;
         self.budget.begin(context);
         self.random = fastrand::Rng::with_seed(context.seed ^ self.random.u64(..));

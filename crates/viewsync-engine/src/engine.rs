@@ -96,6 +96,13 @@ impl Engine {
         self.call.rules = rules.map(|it| it.0.to_vec());
     }
 
+    /// Gives back the room of a large reply. Call it after each batch of requests, since the next may be long in coming.
+    pub fn end_batch(&mut self) {
+        if self.call.reply.bytes.capacity() > KEPT_BUFFER_BYTES {
+            self.call.reply.bytes = Vec::new();
+        }
+    }
+
     /// The last edit that may have changed every key. Of what clients send, only a flush moves it.
     pub fn horizon(&self) -> Version {
         Version(self.call.keys.horizon())

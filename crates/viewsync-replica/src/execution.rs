@@ -158,6 +158,7 @@ impl<'a> Execution<'a> {
             }
         }
         self.state.engine.act_as(None);
+        self.state.engine.end_batch();
         let (lengths, bytes) = (self.lengths, self.bytes.into());
         let has_turned_back = self.has_turned_back.then_some(true);
         let replies = Replies {

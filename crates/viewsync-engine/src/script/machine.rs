@@ -20,8 +20,10 @@ const CHUNK_NAME: &str = "@user_script";
 const MAX_COMPILED: usize = 500;
 const MAX_COMPILED_SOURCE_BYTES: usize = 4 << 20;
 
-/// More garbage than this is collected before the next script, so that it does not count against that one.
-const MAX_GARBAGE_BYTES: usize = 2 << 20;
+/// Each group has a heap, so little garbage may stay after a script: this much, or a quarter of what is in use.
+const KEPT_GARBAGE_BYTES: usize = 256 << 10;
+/// About a new heap's. With less, Lua's ordinary cycles would change the hook's pace, which a script is charged for.
+const LEAST_IDLE_BYTES: usize = 64 << 10;
 
 pub struct Machine {
     lua: Lua,
@@ -145,15 +147,21 @@ impl Machine {
         let outcome = outcome.unwrap_or_else(|error| Err(Value::Error(Box::new(error))));
         let outcome = outcome.map_err(|raised| failure(lua, digest, &raised));
         std::mem::swap(&mut running(lua).call, call);
+        collect_garbage(lua);
         outcome
     }
 }
 
-fn within_limits<T>(lua: &Lua, work: impl FnOnce() -> mlua::Result<T>) -> mlua::Result<T> {
-    if lua.used_memory() > running(lua).idle_bytes + MAX_GARBAGE_BYTES {
-        lua.gc_collect()?;
-        running(lua).idle_bytes = lua.used_memory();
+fn collect_garbage(lua: &Lua) {
+    let idle_bytes = running(lua).idle_bytes;
+    if lua.used_memory() > idle_bytes + KEPT_GARBAGE_BYTES.max(idle_bytes / 4)
+        && lua.gc_collect().is_ok()
+    {
+        running(lua).idle_bytes = lua.used_memory().max(LEAST_IDLE_BYTES);
     }
+}
+
+fn within_limits<T>(lua: &Lua, work: impl FnOnce() -> mlua::Result<T>) -> mlua::Result<T> {
     lua.set_memory_limit(lua.used_memory() + MAX_SCRIPT_MEMORY_BYTES)?;
     let outcome = work();
     lua.set_memory_limit(0)?;
