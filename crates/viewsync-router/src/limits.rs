@@ -88,5 +88,8 @@ pub(crate) const TRACKED_BYTES: usize = 64 << 20;
 pub(crate) const BROADCAST_READ_BYTES: usize = 64 << 20;
 /// The latest changes that every member keeps, so that followers miss nothing when it becomes the owner.
 pub(crate) const KEPT_CHANGES_BYTES: usize = 512 << 10;
-/// What a member keeps while it is followed.
+/// The most that an owner keeps for followers that have yet to ask for it, and the same for all of a server's groups.
 pub(crate) const FOLLOWED_CHANGES_BYTES: usize = 32 << 20;
+pub(crate) const ALL_FOLLOWED_CHANGES_BYTES: usize = 128 << 20;
+/// The messages that have reached a server, and wait for it to come to their subscribers.
+pub(crate) const WAITING_MESSAGES_BYTES: usize = 32 << 20;

@@ -13,7 +13,7 @@ use viewsync_resp::{CommandSpec, Flow, Handshake};
 
 use crate::client::{self, Clients};
 use crate::courier::Courier;
-use crate::feed::{Audience, Feeds, Origin, SWITCH_MASTER, Source, Topics};
+use crate::feed::{Audience, Feeds, SWITCH_MASTER, Sources, Topics};
 use crate::lane::Lane;
 use crate::limits::IN_HAND_BYTES;
 use crate::net::{Asker, Extent, GroupId, Membership, Net, Purpose, Reach};
@@ -35,9 +35,7 @@ pub struct Router {
     lanes: BTreeMap<GroupId, Lane>,
     busy_lanes: BTreeSet<GroupId>,
     courier: Courier,
-    sources: BTreeMap<GroupId, Source>,
-    /// Those of them that have followers.
-    followed: BTreeSet<GroupId>,
+    sources: Sources,
     /// The owner that each group's Sentinel clients were last told of.
     announced: BTreeMap<GroupId, Name>,
     in_hand: BTreeMap<u64, InHand>,
@@ -67,7 +65,6 @@ impl Router {
             busy_lanes,
             courier: Courier::default(),
             sources,
-            followed: BTreeSet::new(),
             announced,
             in_hand,
             in_hand_bytes,
@@ -83,6 +80,12 @@ impl Router {
     /// What the fleet file says, at the start and after each reload.
     pub fn set_layout(&mut self, layout: Layout) {
         self.net.file(layout);
+    }
+
+    /// How to read the time in the middle of a poll, so that work for a crowd is charged what it really takes.
+    pub fn with_stopwatch(mut self, read: fn() -> Time) -> Router {
+        self.net.clock.stopwatch = Some(read);
+        self
     }
 
     /// How late other servers are, for want of CPU or network. Every pause grows with it.
@@ -239,7 +242,7 @@ impl Router {
 
     /// What a replica of this group should answer `PUBLISH` with.
     pub fn audience(&mut self, group: &Name) -> Audience {
-        self.sources.entry(self.net.groups.add(group)).or_default().audience.clone()
+        self.sources.audience(self.net.groups.add(group))
     }
 
     /// A replica's figures: when it has been started, and each time that its outputs have been taken.
@@ -255,7 +258,7 @@ impl Router {
         if self.net.groups[id].placement().is_none_or(|it| *it.owner() == self.net.config.server) {
             self.net.set_reach(id, Reach::Loading);
         }
-        self.sources.entry(id).and_modify(Source::forget);
+        self.sources.forget(id);
         self.lanes.entry(id).and_modify(|it| it.handle_departure(&mut self.net, &mut self.clients));
         let tokens = self.in_hand.iter().filter(|(_, it)| it.group == Some(id)).map(|it| *it.0);
         for token in Vec::from_iter(tokens) {
@@ -272,13 +275,15 @@ impl Router {
                 let lane = self.lanes.get_mut(&id).expect("a lane is never removed");
                 lane.handle_local_answer(&mut self.net, &mut self.clients, token, answer);
             }
-            Output::Changed(changes) => self.sources.entry(id).or_default().handle_changes(changes),
+            Output::Changed(changes) => {
+                self.sources.handle_changes(id, changes, self.net.clock.now)
+            }
             Output::Pieces(claim) => self.net.hear_of_pieces(&[claim]),
             Output::Instruct(to, instruction) => {
                 let to = self.net.groups.add(&to);
                 self.courier.take(&mut self.net, Some(group.clone()), to, instruction);
             }
-            Output::Gap => self.sources.entry(id).or_default().forget(),
+            Output::Gap => self.sources.forget(id),
             Output::Route(route) => {
                 if let Route::Primary(placement) = &route {
                     self.announce(id, placement.owner());
@@ -295,7 +300,7 @@ impl Router {
         for (message, channel) in messages.iter().flatten().zip([Topics::OWNER_DOWN, SWITCH_MASTER])
         {
             let sink = &mut self.clients.sink();
-            self.feeds.topics.publish(Origin::ThisServer, channel, message.as_bytes(), sink);
+            self.feeds.topics.announce(channel, message.as_bytes(), sink);
         }
     }
 }
@@ -370,9 +375,7 @@ impl Router {
             },
             Question::Follow(group, server, follow) => match joined(&group) {
                 Some(id) => {
-                    self.followed.insert(id);
-                    let source = self.sources.entry(id).or_default();
-                    return source.handle_follow(&mut self.net, id, server, asker, follow);
+                    return self.sources.handle_follow(&mut self.net, id, server, asker, follow);
                 }
                 None => Reply::Declined,
             },
@@ -481,7 +484,7 @@ impl Router {
                 net.groups[id].answer_is_after = None;
             }
             Purpose::Instruction(_) => self.courier.handle_reply(net, ticket, asked.at, reply),
-            Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply, &mut clients.sink()),
+            Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply),
             Purpose::Test(_)
             | Purpose::Search(_)
             | Purpose::Census(_)
@@ -534,14 +537,14 @@ impl Router {
         while let Some((ticket, reply)) = self.net.own_replies.pop_front() {
             self.take_reply(ticket, Ok(reply));
         }
-        let Router { net, feeds, clients, lanes, busy_lanes, sources, followed, .. } = self;
-        followed.retain(|id| sources.get_mut(id).is_some_and(|source| source.poll(net, *id)));
+        let Router { net, feeds, clients, lanes, busy_lanes, sources, .. } = self;
+        sources.poll(net);
         clients.poll(net, feeds);
         for (id, client) in clients.ready.drain(..) {
             lanes.entry(id).or_insert_with(|| Lane::new(id, net)).enlist(client);
             busy_lanes.insert(id);
         }
-        feeds.poll(net, &mut clients.sink());
+        feeds.poll(net, clients.are_catching_up(net.clock.running), &mut clients.sink());
         busy_lanes.retain(|id| lanes.get_mut(id).is_some_and(|lane| lane.poll(net, clients)));
         self.courier.poll(net);
         net.poll_inquiries();

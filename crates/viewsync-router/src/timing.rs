@@ -65,8 +65,11 @@ pub const FEED_HEARTBEAT: Duration = ms(1000);
 pub const FEED_LOST: Duration = ms(3000);
 /// A library that has reconnected sends each of its subscriptions within this long of the last.
 pub const RESUBSCRIBING: Duration = ms(300);
-/// A client whose invalidation has waited this long behind a reply is told to drop everything.
+/// A client whose invalidation has waited this long is told to drop everything.
 pub const INVALIDATION_WAIT: Duration = ms(300);
+
+/// Reads the time in the middle of a poll.
+pub type Stopwatch = fn() -> Time;
 
 /// The time, and when the router next needs to be polled.
 #[derive(Default)]
@@ -82,6 +85,8 @@ pub struct Clock {
     /// Whether this server is steadily late, so that more batches would only make it later.
     pub is_short_of_cpu: bool,
     pub wake_at: Option<Time>,
+    /// With none, as in the simulator, work is charged by its steps alone.
+    pub stopwatch: Option<Stopwatch>,
 }
 
 impl Clock {

@@ -178,6 +178,9 @@ pub struct News {
     /// All that a movable group's owner has heard of pieces, with a stamp, unless the follower has that.
     #[n(8)]
     pub pieces: Option<(u64, Vec<Claim>)>,
+    /// If later changes did not fit: how long the first of those has waited.
+    #[n(9)]
+    pub behind_ms: Option<u32>,
 }
 
 /// A [`viewsync_engine::Effect`].

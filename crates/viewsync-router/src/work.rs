@@ -5,11 +5,14 @@ use std::time::Duration;
 use viewsync_engine::{Pay, TOO_MUCH_WORK, matches_pattern};
 use viewsync_proto::Time;
 
-use crate::timing::Clock;
+use crate::timing::{Clock, Stopwatch};
 
 /// A step is one comparison of a pattern's byte. It takes a few nanoseconds, so the rest of this is left for others.
 const NANOSECONDS_PER_STEP: u64 = 8;
 const BURST: Duration = Duration::from_millis(20);
+const LEAST_SLICE: Duration = Duration::from_millis(1);
+/// Any longer was a pause of the server.
+const LONGEST_SLICE: Duration = Duration::from_millis(100);
 /// The most for one message, one command or one reply to a follower.
 pub const MOST_STEPS: usize = 8 << 20;
 /// Beyond the most, a pattern still gets this many, so that a plain one does not suffer for a costly one.
@@ -56,6 +59,29 @@ impl Work {
     }
 }
 
+/// What so many steps are charged.
+pub fn time_of(steps: usize) -> Duration {
+    Duration::from_nanos(steps as u64 * NANOSECONDS_PER_STEP)
+}
+
+/// One stretch of work for a crowd. It is charged twice the time that it really takes, or by its steps if that is more.
+pub struct Slice {
+    pub steps: usize,
+    stopwatch: Option<(Stopwatch, Time)>,
+    allowed: Duration,
+}
+
+impl Slice {
+    pub fn has_time(&self) -> bool {
+        self.cost() < self.allowed
+    }
+
+    fn cost(&self) -> Duration {
+        let took = self.stopwatch.map_or(Duration::ZERO, |(read, began)| read() - began);
+        time_of(self.steps).max(2 * took.min(LONGEST_SLICE))
+    }
+}
+
 /// One kind of task's share of the whole server's time.
 #[derive(Default)]
 pub struct Ration {
@@ -75,7 +101,28 @@ impl Ration {
     }
 
     pub fn pay(&mut self, clock: &Clock, steps: usize) {
-        let owed = self.nanoseconds + steps as u64 * NANOSECONDS_PER_STEP;
+        self.charge(clock, time_of(steps));
+    }
+
+    /// All that may be done now, which may be nothing.
+    pub fn begin(&self, clock: &Clock) -> Slice {
+        let allowed = clock.running + BURST - self.paid_at.max(clock.running);
+        Slice { steps: 0, stopwatch: clock.stopwatch.map(|read| (read, read())), allowed }
+    }
+
+    /// If its time ran out, the router is polled when there is more.
+    pub fn end(&mut self, clock: &mut Clock, slice: Slice) {
+        let cost = slice.cost();
+        if !slice.allowed.is_zero() {
+            self.charge(clock, cost);
+        }
+        if cost >= slice.allowed {
+            clock.wake_exactly_at(clock.now + (self.opens_at() + LEAST_SLICE - clock.running));
+        }
+    }
+
+    fn charge(&mut self, clock: &Clock, cost: Duration) {
+        let owed = self.nanoseconds + cost.as_nanos() as u64;
         self.nanoseconds = owed % 1000;
         self.paid_at = self.paid_at.max(clock.running) + Duration::from_micros(owed / 1000);
     }

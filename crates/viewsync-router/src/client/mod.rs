@@ -2,7 +2,7 @@
 
 mod connection;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
 use connection::memory::{Memory, Usage};
@@ -19,7 +19,7 @@ use crate::feed::{Feeds, Push};
 use crate::limits::{MODEST_BYTES, READ_BYTES};
 use crate::net::{GroupId, Net};
 use crate::timing::TICK;
-use crate::work::{MOST_STEPS, Work};
+use crate::work::{MOST_STEPS, Ration, Work};
 use crate::{Action, ClientId, Stats};
 
 #[derive(Default)]
@@ -43,6 +43,10 @@ pub struct Clients {
     redirecting: BTreeSet<ClientId>,
     /// Those that something has happened to since the last poll.
     touched: Vec<ClientId>,
+    /// When a client that had much unread last took some.
+    caught_up_at: Time,
+    /// For closing those that do not read.
+    closing: Ration,
     is_stopping: bool,
     next_tick: Time,
     pub needs_poll: bool,
@@ -156,6 +160,9 @@ impl Clients {
     pub fn handle_written(&mut self, id: ClientId, bytes: usize, now: Time) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         self.needs_poll |= self.memory.timeout_for_readers().is_some();
+        if connection.outbox.unread_bytes() >= MODEST_BYTES {
+            self.caught_up_at = now;
+        }
         connection.outbox.note_written(bytes);
         (connection.has_unread, connection.written_at) = (connection.outbox.awaits_client(), now);
         let usage = connection.usage();
@@ -370,6 +377,11 @@ impl Clients {
         }
     }
 
+    /// Whether too much is unread, and is being read. More messages would get prompt subscribers closed.
+    pub fn are_catching_up(&self, now: Time) -> bool {
+        self.memory.timeout_for_readers().is_some() && now - self.caught_up_at < 2 * TICK
+    }
+
     pub fn has_work(&self) -> bool {
         !self.touched.is_empty() || !self.ready.is_empty()
     }
@@ -494,20 +506,28 @@ impl Clients {
     }
 
     fn close_those_in_the_way(&mut self, net: &mut Net) {
-        let now = net.clock.running;
-        while let Some(timeout) = self.memory.timeout_for_readers()
-            && let deaf = self
-                .connections
-                .values()
-                .filter(|it| it.has_unread && now - it.written_at >= timeout)
-            && let Some((bytes, id)) = deaf.map(|it| (it.outbox.unread_bytes(), it.id())).max()
+        let (Some(timeout), now) = (self.memory.timeout_for_readers(), net.clock.running) else {
+            return;
+        };
+        let deaf =
+            self.connections.values().filter(|it| it.has_unread && now - it.written_at >= timeout);
+        let mut deaf = BinaryHeap::from_iter(
+            deaf.map(|it| (it.outbox.unread_bytes(), it.id(), it.written_at)),
+        );
+        let slice = self.closing.begin(&net.clock);
+        while slice.has_time()
+            && let Some(timeout) = self.memory.timeout_for_readers()
+            && let Some((bytes, id, written_at)) = deaf.pop()
         {
-            tracing::warn!(
-                bytes,
-                "too many replies are unread: closing a client that has stopped reading"
-            );
-            self.abort(net, id);
+            if now - written_at >= timeout {
+                tracing::warn!(
+                    bytes,
+                    "too many replies are unread: closing a client that has stopped reading"
+                );
+                self.abort(net, id);
+            }
         }
+        self.closing.end(&mut net.clock, slice);
     }
 
     fn refuse_slow_senders(&mut self, net: &mut Net, feeds: &mut Feeds) {

@@ -8,10 +8,16 @@
 //! is lost, gives a piece away, or begins or ends because the fleet's groups have changed. Its subscribers are then closed, and its tracking
 //! clients drop everything. While it is lost, each new subscriber that needs it is closed, and each tracked read of its
 //! group is invalidated as soon as it is answered.
+//!
+//! News is passed on in two stages, each with its own share of the server's time. Changes go first, to near caches and
+//! blocked commands, and the feed then asks for more. Messages follow as fast as their subscribers allow, so no number
+//! of them holds up an invalidation.
 
 mod keyspace;
 mod mastered;
+mod messages;
 mod patterns;
+mod read_order;
 mod recent_reads;
 mod source;
 mod topics;
@@ -19,24 +25,26 @@ mod tracking;
 mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use keyspace::EventFilter;
 use mastered::{Maps, Mastered};
-pub use source::{Audience, Source};
+use messages::Messages;
+pub use source::{Audience, Sources};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
 use tracking::Tracking;
 pub use tracking::{Seen, Tracker};
 use viewsync_engine::Wait;
 use viewsync_proto::Time;
-use viewsync_replica::{Position, Term};
+use viewsync_replica::{Position, Serial, Term};
 pub use waiters::Cue;
 use waiters::Waiters;
 
 use crate::ClientId;
 use crate::limits::{ALL_TOPICS_BYTES, COPIED_TOPICS_BYTES};
 use crate::net::{GroupId, Net, Purpose};
-use crate::timing::{FEED_HEARTBEAT, FEED_LOST, RESUBSCRIBING};
+use crate::timing::{FEED_HEARTBEAT, FEED_LOST, INVALIDATION_WAIT, RESUBSCRIBING};
 use crate::wire::{Event, Follow, Interest, Question, Reply};
 use crate::work::{Ration, STEPS_PER_ITEM};
 
@@ -65,10 +73,18 @@ pub struct Feeds {
     pub waiters: Waiters,
     pub mastered: Mastered,
     feeds: BTreeMap<GroupId, Feed>,
-    /// A feed asks for no more while it has news here. So if clients want more than the server can do, it is lost.
+    /// The feeds that have broken, each with whether it has a gap. Listeners are told of them together, before any news.
+    losses: BTreeMap<GroupId, bool>,
+    has_heard_of_a_move: bool,
+    /// A feed asks for no more while it has news here.
     undelivered: VecDeque<Undelivered>,
+    messages: Messages,
+    /// For losses and changes.
     delivering: Ration,
+    publishing: Ration,
     recalling: Ration,
+    /// Near caches are not told before then that invalidations are still late.
+    next_warning: Time,
     deaf: BTreeMap<ClientId, Deaf>,
     /// For working out what to ask owners for, which goes through every subscription.
     applying: Ration,
@@ -93,7 +109,12 @@ struct Deaf {
 struct Undelivered {
     id: GroupId,
     decision: Position,
-    events: std::vec::IntoIter<Event>,
+    changes: std::vec::IntoIter<Event>,
+    /// From [`Topics::note_news`].
+    number: u64,
+    messages: Vec<Event>,
+    /// Since when the owner has had the changes that did not fit.
+    rest_since: Option<Time>,
 }
 
 /// One group that this server follows.
@@ -107,9 +128,14 @@ struct Feed {
     answered: (u64, Option<Term>),
     position: Option<Position>,
     pieces: Option<u64>,
+    /// The last move by which its owner has said that the group gained keys.
+    gained: Option<Serial>,
     asked: Option<Asking>,
     heard_at: Time,
     is_lost: bool,
+    has_undelivered: bool,
+    /// Since when changes have waited, here or at the owner.
+    behind_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -164,10 +190,8 @@ impl Feeds {
 
     /// Whether a read that this client sent now would be followed by an invalidation. If not, that is seen to.
     pub fn covers(&mut self, client: ClientId, id: GroupId) -> bool {
-        let Some(Tracker::Reads(groups)) = self.tracking.trackers.get_mut(&client) else {
-            return true;
-        };
-        self.version += u64::from(groups.insert(id));
+        let Some(is_first) = self.tracking.note_group(client, id) else { return true };
+        self.version += u64::from(is_first);
         let feed = self.feeds.get(&id);
         feed.is_some_and(|it| {
             it.every_key_since.is_some_and(|since| it.is_lost || it.answered.0 >= since)
@@ -178,7 +202,7 @@ impl Feeds {
     pub fn has_reached(&self, version: u64) -> bool {
         let version = version.max(self.revised_at);
         let knows = |feed: &Feed| feed.is_lost || feed.answered.0 >= feed.version.min(version);
-        self.applied_version >= version && self.feeds.values().all(knows)
+        self.applied_version >= version && self.losses.is_empty() && self.feeds.values().all(knows)
     }
 
     pub fn is_lost(&self, id: GroupId) -> bool {
@@ -187,8 +211,9 @@ impl Feeds {
 
     /// Has the client closed in a moment, if one of these topics needs a group that cannot be followed.
     pub fn close_if_deaf(&mut self, net: &Net, client: ClientId, kind: Kind, topics: &[&[u8]]) {
-        let mut lost = self.feeds.iter().filter(|(_, feed)| feed.is_lost);
-        if lost.any(|(id, _)| topics.iter().any(|topic| needs(net, kind, topic, *id))) {
+        if self.feeds.values().any(|feed| feed.is_lost)
+            && topics.iter().any(|topic| needs(net, kind, topic, |id| self.is_lost(*id)))
+        {
             let since = net.clock.running;
             self.deaf.entry(client).or_insert(Deaf { since, closes_at: since + RESUBSCRIBING });
         }
@@ -216,14 +241,7 @@ impl Feeds {
             && (more_copied == 0 || copied * net.groups.holders().len() <= COPIED_TOPICS_BYTES)
     }
 
-    pub fn handle_reply(
-        &mut self,
-        net: &mut Net,
-        id: GroupId,
-        ticket: u64,
-        reply: Reply,
-        sink: Sink,
-    ) {
+    pub fn handle_reply(&mut self, net: &mut Net, id: GroupId, ticket: u64, reply: Reply) {
         let Some(feed) = self.feeds.get_mut(&id) else { return };
         let Some(asked) = feed.asked.take_if(|it| it.ticket == ticket) else { return };
         let Reply::News(news) = reply else {
@@ -236,77 +254,38 @@ impl Feeds {
         net.has_news |= feed.answered.0 != asked.version;
         (feed.answered, feed.position) = ((asked.version, Some(asked.term)), Some(news.to));
         (feed.heard_at, feed.is_lost) = (net.clock.running, false);
+        if let Some((_, claims)) = &news.pieces {
+            let own = claims.iter().filter(|it| it.group == net.groups[id].name);
+            let gained = own.map(|it| it.serial).max();
+            self.has_heard_of_a_move |= feed.pieces.is_some() && gained > feed.gained;
+            feed.gained = feed.gained.max(gained);
+        }
         feed.pieces = news.pieces.as_ref().map(|it| it.0).or(feed.pieces);
         if has_gap || news.events.iter().any(|it| matches!(it, Event::Given)) {
-            self.tell_of_loss(net, id, has_gap, sink);
+            *self.losses.entry(id).or_default() |= has_gap;
         }
         news.pieces.inspect(|(_, claims)| net.hear_of_pieces(claims));
-        if !news.events.is_empty() {
-            self.undelivered.push_back(Undelivered {
-                id,
-                decision: news.to,
-                events: news.events.into_iter(),
-            });
-            self.deliver_some(net, sink);
+        let now = net.clock.running;
+        let rest_since = news.behind_ms.map(|it| now - Duration::from_millis(it.into()));
+        if news.events.is_empty() {
+            feed.behind_since = rest_since;
+            return;
         }
+        (feed.has_undelivered, feed.behind_since) = (true, feed.behind_since.or(Some(now)));
+        let is_message = |it: &Event| matches!(it, Event::Published { .. } | Event::Keyspace(..));
+        let (messages, changes): (Vec<_>, Vec<_>) = news.events.into_iter().partition(is_message);
+        self.undelivered.push_back(Undelivered {
+            id,
+            decision: news.to,
+            changes: changes.into_iter(),
+            number: self.topics.note_news(),
+            messages,
+            rest_since,
+        });
     }
 
-    /// Passes news on in the order that it came, for as long as the server can spare.
-    fn deliver_some(&mut self, net: &mut Net, sink: Sink) {
-        while let Some(mut news) = self.undelivered.pop_front() {
-            while self.delivering.is_open(&mut net.clock)
-                && let Some(event) = news.events.next()
-            {
-                let mut pushing = 0;
-                let steps =
-                    self.deliver(news.id, &mut news.decision, event, &mut |client, push| {
-                        pushing += 2 * STEPS_PER_ITEM + sink(client, push);
-                        0
-                    });
-                self.delivering.pay(&net.clock, STEPS_PER_ITEM + steps + pushing);
-            }
-            if news.events.len() > 0 {
-                return self.undelivered.push_front(news);
-            }
-            let mut checking = 0;
-            let steps = self.tracking.broadcast(&mut |client, push| {
-                checking += sink(client, push);
-                0
-            });
-            self.delivering.pay(&net.clock, steps + checking);
-        }
-    }
-
-    /// Returns the steps that patterns and prefixes took.
-    fn deliver(&mut self, id: GroupId, decision: &mut Position, event: Event, sink: Sink) -> usize {
-        match event {
-            Event::Decision(next) => {
-                *decision = next;
-                return self.tracking.broadcast(sink);
-            }
-            Event::Changed(key, author) => {
-                self.waiters.note_change(&key);
-                self.tracking.note_change(id, &key, author, *decision, sink)
-            }
-            Event::Keyspace(event, key) => {
-                let elsewhere = self.mastered.placing_elsewhere(&key);
-                return self.topics.publish_event(event, key, &mut |client, push| {
-                    if self.mastered.goes_by(client, elsewhere) { 0 } else { sink(client, push) }
-                });
-            }
-            Event::Given => {}
-            Event::Flushed => self.tracking.invalidate_group(id, sink),
-            Event::Published { channel, message, is_sharded: true } => {
-                self.topics.publish_sharded(&channel, &message, sink);
-            }
-            Event::Published { channel, message, .. } => {
-                return self.topics.pass_on(Origin::Publishers, &channel, &message, sink);
-            }
-        }
-        0
-    }
-
-    pub fn poll(&mut self, net: &mut Net, sink: Sink) {
+    /// `are_catching_up` says that clients have too much unread, and are reading it.
+    pub fn poll(&mut self, net: &mut Net, are_catching_up: bool, sink: Sink) {
         if self.revision != net.groups.revision() {
             self.revise(net, sink);
             self.follow_masters(net, sink);
@@ -314,40 +293,38 @@ impl Feeds {
         if self.needs_every_group {
             net.watch_for_groups();
         }
-        if self.applied_version != self.version && self.applying.is_open(&mut net.clock) {
+        // The source's feed will close them too, but the target's later messages may be here before its last.
+        if std::mem::take(&mut self.has_heard_of_a_move) {
+            let of_every_group = |kind, topic: &[u8]| needs(net, kind, topic, |_| false);
+            self.close_subscribers(self.topics.subscriptions(of_every_group), sink);
+        }
+        self.find_losses(net);
+        self.deliver_changes(net, sink);
+        self.warn_of_late_changes(net, sink);
+        if self.losses.is_empty() {
             self.apply_interests(net);
-            let copied = self.topics.copied_bytes() + self.tracking.distinct_prefix_bytes();
-            self.applying.pay(
-                &net.clock,
-                self.topics.bytes() + self.waiters.bytes() + copied * self.holders.len(),
-            );
+            if !(are_catching_up && self.messages.can_wait()) {
+                self.deliver_messages(net, sink);
+            }
+            self.feeds.retain(|&id, feed| {
+                let is_known = feed.is_lost || feed.answered.0 == feed.version;
+                let stays = !is_known || feed.interest != Interest::default();
+                if stays && !feed.has_undelivered {
+                    feed.ask(net, id);
+                }
+                stays || feed.has_undelivered
+            });
         }
-        self.deliver_some(net, sink);
         self.tracking.make_room(sink);
-        let mut lost = Vec::new();
-        self.feeds.retain(|&id, feed| {
-            let is_late = net.clock.has_reached(
-                feed.heard_at + FEED_HEARTBEAT + net.clock.paced(FEED_LOST - FEED_HEARTBEAT),
-            );
-            if !feed.is_lost && (is_late || net.groups[id].is_refusing()) {
-                (feed.is_lost, net.has_news) = (true, true);
-                lost.push(id);
+        if self.tracking.has_chores() {
+            let mut slice = self.recalling.begin(&net.clock);
+            while slice.has_time() && self.tracking.has_chores() {
+                slice.steps += self.tracking.do_next_chore(sink);
             }
-            let is_known = feed.is_lost || feed.answered.0 == feed.version;
-            let stays = !is_known || feed.interest != Interest::default();
-            if stays && self.undelivered.iter().all(|it| it.id != id) {
-                feed.ask(net, id);
-            }
-            stays
-        });
-        lost.into_iter().for_each(|id| self.tell_of_loss(net, id, false, sink));
-        while self.recalling.is_open(&mut net.clock)
-            && let Some(steps) = self.tracking.recall_next(sink)
-        {
-            self.recalling.pay(&net.clock, steps);
+            self.recalling.end(&mut net.clock, slice);
         }
-        while self.waiters.next_uncovered().is_some_and(|version| self.has_reached(version)) {
-            self.waiters.cover_next();
+        while let Some(version) = self.waiters.next_uncovered().filter(|it| self.has_reached(*it)) {
+            self.waiters.cover(version);
         }
         self.version += u64::from(self.waiters.poll(&mut net.clock, sink));
         self.deaf.retain(|&client, deaf| {
@@ -359,14 +336,112 @@ impl Feeds {
         });
     }
 
+    fn find_losses(&mut self, net: &mut Net) {
+        let patience = FEED_HEARTBEAT + net.clock.paced(FEED_LOST - FEED_HEARTBEAT);
+        for (&id, feed) in &mut self.feeds {
+            // Its owner is not silent, since it has not been asked.
+            if feed.has_undelivered {
+                feed.heard_at = net.clock.running;
+            }
+            let is_late = net.clock.has_reached(feed.heard_at + patience);
+            if !feed.is_lost && (is_late || net.groups[id].is_refusing()) {
+                (feed.is_lost, feed.behind_since, net.has_news) = (true, None, true);
+                self.losses.entry(id).or_default();
+            }
+        }
+    }
+
+    /// Passes losses on, and then changes in the order that they came, for as long as the server can spare.
+    fn deliver_changes(&mut self, net: &mut Net, sink: Sink) {
+        if self.losses.is_empty() && self.undelivered.is_empty() {
+            return;
+        }
+        let mut slice = self.delivering.begin(&net.clock);
+        while slice.has_time() && (!self.losses.is_empty() || !self.undelivered.is_empty()) {
+            let mut pushing = 0;
+            let sink = &mut |client, push: Push| {
+                pushing += 2 * STEPS_PER_ITEM + sink(client, push);
+                0
+            };
+            let steps = match self.losses.is_empty() {
+                true => self.deliver_next_change(net.clock.running, sink),
+                false => self.tell_of_losses(net, sink),
+            };
+            slice.steps += STEPS_PER_ITEM + steps + pushing;
+        }
+        self.delivering.end(&mut net.clock, slice);
+    }
+
+    /// Returns the steps that prefixes took.
+    fn deliver_next_change(&mut self, now: Time, sink: Sink) -> usize {
+        let Some(news) = self.undelivered.front_mut() else { return 0 };
+        let feed = self.feeds.get_mut(&news.id).expect("a feed stays while it has news");
+        match news.changes.next() {
+            Some(Event::Decision(next)) => {
+                news.decision = next;
+                // To catch up, the rest of this news is broadcast as if it were one decision.
+                if feed.behind_since.is_none_or(|it| now - it < INVALIDATION_WAIT) {
+                    return self.tracking.broadcast(sink);
+                }
+            }
+            Some(Event::Changed(key, author)) => {
+                let steps = self.waiters.note_change(&key);
+                return steps
+                    + self.tracking.note_change(news.id, &key, author, news.decision, sink);
+            }
+            Some(Event::Flushed) => self.tracking.invalidate(|it| *it == news.id, sink),
+            Some(_) => {}
+            None => {
+                (feed.has_undelivered, feed.heard_at) = (false, now);
+                feed.behind_since = news.rest_since.filter(|_| !feed.is_lost);
+                self.messages.add(news.number, std::mem::take(&mut news.messages));
+                self.undelivered.pop_front();
+                if self.messages.are_too_many() {
+                    self.messages = Messages::default();
+                    self.close_subscribers(self.topics.subscriptions(|_, _| true), sink);
+                }
+                return self.tracking.broadcast(sink);
+            }
+        }
+        0
+    }
+
+    /// For as long as a group's changes are late, its near caches are emptied again and again.
+    fn warn_of_late_changes(&mut self, net: &mut Net, sink: Sink) {
+        let mut is_late =
+            |since: Time| net.clock.has_reached((since + INVALIDATION_WAIT).max(self.next_warning));
+        let late = self.feeds.iter().filter(|it| it.1.behind_since.is_some_and(&mut is_late));
+        let late = BTreeSet::from_iter(late.map(|it| *it.0));
+        if !late.is_empty() {
+            self.tracking.invalidate(|it| late.contains(it), sink);
+            self.next_warning = net.clock.running + INVALIDATION_WAIT;
+        }
+    }
+
+    fn deliver_messages(&mut self, net: &mut Net, sink: Sink) {
+        if self.messages.is_empty() {
+            return;
+        }
+        let mut slice = self.publishing.begin(&net.clock);
+        while slice.has_time() && !self.messages.is_empty() {
+            slice.steps += self.messages.step(&self.topics, &self.mastered, sink);
+            if self.messages.are_held_up_by_patterns() {
+                let patterns = self.topics.subscriptions(|kind, _| kind == Kind::Pattern);
+                self.close_subscribers(patterns, sink);
+                self.messages.forgive_patterns();
+            }
+        }
+        self.publishing.end(&mut net.clock, slice);
+    }
+
     /// A group is followed only from when it is first asked, so whoever needs a new one may have missed something.
     fn revise(&mut self, net: &Net, sink: Sink) {
         let (old, new) = (std::mem::take(&mut self.holders), net.groups.holders());
         let (old_set, new_set) = (BTreeSet::from_iter(&old), BTreeSet::from_iter(new));
         for id in old_set.symmetric_difference(&new_set) {
-            self.tell_of_loss(net, **id, true, sink);
+            self.losses.insert(**id, true);
         }
-        self.close_subscribers(sink, |kind, topic| {
+        let moved = self.topics.subscriptions(|kind, topic| {
             let home = net.groups.home_of_channel(topic).and_then(|id| self.feeds.get(&id));
             match kind {
                 Kind::Pattern => false,
@@ -376,6 +451,7 @@ impl Feeds {
                 }
             }
         });
+        self.close_subscribers(moved, sink);
         self.feeds.retain(|id, _| net.groups[*id].may_hold_keys());
         self.version += 1;
         self.waiters.uncover_all(self.version);
@@ -384,6 +460,10 @@ impl Feeds {
     }
 
     fn apply_interests(&mut self, net: &mut Net) {
+        if self.applied_version == self.version || !self.applying.is_open(&mut net.clock) {
+            return;
+        }
+        let mut slice = self.applying.begin(&net.clock);
         let (mut interests, needs_every_group) = self.interests(net);
         for id in self.feeds.keys() {
             interests.entry(*id).or_default();
@@ -400,6 +480,9 @@ impl Feeds {
         }
         (self.applied_version, self.needs_every_group) = (self.version, needs_every_group);
         net.has_news = true;
+        let copied = self.topics.copied_bytes() + self.tracking.distinct_prefix_bytes();
+        slice.steps = self.topics.bytes() + self.waiters.bytes() + copied * self.holders.len();
+        self.applying.end(&mut net.clock, slice);
     }
 
     /// Also says whether a new group would be of interest.
@@ -448,24 +531,31 @@ impl Feeds {
                 interests.entry(place.group).or_default().awaited.push(key.clone());
             }
         }
-        for tracker in self.tracking.trackers.values() {
-            let Tracker::Reads(groups) = tracker else { continue };
-            groups
-                .iter()
-                .filter(|id| net.groups[**id].may_hold_keys())
-                .for_each(|id| interests.entry(*id).or_default().prefixes = vec![Bytes::new()]);
+        for id in self.tracking.groups().filter(|id| net.groups[*id].may_hold_keys()) {
+            interests.entry(id).or_default().prefixes = vec![Bytes::new()];
         }
         (interests, needs_every_group || is_any_homeless)
     }
 
     /// While a group is only out of reach, the subscribers to other groups' channels stay. Whatever its scripts
     /// publish to those is delivered late, or else shows as a gap.
-    fn tell_of_loss(&mut self, net: &Net, id: GroupId, has_gap: bool, sink: Sink) {
-        self.tracking.note_loss(id, sink);
+    fn tell_of_losses(&mut self, net: &mut Net, sink: Sink) -> usize {
+        let losses = std::mem::take(&mut self.losses);
+        self.tracking.note_loss(|it| losses.contains_key(it), sink);
         self.waiters.uncover_all(self.version);
-        self.close_subscribers(sink, |kind, topic| {
-            has_gap && kind == Kind::Channel || needs(net, kind, topic, id)
+        // A channel may have moved since, so both its present home and the feeds that had it count.
+        let feeds = losses.keys().filter_map(|id| self.feeds.get(id)).map(|it| &it.interest);
+        let had = feeds.flat_map(|it| it.channels.keys().chain(it.shard_channels.keys()));
+        let (had, has_gap) =
+            (BTreeSet::from_iter(had.map(|it| &it[..])), losses.values().any(|it| *it));
+        let affected = self.topics.subscriptions(|kind, topic| {
+            has_gap && kind == Kind::Channel
+                || had.contains(topic)
+                || needs(net, kind, topic, |it| losses.contains_key(it))
         });
+        self.close_subscribers(affected, sink);
+        net.has_news = true;
+        self.topics.bytes() / 4 + STEPS_PER_ITEM * self.waiters.count()
     }
 
     /// Call it whenever an owner may have changed.
@@ -474,34 +564,29 @@ impl Feeds {
         if changed == Maps::default() {
             return;
         }
-        let only_those = &mut |client, push: Push| match self.mastered.goes_by(client, changed) {
-            true => sink(client, push),
-            false => 0,
-        };
-        self.close_subscribers(only_those, |kind, topic| match kind {
+        let mut affected = self.topics.subscriptions(|kind, topic| match kind {
             Kind::Pattern => self.topics.may_hear(topic, &Origin::Keyspace),
             _ => Origin::of(kind, topic) == Origin::Keyspace,
         });
+        affected.retain(|it| self.mastered.goes_by(it.0, changed));
+        self.close_subscribers(affected, sink);
     }
 
-    fn close_subscribers(&self, sink: Sink, is_affected: impl Fn(Kind, &[u8]) -> bool) {
-        for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
-            for (topic, clients) in self.topics.all(kind) {
-                if Origin::of(kind, topic) != Origin::ThisServer && is_affected(kind, topic) {
-                    let told = clients.iter().filter(|(_, is_confirmed)| **is_confirmed);
-                    told.for_each(|(&client, _)| _ = sink(client, Push::Close));
-                }
-            }
+    /// Those subscriptions end at once, since a client that does not read may take long to go.
+    fn close_subscribers(&mut self, subscriptions: Vec<(ClientId, Kind, Bytes)>, sink: Sink) {
+        for (client, kind, topic) in subscriptions {
+            sink(client, Push::Close);
+            self.unsubscribe(client, kind, &topic);
         }
     }
 }
 
-/// Whether a topic's subscribers cannot do without this group's feed.
-fn needs(net: &Net, kind: Kind, topic: &[u8], id: GroupId) -> bool {
+/// Whether a topic's subscribers cannot do without the feeds of some groups. Patterns and keyspace events need all.
+fn needs(net: &Net, kind: Kind, topic: &[u8], is_one: impl Fn(&GroupId) -> bool) -> bool {
     match (Origin::of(kind, topic), kind) {
         (Origin::ThisServer, _) => false,
         (Origin::Keyspace, _) | (_, Kind::Pattern) => true,
-        _ => net.groups.home_of_channel(topic) == Some(id),
+        _ => net.groups.home_of_channel(topic).is_some_and(|it| is_one(&it)),
     }
 }
 

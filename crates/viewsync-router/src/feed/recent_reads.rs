@@ -1,6 +1,7 @@
 //! The keys that `BCAST` clients have read, so that those can be named after a missed change.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -23,31 +24,48 @@ fn size((_, keys): &Read) -> usize {
 /// A key stays here when it changes, so a change costs nothing.
 #[derive(Default)]
 pub struct RecentReads {
-    sorted: BTreeSet<Read>,
-    by_age: VecDeque<Read>,
+    /// Each with its place in the next.
+    sorted: BTreeMap<Read, u64>,
+    by_age: BTreeMap<u64, Read>,
+    reads: u64,
     bytes: usize,
 }
 
 impl RecentReads {
     pub fn add(&mut self, client: ClientId, keys: &[Bytes]) {
         for read in keys.chunks(KEYS_PER_READ).map(|it| (client, Arc::from(it))) {
-            if self.sorted.insert(read.clone()) {
-                self.bytes += size(&read);
-                self.by_age.push_back(read);
+            if let Entry::Vacant(new) = self.sorted.entry(read.clone()) {
+                (self.bytes, self.reads) = (self.bytes + size(&read), self.reads + 1);
+                self.by_age.insert(*new.insert(self.reads), read);
             }
         }
     }
 
     /// The first in sorted order.
     pub fn first_from(&self, from: Bound<Read>) -> Option<&Read> {
-        self.sorted.range((from, Bound::Unbounded)).next()
+        self.sorted.range((from, Bound::Unbounded)).next().map(|it| it.0)
+    }
+
+    pub fn are_too_many(&self) -> bool {
+        self.bytes > BROADCAST_READ_BYTES
     }
 
     /// Forgets the oldest, if there are too many. Its client must be told to drop those keys.
     pub fn pop_excess(&mut self) -> Option<Read> {
-        let read = (self.bytes > BROADCAST_READ_BYTES).then(|| self.by_age.pop_front())??;
-        self.bytes -= size(&read);
-        self.sorted.take(&read)
+        let (_, oldest) = self.by_age.first_key_value().filter(|_| self.are_too_many())?;
+        self.remove(&oldest.clone())
+    }
+
+    /// Forgets one of this client's, if it has any.
+    pub fn pop_of(&mut self, client: ClientId) -> Option<Read> {
+        let first = self.first_from(Bound::Included((client, Arc::default())));
+        self.remove(&first.filter(|it| it.0 == client)?.clone())
+    }
+
+    fn remove(&mut self, read: &Read) -> Option<Read> {
+        let age = self.sorted.remove(read)?;
+        self.bytes -= size(read);
+        self.by_age.remove(&age)
     }
 }
 
@@ -71,6 +89,6 @@ mod tests {
         let mut reads = RecentReads::default();
         reads.add(1, &keys);
         assert_eq!(reads.sorted.len(), 8);
-        assert!(reads.sorted.iter().flat_map(|it| it.1.iter()).eq(&keys));
+        assert!(reads.sorted.keys().flat_map(|it| it.1.iter()).eq(&keys));
     }
 }

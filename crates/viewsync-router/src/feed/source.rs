@@ -1,6 +1,6 @@
 //! A member's side: it keeps the latest changes and, while it is the owner, gives them to the servers that follow it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -11,7 +11,8 @@ use viewsync_replica::{Changes, Position, Share};
 use super::keyspace;
 use super::patterns::candidates;
 use crate::limits::{
-    BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES, MAX_PEER_MESSAGE_BYTES,
+    ALL_FOLLOWED_CHANGES_BYTES, BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES,
+    MAX_PEER_MESSAGE_BYTES,
 };
 use crate::net::{Asker, GroupId, Net};
 use crate::timing::{FEED_HEARTBEAT, FEED_LOST};
@@ -20,6 +21,8 @@ use crate::work::{MOST_STEPS, Work};
 
 /// A fraction of a millisecond, since one request can publish thousands of messages.
 const COUNTING_STEPS: usize = 100_000;
+/// Once a server keeps this much for followers, it answers those that it holds, to hear that they need none of it.
+const CROWDED_BYTES: usize = 16 << 20;
 const MOST_NEWS_BYTES: usize = MAX_PEER_MESSAGE_BYTES - (1 << 20);
 
 /// The subscribers at the servers that follow one group, for its replica to answer `PUBLISH` with.
@@ -30,14 +33,27 @@ struct Follower {
     version: u64,
     interest: Interest,
     asked_at: Time,
+    /// Where it last asked from. It may do so again.
+    has: Position,
     waiting: Option<(Asker, Position)>,
     pieces: Option<u64>,
 }
 
+/// Those of all this server's groups.
 #[derive(Default)]
-pub struct Source {
-    pub audience: Audience,
-    kept: VecDeque<Changes>,
+pub struct Sources {
+    all: BTreeMap<GroupId, Source>,
+    /// Those that have followers.
+    followed: BTreeSet<GroupId>,
+    /// What those keep only for their followers, as of the last poll.
+    followed_bytes: usize,
+}
+
+#[derive(Default)]
+struct Source {
+    audience: Audience,
+    /// Each with when it came.
+    kept: VecDeque<(Changes, Time)>,
     kept_bytes: usize,
 }
 
@@ -147,29 +163,96 @@ fn event_bytes(event: &Event) -> usize {
     }
 }
 
-impl Source {
-    pub fn handle_changes(&mut self, mut changes: Changes) {
-        // They are a slice of their decision, which also holds replies that are not counted here.
-        changes.edits = Bytes::copy_from_slice(&changes.edits);
-        if self.kept.back().is_some_and(|last| last.to != changes.from) {
-            self.forget();
-        }
-        self.kept_bytes += size(&changes);
-        self.kept.push_back(changes);
-        let is_followed = !self.audience.followers().is_empty();
-        let room = if is_followed { FOLLOWED_CHANGES_BYTES } else { KEPT_CHANGES_BYTES };
-        while self.kept_bytes > room
-            && let Some(oldest) = self.kept.pop_front()
-        {
-            self.kept_bytes -= size(&oldest);
+impl Sources {
+    pub fn audience(&mut self, id: GroupId) -> Audience {
+        self.all.entry(id).or_default().audience.clone()
+    }
+
+    pub fn handle_changes(&mut self, id: GroupId, changes: Changes, now: Time) {
+        let source = self.all.entry(id).or_default();
+        source.add(changes, now);
+        if !self.followed.contains(&id) {
+            source.trim();
         }
     }
 
-    pub fn forget(&mut self) {
-        (self.kept, self.kept_bytes) = Default::default();
+    pub fn forget(&mut self, id: GroupId) {
+        self.all.entry(id).and_modify(Source::forget);
     }
 
     pub fn handle_follow(
+        &mut self,
+        net: &mut Net,
+        id: GroupId,
+        server: Name,
+        asker: Asker,
+        follow: Follow,
+    ) {
+        self.followed.insert(id);
+        self.all.entry(id).or_default().handle_follow(net, id, server, asker, follow);
+    }
+
+    pub fn poll(&mut self, net: &mut Net) {
+        let is_crowded = std::mem::take(&mut self.followed_bytes) >= CROWDED_BYTES;
+        self.followed.retain(|id| {
+            let Some(source) = self.all.get_mut(id) else { return false };
+            let is_followed = source.poll(net, *id, is_crowded);
+            source.trim();
+            self.followed_bytes += source.followed_bytes();
+            is_followed
+        });
+        while self.followed_bytes > ALL_FOLLOWED_CHANGES_BYTES
+            && let keeping = self.all.values_mut().filter(|it| it.followed_bytes() > 0)
+            && let Some(oldest) = keeping.min_by_key(|it| it.kept[0].1)
+        {
+            self.followed_bytes -= oldest.followed_bytes();
+            oldest.drop_oldest();
+            self.followed_bytes += oldest.followed_bytes();
+        }
+    }
+}
+
+impl Source {
+    fn add(&mut self, mut changes: Changes, now: Time) {
+        // They are a slice of their decision, which also holds replies that are not counted here.
+        changes.edits = Bytes::copy_from_slice(&changes.edits);
+        if self.kept.back().is_some_and(|(last, _)| last.to != changes.from) {
+            self.forget();
+        }
+        self.kept_bytes += size(&changes);
+        self.kept.push_back((changes, now));
+    }
+
+    fn forget(&mut self) {
+        (self.kept, self.kept_bytes) = Default::default();
+    }
+
+    fn followed_bytes(&self) -> usize {
+        self.kept_bytes.saturating_sub(KEPT_CHANGES_BYTES)
+    }
+
+    fn drop_oldest(&mut self) {
+        self.kept_bytes -= self.kept.pop_front().map_or(0, |(it, _)| size(&it));
+    }
+
+    /// Beyond what every member keeps, a change stays only until every follower has it.
+    fn trim(&mut self) {
+        if self.followed_bytes() == 0 {
+            return;
+        }
+        let all_have = self.audience.followers().values().map(|it| it.has.edits).min();
+        while self.followed_bytes() > 0
+            && (self.kept_bytes > FOLLOWED_CHANGES_BYTES
+                || all_have.is_none_or(|edits| self.kept[0].0.from.edits < edits))
+        {
+            self.drop_oldest();
+        }
+        if self.kept.capacity() > 4 * self.kept.len().max(16) {
+            self.kept.shrink_to(2 * self.kept.len());
+        }
+    }
+
+    fn handle_follow(
         &mut self,
         net: &mut Net,
         id: GroupId,
@@ -195,12 +278,14 @@ impl Source {
         let waiting = (!is_new).then_some((asker, from));
         followers.insert(
             server,
-            Follower { version, interest, asked_at: net.clock.running, waiting, pieces },
+            Follower { version, interest, asked_at: net.clock.running, has: from, waiting, pieces },
         );
     }
 
     /// Returns whether it still has followers.
-    pub fn poll(&mut self, net: &mut Net, id: GroupId) -> bool {
+    fn poll(&mut self, net: &mut Net, id: GroupId, is_crowded: bool) -> bool {
+        let middle = self.kept.get(self.kept.len() / 2).map(|it| it.0.from.edits);
+        let hurried_until = middle.filter(|_| is_crowded && self.followed_bytes() > 0);
         self.audience.followers().retain(|_, follower| {
             let Some((asker, from)) = follower.waiting.take() else {
                 return !net.clock.has_reached(follower.asked_at + FEED_LOST);
@@ -213,6 +298,8 @@ impl Source {
             if news.has_gap
                 || news.pieces.is_some()
                 || !news.events.is_empty()
+                || hurried_until.is_some_and(|it| follower.has.edits <= it)
+                    && follower.has != news.to
                 || net.clock.has_reached(follower.asked_at + FEED_HEARTBEAT)
             {
                 net.reply(asker, Reply::News(news));
@@ -242,28 +329,30 @@ impl Source {
         // A follower that sends no request would not otherwise hear that a channel has moved.
         let stamp = net.config.seed.wrapping_add(net.groups.moves());
         let pieces = (is_movable && heard != Some(stamp)).then(|| (stamp, net.groups.claims(id)));
-        let mut news = News { has_gap: false, events: Vec::new(), to: from, pieces };
+        let mut news =
+            News { has_gap: false, events: Vec::new(), to: from, pieces, behind_ms: None };
         // A new owner may have yet to apply what the last one has passed on.
         if from.epoch == latest.epoch && from.edits >= latest.edits {
             return news;
         }
-        let first = self.kept.partition_point(|it| it.from.edits < from.edits);
-        if self.kept.get(first).is_none_or(|it| it.from != from) {
+        let first = self.kept.partition_point(|it| it.0.from.edits < from.edits);
+        if self.kept.get(first).is_none_or(|it| it.0.from != from) {
             return News { has_gap: true, to: latest, ..news };
         }
         let mut bytes = 0;
         let mut work =
             Work::up_to(if net.filtering.is_open(&mut net.clock) { MOST_STEPS } else { 0 });
-        for changes in self.kept.range(first..) {
+        for (changes, came_at) in self.kept.range(first..) {
+            if bytes >= 4 * BATCH_BYTES && !news.events.is_empty() {
+                news.behind_ms = Some((net.clock.now - *came_at).as_millis() as u32);
+                break;
+            }
             news.events.push(Event::Decision(changes.to));
             let add =
                 |effect| interest.add_events(&mut news.events, effect, changes, share, &mut work);
             news.has_gap |= effects(&changes.edits, add).is_err();
             news.events.pop_if(|last| matches!(last, Event::Decision(_)));
             (news.to, bytes) = (changes.to, bytes + changes.edits.len());
-            if bytes >= 4 * BATCH_BYTES && !news.events.is_empty() {
-                break;
-            }
         }
         net.filtering.pay(&net.clock, work.steps);
         // One edit can be three events, each with its key. News that cannot be sent would be asked for for ever.
@@ -282,6 +371,6 @@ fn is_owner(net: &Net, id: GroupId) -> bool {
 fn the_changes_that_are_kept_hold_nothing_else_of_their_decision() {
     let (mut source, decision) = (Source::default(), Bytes::from(vec![0; 1 << 20]));
     let (from, to) = Default::default();
-    source.handle_changes(Changes { from, to, edits: decision.slice(..10) });
+    source.add(Changes { from, to, edits: decision.slice(..10) }, Time::default());
     assert!(source.kept.len() == 1 && decision.is_unique());
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::keyspace::{self, EventFilter};
+use super::keyspace::EventFilter;
 use super::patterns::candidates;
 use super::{Push, Sink};
 use crate::ClientId;
@@ -65,10 +65,15 @@ impl Origin {
     }
 }
 
+/// Each with the number of the first news that it gets, once it has been told that it is subscribed.
+type Subscribers = BTreeMap<ClientId, Option<u64>>;
+
 #[derive(Default)]
 pub struct Topics {
-    /// For each kind and topic, its clients, and whether each has been told that it is subscribed.
-    subscribers: [BTreeMap<Bytes, BTreeMap<ClientId, bool>>; 3],
+    /// For each kind and topic.
+    subscribers: [BTreeMap<Bytes, Subscribers>; 3],
+    /// How often news has come.
+    news: u64,
     /// For each kind and client, its topics.
     topics: [BTreeMap<ClientId, BTreeSet<Bytes>>; 3],
     bytes: usize,
@@ -106,7 +111,7 @@ impl Topics {
             if !self.all(kind).contains_key(&topic) {
                 self.copied_bytes += copied_size(kind, &topic);
             }
-            self.subscribers[kind as usize].entry(topic).or_default().insert(client, false);
+            self.subscribers[kind as usize].entry(topic).or_default().insert(client, None);
         }
     }
 
@@ -114,14 +119,24 @@ impl Topics {
     pub fn confirm(&mut self, client: ClientId, kind: Kind, topic: &[u8]) -> bool {
         let state =
             self.subscribers[kind as usize].get_mut(topic).and_then(|it| it.get_mut(&client));
-        state.is_some_and(|is_confirmed| !std::mem::replace(is_confirmed, true))
+        state.filter(|it| it.is_none()).map(|it| *it = Some(self.news)).is_some()
+    }
+
+    /// Numbers the news that has just come. Its messages are not for later subscribers, however long they wait here.
+    pub(super) fn note_news(&mut self) -> u64 {
+        self.news += 1;
+        self.news - 1
+    }
+
+    pub(super) fn first_news(&self, client: ClientId, kind: Kind, topic: &[u8]) -> Option<u64> {
+        *self.all(kind).get(topic)?.get(&client)?
     }
 
     /// Returns whether the client had been told that it was subscribed.
     pub(super) fn remove(&mut self, client: ClientId, kind: Kind, topic: &[u8]) -> Option<bool> {
         let (subscribers, topics) =
             (&mut self.subscribers[kind as usize], &mut self.topics[kind as usize]);
-        let was_confirmed = subscribers.get_mut(topic)?.remove(&client)?;
+        let was_confirmed = subscribers.get_mut(topic)?.remove(&client)?.is_some();
         topics.get_mut(&client)?.remove(topic);
         self.bytes -= size(topic);
         if subscribers[topic].is_empty() {
@@ -147,7 +162,7 @@ impl Topics {
         self.topics.each_ref().map(|it| it.get(&client).map_or(0, BTreeSet::len))
     }
 
-    pub fn all(&self, kind: Kind) -> &BTreeMap<Bytes, BTreeMap<ClientId, bool>> {
+    pub fn all(&self, kind: Kind) -> &BTreeMap<Bytes, Subscribers> {
         &self.subscribers[kind as usize]
     }
 
@@ -159,63 +174,70 @@ impl Topics {
         origin.may_use(Kind::Pattern, pattern) && (*origin != Origin::Keyspace || is_asked_for())
     }
 
-    pub fn publish(&self, origin: Origin, channel: &[u8], message: &[u8], sink: Sink) {
-        self.pass_on(origin, channel, &Bytes::copy_from_slice(message), sink);
+    /// One of the server's own messages, which goes at once.
+    pub fn announce(&self, channel: &[u8], text: &[u8], sink: Sink) {
+        let (text, mut found) = (Bytes::copy_from_slice(text), Vec::new());
+        self.find(Origin::ThisServer, channel, false, sink, |kind, it| found.push((kind, it)));
+        for (kind, topic) in found {
+            let words: &[&[u8]] = match kind {
+                Kind::Pattern => &[b"pmessage", topic, channel],
+                _ => &[b"message", channel],
+            };
+            send(&self.all(kind)[topic], Push::Message(words, &text), sink);
+        }
     }
 
-    /// Returns the steps that its patterns took. One that takes too many has its subscribers closed.
-    pub(super) fn pass_on(
-        &self,
+    /// Each topic that a message fits. Returns the steps that patterns took. One that takes too many has its
+    /// subscribers closed.
+    pub(super) fn find<'a>(
+        &'a self,
         origin: Origin,
         channel: &[u8],
-        message: &Bytes,
+        is_sharded: bool,
         sink: Sink,
+        mut found: impl FnMut(Kind, &'a Bytes),
     ) -> usize {
         if !origin.may_use(Kind::Channel, channel) {
             return 0;
         }
-        send(
-            self.all(Kind::Channel).get(channel),
-            Push::Message(&[b"message", channel], message),
-            sink,
-        );
+        let kind = if is_sharded { Kind::Shard } else { Kind::Channel };
+        self.all(kind).get_key_value(channel).into_iter().for_each(|it| found(kind, it.0));
+        if is_sharded {
+            return 0;
+        }
         let mut work = Work::up_to(MOST_STEPS);
         for (pattern, clients) in candidates(self.all(Kind::Pattern), channel) {
             match self.may_hear(pattern, &origin).then(|| work.matches(pattern, channel)) {
-                Some(Some(true)) => send(
-                    Some(clients),
-                    Push::Message(&[b"pmessage", pattern, channel], message),
-                    sink,
-                ),
+                Some(Some(true)) => found(Kind::Pattern, pattern),
                 Some(Some(false)) => {}
-                Some(None) => send(Some(clients), Push::Close, sink),
+                Some(None) => send(clients, Push::Close, sink),
                 None => work.steps += STEPS_PER_ITEM,
             }
         }
         work.steps
     }
 
-    pub(super) fn publish_sharded(&self, channel: &[u8], message: &Bytes, sink: Sink) {
-        send(
-            self.all(Kind::Shard)
-                .get(channel)
-                .filter(|_| Origin::Publishers.may_use(Kind::Channel, channel)),
-            Push::Message(&[b"smessage", channel], message),
-            sink,
-        );
-    }
-
-    pub(super) fn publish_event(&self, event: String, key: Bytes, sink: Sink) -> usize {
-        let (channels, passes) =
-            (keyspace::channels(&event, &key), self.event_filter.passes(&event));
-        let both = channels.into_iter().zip([event.into(), key]).zip(passes).filter(|it| it.1);
-        both.map(|((channel, message), _)| self.pass_on(Origin::Keyspace, &channel, &message, sink))
-            .sum()
+    /// The confirmed subscriptions to some topics. Never to the server's own, which depend on no feed.
+    pub(super) fn subscriptions(
+        &self,
+        is_wanted: impl Fn(Kind, &[u8]) -> bool,
+    ) -> Vec<(ClientId, Kind, Bytes)> {
+        let mut found = Vec::new();
+        for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
+            for (topic, clients) in self.all(kind) {
+                if Origin::of(kind, topic) != Origin::ThisServer && is_wanted(kind, topic) {
+                    found.extend(confirmed(clients).map(|it| (it, kind, topic.clone())));
+                }
+            }
+        }
+        found
     }
 }
 
-fn send(clients: Option<&BTreeMap<ClientId, bool>>, push: Push, sink: Sink) {
-    for (&client, _) in clients.into_iter().flatten().filter(|(_, is_confirmed)| **is_confirmed) {
-        sink(client, push);
-    }
+fn confirmed(clients: &Subscribers) -> impl Iterator<Item = ClientId> {
+    clients.iter().filter(|it| it.1.is_some()).map(|it| *it.0)
+}
+
+fn send(clients: &Subscribers, push: Push, sink: Sink) {
+    confirmed(clients).for_each(|client| _ = sink(client, push));
 }

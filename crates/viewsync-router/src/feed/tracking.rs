@@ -7,6 +7,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use viewsync_replica::Position;
 
+use super::read_order::ReadOrder;
 use super::recent_reads::{Read, RecentReads};
 use super::{Push, Sink, topics};
 use crate::ClientId;
@@ -26,10 +27,15 @@ pub enum Tracker {
 
 #[derive(Default)]
 pub struct Tracking {
-    pub trackers: BTreeMap<ClientId, Tracker>,
+    trackers: BTreeMap<ClientId, Tracker>,
+    /// How many of those have read from each group.
+    groups: BTreeMap<GroupId, usize>,
+    /// Those that no longer track, and whose reads have yet to be forgotten.
+    gone: BTreeSet<ClientId>,
     /// The mark on each client's own changes, if it is not to be told of them.
     pub authors: BTreeMap<ClientId, u64>,
     readers: BTreeMap<Bytes, BTreeMap<ClientId, Box<Reader>>>,
+    order: ReadOrder,
     /// The keys that the present decision has changed, if there are broadcasts. Each has its author, if it had only one.
     changed: BTreeMap<Bytes, Option<u64>>,
     broadcasts: BTreeMap<Bytes, BTreeSet<ClientId>>,
@@ -41,6 +47,7 @@ pub struct Tracking {
     recall: Option<Recall>,
     bytes: usize,
     prefix_bytes: usize,
+    distinct_prefix_bytes: usize,
 }
 
 /// A walk that names each key of which some clients may have a copy. Redis sends a null invalidation only for a flush,
@@ -74,6 +81,8 @@ fn size_of_prefixes(prefixes: &[Bytes]) -> usize {
 /// that a read has missed. It should hear of no other, since some libraries would keep the value all the same.
 #[derive(Default)]
 struct Reader {
+    /// Its latest read's number in the [`ReadOrder`].
+    number: u64,
     unanswered: u32,
     /// The latest change that has come meanwhile.
     change: Option<Point>,
@@ -94,13 +103,15 @@ fn is_own(authors: &BTreeMap<ClientId, u64>, client: ClientId, author: Option<u6
     author.is_some_and(|it| authors.get(&client) == Some(&it))
 }
 
-/// The clients that may hold a key of this group.
+/// The clients that may hold a key of some groups.
 fn followers(
     trackers: &BTreeMap<ClientId, Tracker>,
-    id: GroupId,
+    is_one: impl Fn(&GroupId) -> bool,
 ) -> impl Iterator<Item = ClientId> {
-    let follows =
-        move |it: &Tracker| !matches!(it, Tracker::Reads(groups) if !groups.contains(&id));
+    let follows = move |it: &Tracker| match it {
+        Tracker::Reads(groups) => groups.iter().any(&is_one),
+        Tracker::Broadcast(_) => true,
+    };
     trackers.iter().filter(move |it| follows(it.1)).map(|it| *it.0)
 }
 
@@ -121,33 +132,62 @@ impl Tracking {
     /// Returns whether anything has changed.
     pub fn set(&mut self, client: ClientId, tracker: Option<Tracker>) -> bool {
         let old = self.trackers.remove(&client);
-        if let Some(Tracker::Broadcast(prefixes)) = &old {
-            self.prefix_bytes -= size_of_prefixes(prefixes);
-            for prefix in prefixes {
-                let clients = self.broadcasts.get_mut(prefix);
-                if clients.is_some_and(|it| it.remove(&client) && it.is_empty()) {
-                    self.broadcasts.remove(prefix);
+        match &old {
+            Some(Tracker::Broadcast(prefixes)) => {
+                self.prefix_bytes -= size_of_prefixes(prefixes);
+                for prefix in prefixes {
+                    let clients = self.broadcasts.get_mut(prefix);
+                    if clients.is_some_and(|it| it.remove(&client) && it.is_empty()) {
+                        self.broadcasts.remove(prefix);
+                        self.distinct_prefix_bytes -= topics::size(prefix);
+                    }
                 }
             }
+            Some(Tracker::Reads(groups)) => {
+                for id in groups {
+                    self.groups.entry(*id).and_modify(|it| *it -= 1);
+                }
+            }
+            None => {}
         }
         if self.trackers.is_empty() {
-            (self.readers, self.latest, self.bytes) = Default::default();
+            self.latest.clear();
         }
         let Some(tracker) = tracker else {
             self.authors.remove(&client);
-            if self.broadcasts.is_empty() {
-                self.broadcast_reads = RecentReads::default();
-            }
+            self.gone.extend(old.as_ref().map(|_| client));
             return old.is_some();
         };
         if let Tracker::Broadcast(prefixes) = &tracker {
             self.prefix_bytes += size_of_prefixes(prefixes);
             for prefix in prefixes {
-                self.broadcasts.entry(prefix.clone()).or_default().insert(client);
+                let clients = self.broadcasts.entry(prefix.clone()).or_insert_with(|| {
+                    self.distinct_prefix_bytes += topics::size(prefix);
+                    BTreeSet::new()
+                });
+                clients.insert(client);
             }
         }
+        self.gone.remove(&client);
         self.trackers.insert(client, tracker);
         true
+    }
+
+    /// It is about to read from this group. Returns whether it is the first to, or `None` if its reads are not tracked.
+    pub(super) fn note_group(&mut self, client: ClientId, id: GroupId) -> Option<bool> {
+        let Tracker::Reads(groups) = self.trackers.get_mut(&client)? else { return None };
+        Some(
+            groups.insert(id) && {
+                let count = self.groups.entry(id).or_default();
+                *count += 1;
+                *count == 1
+            },
+        )
+    }
+
+    /// Those that tracked reads have gone to.
+    pub(super) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.iter().filter(|it| *it.1 > 0).map(|it| *it.0)
     }
 
     pub fn prefixes(&self) -> Vec<Bytes> {
@@ -155,7 +195,7 @@ impl Tracking {
     }
 
     pub(super) fn distinct_prefix_bytes(&self) -> usize {
-        self.broadcasts.keys().map(|it| topics::size(it)).sum()
+        self.distinct_prefix_bytes
     }
 
     pub(super) fn prefix_bytes(&self) -> usize {
@@ -175,11 +215,25 @@ impl Tracking {
 
     fn note_read(&mut self, client: ClientId, key: Bytes) {
         let bytes = key.len() + OVERHEAD_BYTES;
-        let reader = self.readers.entry(key).or_default().entry(client).or_insert_with(|| {
+        let readers = self.readers.entry(key.clone()).or_default();
+        let reader = readers.entry(client).or_insert_with(|| {
             self.bytes += bytes;
             Box::default()
         });
+        self.order.remove(client, reader.number);
+        reader.number = self.order.add(client, key);
         reader.unanswered += 1;
+        if !self.trackers.contains_key(&client) {
+            self.gone.insert(client);
+        }
+    }
+
+    fn forget_read(&mut self, client: ClientId, key: &[u8]) {
+        let Some(readers) = self.readers.get_mut(key) else { return };
+        self.bytes -= readers.remove(&client).map_or(0, |_| key.len() + OVERHEAD_BYTES);
+        if readers.is_empty() {
+            self.readers.remove(key);
+        }
     }
 
     /// Returns whether the reply is out of date already, or the key is no longer tracked.
@@ -209,6 +263,7 @@ impl Tracking {
             || self.latest.get(&(id, bucket(key))).is_some_and(is_missed)
     }
 
+    /// Returns the steps that it took.
     pub fn note_change(
         &mut self,
         id: GroupId,
@@ -216,23 +271,28 @@ impl Tracking {
         author: Option<u64>,
         change: Position,
         sink: Sink,
-    ) {
+    ) -> usize {
         self.latest.insert((id, bucket(key)), change);
         if !self.broadcasts.is_empty() {
             self.changed.entry(key.clone()).or_insert(author).take_if(|it| Some(*it) != author);
         }
-        let Some(readers) = self.readers.get_mut(key) else { return };
+        let Some(readers) = self.readers.get_mut(key) else { return 0 };
         let before = readers.len();
         readers.retain(|&client, reader| {
             if !is_own(&self.authors, client, author) && reader.note_change((id, change)) {
                 sink(client, Push::Invalidate(std::slice::from_ref(key)));
             }
-            reader.unanswered > 0 || reader.copies.is_some()
+            let stays = reader.unanswered > 0 || reader.copies.is_some();
+            if !stays {
+                self.order.remove(client, reader.number);
+            }
+            stays
         });
         self.bytes -= (before - readers.len()) * (key.len() + OVERHEAD_BYTES);
         if readers.is_empty() {
             self.readers.remove(key);
         }
+        before
     }
 
     /// Call it at the end of each decision. Its keys share one message for each prefix.
@@ -262,19 +322,40 @@ impl Tracking {
         steps
     }
 
-    /// Tells all that may hold any key of this group to drop everything.
-    pub fn invalidate_group(&self, id: GroupId, sink: Sink) {
-        followers(&self.trackers, id).for_each(|client| _ = sink(client, Push::Invalidate(&[])));
+    /// Tells all that may hold any key of some groups to drop everything.
+    pub fn invalidate(&self, is_one: impl Fn(&GroupId) -> bool, sink: Sink) {
+        followers(&self.trackers, is_one).for_each(|it| _ = sink(it, Push::Invalidate(&[])));
     }
 
     /// The same, and each is then [told its keys](Tracking::recall_next) too.
-    pub fn note_loss(&mut self, id: GroupId, sink: Sink) {
-        self.invalidate_group(id, sink);
-        self.misinformed.extend(followers(&self.trackers, id));
+    pub fn note_loss(&mut self, is_one: impl Fn(&GroupId) -> bool, sink: Sink) {
+        self.invalidate(&is_one, sink);
+        self.misinformed.extend(followers(&self.trackers, is_one));
+    }
+
+    /// Whether there are keys to name, or reads to forget.
+    pub fn has_chores(&self) -> bool {
+        self.recall.is_some() || !self.misinformed.is_empty() || !self.gone.is_empty()
+    }
+
+    /// Returns the steps that it took.
+    pub fn do_next_chore(&mut self, sink: Sink) -> usize {
+        self.recall_next(sink).or_else(|| self.forget_next()).unwrap_or(0)
+    }
+
+    /// Forgets one more read of a client that has gone, and returns the steps that it took.
+    fn forget_next(&mut self) -> Option<usize> {
+        let client = *self.gone.first()?;
+        if let Some(key) = self.order.pop_oldest_of(client) {
+            self.forget_read(client, &key);
+        } else if self.broadcast_reads.pop_of(client).is_none() {
+            self.gone.pop_first();
+        }
+        Some(STEPS_PER_ITEM)
     }
 
     /// Names one more key or [`Read`], and returns the steps that it took. It stays tracked, in case its library keeps it.
-    pub fn recall_next(&mut self, sink: Sink) -> Option<usize> {
+    fn recall_next(&mut self, sink: Sink) -> Option<usize> {
         if self.recall.is_none() && !self.misinformed.is_empty() {
             let clients = std::mem::take(&mut self.misinformed);
             self.recall = Some(Recall { clients, from: Cursor::Readers(Bound::Unbounded) });
@@ -318,17 +399,19 @@ impl Tracking {
         (Some(Cursor::BroadcastReads(Bound::Excluded(read.clone()))), steps)
     }
 
+    /// The reads of clients that have gone make room first, and then the oldest.
     pub fn make_room(&mut self, sink: Sink) {
+        while (self.bytes > TRACKED_BYTES || self.broadcast_reads.are_too_many())
+            && self.forget_next().is_some()
+        {}
         while let Some((client, keys)) = self.broadcast_reads.pop_excess() {
             sink(client, Push::Invalidate(&keys));
         }
         while self.bytes > TRACKED_BYTES
-            && let Some((key, readers)) = self.readers.pop_first()
+            && let Some((client, key)) = self.order.pop_oldest()
         {
-            self.bytes -= readers.len() * (key.len() + OVERHEAD_BYTES);
-            readers
-                .keys()
-                .for_each(|&client| _ = sink(client, Push::Invalidate(std::slice::from_ref(&key))));
+            self.forget_read(client, &key);
+            sink(client, Push::Invalidate(&[key]));
         }
     }
 }

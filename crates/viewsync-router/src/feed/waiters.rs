@@ -6,7 +6,7 @@
 //! that leaves after it was woken wakes two more. So one element costs a few tries however many wait, and many
 //! elements reach as many waiters in a few rounds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,11 +17,15 @@ use super::{Push, Sink, topics};
 use crate::ClientId;
 use crate::limits::WAITING_BYTES;
 use crate::timing::Clock;
+use crate::work::{Ration, STEPS_PER_ITEM};
 
 /// A feed can be lost, and a waiter should learn if its group is out of reach.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A key stays in its owner's feed for about this long after its last waiter, since a worker soon waits again.
 const KEPT_FOR: Duration = Duration::from_secs(2);
+
+/// For the request that follows a cue, which is made in the same poll.
+const STEPS_PER_CUE: usize = 500;
 
 /// What a waiter is to do next.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -42,7 +46,8 @@ pub struct Waiters {
     uncovered: BTreeSet<(u64, ClientId)>,
     alarms: BTreeSet<(Time, ClientId)>,
     /// Those whose connections have yet to be told of a cue.
-    cued: Vec<ClientId>,
+    cued: VecDeque<ClientId>,
+    cueing: Ration,
     arrivals: u64,
     bytes: usize,
     next_sweep: Time,
@@ -61,11 +66,15 @@ struct Waiter {
 
 struct Awaited {
     since_version: u64,
-    /// By [`Wait::rivals`].
-    lines: BTreeMap<Option<Bytes>, BTreeMap<u64, ClientId>>,
+    waiters: usize,
+    /// By [`Wait::rivals`]. A woken waiter steps out until it has tried, so that no change comes to it twice.
+    lines: BTreeMap<Option<Bytes>, Line>,
     /// It has had a waiter since the last sweep.
     is_wanted: bool,
 }
+
+/// By arrival.
+type Line = BTreeMap<u64, ClientId>;
 
 impl Waiters {
     pub fn has(&self, client: ClientId) -> bool {
@@ -99,8 +108,10 @@ impl Waiters {
         for key in &keys {
             let awaited = self.keys.entry(key.clone()).or_insert_with(|| {
                 self.bytes += topics::size(key);
-                Awaited { since_version: *version, lines: BTreeMap::new(), is_wanted: true }
+                let (waiters, lines) = Default::default();
+                Awaited { since_version: *version, waiters, lines, is_wanted: true }
             });
+            awaited.waiters += 1;
             awaited.lines.entry(rivals.clone()).or_default().insert(self.arrivals, client);
             (awaited.is_wanted, needed) = (true, needed.max(awaited.since_version));
         }
@@ -116,22 +127,28 @@ impl Waiters {
         self.alarms.remove(&(waiter.alarm, client));
         self.bytes -= waiter.bytes;
         for key in &waiter.keys {
-            let Some(Awaited { lines, .. }) = self.keys.get_mut(key) else { continue };
-            let Some(line) = lines.get_mut(&waiter.rivals) else { continue };
+            let Some(awaited) = self.keys.get_mut(key) else { continue };
+            awaited.waiters -= 1;
+            let Some(line) = awaited.lines.get_mut(&waiter.rivals) else { continue };
             line.remove(&waiter.arrival);
-            if line.is_empty() {
-                lines.remove(&waiter.rivals);
-            } else if waiter.was_woken && waiter.rivals.is_some() {
+            if waiter.was_woken && waiter.rivals.is_some() {
                 wake(line, 2, &mut self.waiters, &mut self.cued);
+            }
+            if line.is_empty() {
+                awaited.lines.remove(&waiter.rivals);
             }
         }
     }
 
-    pub(super) fn note_change(&mut self, key: &[u8]) {
-        for (rivals, line) in self.keys.get(key).into_iter().flat_map(|it| &it.lines) {
+    /// Returns the steps that it took.
+    pub(super) fn note_change(&mut self, key: &[u8]) -> usize {
+        let (Some(awaited), before) = (self.keys.get_mut(key), self.cued.len()) else { return 0 };
+        awaited.lines.retain(|rivals, line| {
             let count = if rivals.is_some() { 1 } else { line.len() };
             wake(line, count, &mut self.waiters, &mut self.cued);
-        }
+            !line.is_empty()
+        });
+        STEPS_PER_ITEM * (self.cued.len() - before)
     }
 
     pub fn cue(&self, client: ClientId) -> Cue {
@@ -140,7 +157,13 @@ impl Waiters {
 
     /// It has sent a request, which will see every change that it has been told of.
     pub fn clear_cue(&mut self, client: ClientId) {
-        self.waiters.entry(client).and_modify(|it| it.cue = Cue::Sleep);
+        let Some(waiter) = self.waiters.get_mut(&client) else { return };
+        if std::mem::take(&mut waiter.cue) == Cue::Try {
+            for key in &waiter.keys {
+                let Some(Awaited { lines, .. }) = self.keys.get_mut(key) else { continue };
+                lines.entry(waiter.rivals.clone()).or_default().insert(waiter.arrival, client);
+            }
+        }
     }
 
     /// It has found nothing. Its connection is told again by `ends_at`.
@@ -165,8 +188,9 @@ impl Waiters {
     }
 
     /// That version has been reached.
-    pub(super) fn cover_next(&mut self) {
-        if let Some((_, client)) = self.uncovered.pop_first() {
+    pub(super) fn cover(&mut self, version: u64) {
+        while let Some(&(_, client)) = self.uncovered.first().filter(|it| it.0 <= version) {
+            self.uncovered.pop_first();
             self.cue_probe(client);
         }
     }
@@ -174,7 +198,7 @@ impl Waiters {
     fn cue_probe(&mut self, client: ClientId) {
         if let Some(waiter) = self.waiters.get_mut(&client).filter(|it| it.cue == Cue::Sleep) {
             waiter.cue = Cue::Probe;
-            self.cued.push(client);
+            self.cued.push_back(client);
         }
     }
 
@@ -184,12 +208,20 @@ impl Waiters {
             self.alarms.pop_first();
             self.cue_probe(client);
         }
-        self.cued.drain(..).for_each(|client| _ = sink(client, Push::Cue));
+        if !self.cued.is_empty() {
+            let mut slice = self.cueing.begin(clock);
+            while slice.has_time()
+                && let Some(client) = self.cued.pop_front()
+            {
+                slice.steps += STEPS_PER_CUE + sink(client, Push::Cue);
+            }
+            self.cueing.end(clock, slice);
+        }
         let before = self.keys.len();
         if before > 0 && clock.has_reached(self.next_sweep) {
             self.next_sweep = clock.running + KEPT_FOR;
             self.keys.retain(|key, it| {
-                let stays = std::mem::replace(&mut it.is_wanted, !it.lines.is_empty());
+                let stays = std::mem::replace(&mut it.is_wanted, it.waiters > 0);
                 self.bytes -= if stays { 0 } else { topics::size(key) };
                 stays
             });
@@ -198,19 +230,19 @@ impl Waiters {
     }
 }
 
-/// The first so many that have not been already.
+/// The first so many that have not been already, by another key. They all step out of the line.
 fn wake(
-    line: &BTreeMap<u64, ClientId>,
+    line: &mut Line,
     mut count: usize,
     waiters: &mut BTreeMap<ClientId, Waiter>,
-    cued: &mut Vec<ClientId>,
+    cued: &mut VecDeque<ClientId>,
 ) {
-    for client in line.values() {
-        if count == 0 {
-            break;
-        } else if let Some(waiter) = waiters.get_mut(client).filter(|it| it.cue < Cue::Try) {
+    while count > 0
+        && let Some((_, client)) = line.pop_first()
+    {
+        if let Some(waiter) = waiters.get_mut(&client).filter(|it| it.cue < Cue::Try) {
             (waiter.cue, waiter.was_woken, count) = (Cue::Try, true, count - 1);
-            cued.push(*client);
+            cued.push_back(client);
         }
     }
 }

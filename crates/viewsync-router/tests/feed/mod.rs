@@ -1,3 +1,6 @@
+mod crowds;
+mod owner;
+
 use viewsync_replica::{Answer, EraAge, Position};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::Router;
@@ -28,7 +31,13 @@ impl Outsider {
         let ticket = self.follows.pop_front().expect("news has been asked for");
         self.reply(
             ticket,
-            Reply::News(News { has_gap: false, events, to: position(5), pieces: None }),
+            Reply::News(News {
+                has_gap: false,
+                events,
+                to: position(5),
+                pieces: None,
+                behind_ms: None,
+            }),
         );
     }
 
