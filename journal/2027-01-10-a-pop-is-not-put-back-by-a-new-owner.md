@@ -1,11 +1,38 @@
 # A pop is not put back by a new owner
 
-Found by a model tester of the fixes. It is the cost of [never undoing a delete](2027-01-10-a-pop-that-is-put-back-undoes-a-delete.md). 0.4.0 puts nothing back. Open.
+Found by a model tester of the fixes. It was the cost of [never undoing a delete](2027-01-10-a-pop-that-is-put-back-undoes-a-delete.md). 0.4.0 puts nothing back.
 
-**How it shows.** Sixteen workers half-closed at random while servers were restarted gracefully, and 62 of 13,815 jobs were lost. With kills and pauses it was 32 of 12,074. Before that cure, such runs lost none. The worker's server now logs each loss.
+**How it shows.** Workers half-close at random while owners restart or their queue moves, and jobs are lost.
 
-**Cause.** Only the old owner knows whether it answered a delete that made no edit.
+**Cause.** Only the old owner knew whether it had answered a delete that made no edit.
 
-**To try.** Make an edit of such a delete if its key has a loan, and let every member keep the loans. Members that run 0.4.0 or were filled from a snapshot would still have none.
+**Fix.** The loans are part of the replicated state. A command that ends one is a decision even if it makes no edit, and any other miss is still a read. Loans go into snapshots, and move with their piece in its `Open`. They travel in fields that 0.4.0 skips, so no format rises.
 
-**Test.** The script of this name, which is expected to fail.
+An owner of 0.4.0 ends no loan, and leaves no trace of that. So each owner that has loans *signs* them: its first decision has its term and its whole table. The next owner keeps them only if no other term came between. A loss begins a new epoch, so it needs no rule of its own.
+
+Two more ways turned up on the way:
+
+- A member could answer a `DEL` that found nothing by a mark, with no word to the owner, and the pop then undid it. It now leaves a key that has a loan to the owner. This was read in the code, and has only a unit test.
+- A router that was paused across a move was told `INDOUBT`, and so never learnt what the pop took. The owner now repeats the replies, marked as void. The client still gets `INDOUBT`, but the element goes back. That is safe because the loan does not survive a loss.
+
+| Option | Why not |
+| --- | --- |
+| New kinds of edit, in format 9 | The least code, but no fleet has the cure until it can no longer roll back |
+| Keep loans only in views whose members have all consented | It also covers the limit below, but puts nothing back during a roll |
+| Send only what has changed, even at first | An owner that was filled by 0.4.0 lacks loans that the others have. It would not end them, and its successor would use them |
+| An entry for each pop | A busy queue would push its own loans out within a pause |
+
+**Measured.** Sixteen workers half-closed within 4 ms of each `BLPOP`, for 35 s, in one run of each. No job came twice.
+
+| Fault | Before: lost, of | After |
+| --- | --- | --- |
+| 47 or 48 graceful restarts of the owner | 205 of 5,300 | 0 of 5,292 |
+| The same at committed | 208 of 5,646 | 0 of 5,414 |
+| 29 or 30 kills | 278 of 4,920 | 0 of 5,308 |
+| 22 moves there and back | 242 of 4,814 | 0 of 3,838 |
+
+**Cost.** A group that has had a blocking pop makes one more decision in each term. It has the table, which is usually a few hundred bytes, and at most 4 MiB. Each member keeps that, and the owner two. A list adds about 50 bytes to its first pop of a term, and a sorted set to every pop. None of this was timed.
+
+**What is left.** The element is lost, and that is logged, if an owner since has run 0.4.0, or was replaced before its first decision. While a member runs 0.4.0, it can still answer a `DEL` that finds nothing, for a connection most of whose writes make no edit. The element then comes back.
+
+**Tests.** The script of this name in six cases, the replica's `tests/loans.rs`, and the planted mistakes `loans-*`.

@@ -149,7 +149,10 @@ impl Call {
             self.reply.error(&error);
         }
         self.announce("");
-        self.loans.note_command(&self.keys, command, words);
+        if self.loans.are_ended_by(&self.keys, command, words) {
+            self.require_owner()?;
+            command.keys(words).for_each(|key| self.loans.end_for_key(key));
+        }
         if self.reply.is_too_large() {
             self.budget.refuse(REPLY_TOO_LARGE);
         }

@@ -1,5 +1,6 @@
 //! The interface: requests in, and replies and decisions out.
 
+mod loans;
 mod pieces;
 
 use std::collections::VecDeque;
@@ -306,6 +307,7 @@ impl Engine {
         self.call.edits.clear();
         self.call.causes.clear();
         self.in_flight.clear();
+        self.call.loans.discard();
         self.end_copy();
     }
 

@@ -37,9 +37,9 @@ pub struct Context {
     pub allows_streams: bool,
     /// Whether every member takes data up to the [ceiling](crate::memory_ceiling). If not, nothing passes the limit.
     pub has_reserve: bool,
-    /// With this, the reply to a blocking pop begins with a [`Receipt`](crate::Receipt), which counts only under the same
-    /// number. It must differ between groups, and change whenever another copy may have run requests.
-    pub tenure: Option<u64>,
+    /// With this, the reply to a blocking pop begins with a [`Receipt`](crate::Receipt), which has this number. It must
+    /// differ between groups, and between their owners' terms.
+    pub term: Option<u64>,
 }
 
 /// Whether a request that does not fit deletes keys that have deadlines.
@@ -67,7 +67,7 @@ impl Context {
             is_owner: true,
             allows_streams: true,
             has_reserve: true,
-            tenure: None,
+            term: None,
             time_limit: Duration::from_millis(80),
             step_limit: MAX_STEPS,
         }

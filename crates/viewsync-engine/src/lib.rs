@@ -33,6 +33,7 @@ pub use host::{Context, Eviction, Host};
 pub use limits::{
     MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES, TOO_MUCH_WORK, memory_ceiling,
 };
+pub use loans::MAX_LOAN_BYTES;
 pub use piece::{Piece, SlottedKey};
 pub use rdb::dumped::{DumpPages, Dumped};
 pub use reply::Protocol;

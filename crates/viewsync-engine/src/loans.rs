@@ -1,67 +1,201 @@
 //! The keys whose pops may still be [put back](crate::Engine::put_back).
 //!
 //! To put back must not undo a delete. But a `DEL` of a list that the pop emptied makes no edit, and nor does a `ZREM` of
-//! the popped member. So only the owner can know, and a pop that it has no record of stays popped.
+//! the popped member. So a pop leaves a *loan*, which a delete ends, and a pop with no loan stays popped. To forget a loan
+//! is always safe.
+//!
+//! Loans are replicated beside the edits, where release 0.4.0 skips them. An owner's first changes are its whole table,
+//! so no member keeps a loan that its owner does not know of, and would therefore not end.
 
-use std::collections::BTreeMap;
+mod table;
 
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use self::table::Table;
+pub use self::table::{Loan, MAX_LOAN_BYTES, Moment};
 use crate::commands::{Command, Words};
-use crate::data::{Keyspace, order_of_name};
-use crate::format::edit::Edit;
+use crate::data::Keyspace;
+use crate::format::FormatError;
+use crate::format::edit::{Edit, PieceChange};
+use crate::piece::Piece;
 
-/// Beyond this, the half that were popped from longest ago are forgotten.
-const MOST_KEYS: usize = 1 << 14;
+/// What a loan is filed under. Those that share a name only end each other.
+pub type LoanName = u64;
 
-/// For each end of a list, front first: what has been put back there since any other change at that end. Each run of
-/// elements has the version of its pop, and a length.
-pub type Returned = [Vec<(u64, usize)>; 2];
-
-/// A popped member of a sorted set has a loan of its own, under this name, until it is added again. It could then be
-/// popped again, and would be sold twice if it came back too.
-pub fn name_of_member(key: &[u8], member: &[u8]) -> [u8; 16] {
-    (u128::from(order_of_name(key)) << 64 | u128::from(order_of_name(member))).to_le_bytes()
+pub fn name_of_key(key: &[u8]) -> LoanName {
+    xxh3_64(key)
 }
 
-/// By the hash of a key. Keys that share one only end each other's loans.
-#[derive(Default)]
-pub struct Loans(BTreeMap<u64, Loan>);
+/// A popped member of a sorted set has a loan of its own, until it is added again. It could then be popped again, and
+/// would be sold twice if it came back too.
+pub fn name_of_member(key: &[u8], member: &[u8]) -> LoanName {
+    xxh3_64_with_seed(member, name_of_key(key))
+}
 
-struct Loan {
-    /// The versions before its first and last pops. Nothing has been deleted from the key since the first.
-    first: u64,
-    last: u64,
-    returned: Returned,
+#[derive(Default, Encode, Decode)]
+#[cbor(map)]
+struct Changes {
+    /// Every other loan has ended.
+    #[n(0)]
+    is_whole: bool,
+    /// `None` for one that has ended.
+    #[n(1)]
+    loans: Vec<(LoanName, Option<Loan>)>,
+}
+
+impl Changes {
+    fn whole<'a>(loans: impl Iterator<Item = (LoanName, &'a Loan)>) -> Changes {
+        Changes { is_whole: true, loans: loans.map(|it| (it.0, Some(it.1.clone()))).collect() }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        minicbor::to_vec(self).expect("writing to a Vec cannot fail")
+    }
+}
+
+#[derive(Default)]
+pub struct Loans {
+    /// As the decisions that have been applied left them.
+    settled: Table,
+    own: Option<Own>,
+}
+
+/// An owner's loans, with changes that are not settled.
+#[derive(Default)]
+struct Own {
+    table: Table,
+    /// The names of those that have changed since the last decision.
+    changed: BTreeSet<LoanName>,
+    /// The members have been sent its whole table.
+    is_shared: bool,
+    has_unsealed: bool,
+}
+
+impl Own {
+    fn note_change(&mut self, name: LoanName) {
+        self.changed.insert(name);
+        self.has_unsealed = true;
+    }
 }
 
 impl Loans {
-    pub fn lend(&mut self, key: &[u8], version: u64) {
-        if self.0.len() >= MOST_KEYS {
-            let mut ages = Vec::from_iter(self.0.values().map(|it| it.last));
-            let median = *ages.select_nth_unstable(MOST_KEYS / 2).1;
-            self.0.retain(|_, it| it.last > median);
+    /// Begins an owner's work, with the loans that are settled or with none.
+    pub fn take_over(&mut self, keeps: bool) {
+        let table = if keeps { self.settled.clone() } else { Table::default() };
+        self.own = Some(Own { has_unsealed: !self.settled.is_empty(), table, ..Own::default() });
+    }
+
+    pub fn is_taken_over(&self) -> bool {
+        self.own.is_some()
+    }
+
+    pub fn discard(&mut self) {
+        self.own = None;
+    }
+
+    /// An owner that has not taken them over has none.
+    fn own(&mut self) -> &mut Own {
+        let has_unsealed = !self.settled.is_empty();
+        self.own.get_or_insert_with(|| Own { has_unsealed, ..Own::default() })
+    }
+
+    fn table(&self) -> &Table {
+        self.own.as_ref().map_or(&self.settled, |it| &it.table)
+    }
+
+    pub fn has_unsealed(&self) -> bool {
+        self.own.as_ref().is_some_and(|it| it.has_unsealed)
+    }
+
+    pub fn seal(&mut self) -> Option<Vec<u8>> {
+        let own = self.own.as_mut().filter(|it| it.has_unsealed)?;
+        let names = std::mem::take(&mut own.changed);
+        let changes = if own.is_shared && names.len() <= own.table.len() {
+            let loans = names.into_iter().map(|name| (name, own.table.get(name).cloned()));
+            Changes { is_whole: false, loans: loans.collect() }
+        } else {
+            Changes::whole(own.table.iter())
+        };
+        (own.is_shared, own.has_unsealed) = (true, false);
+        Some(changes.encode())
+    }
+
+    pub fn apply(&mut self, changes: &[u8]) -> Result<(), FormatError> {
+        let Changes { is_whole, loans } = minicbor::decode(changes)?;
+        if is_whole {
+            self.settled = Table::default();
         }
-        let new = Loan { first: version, last: version, returned: Returned::default() };
-        self.0.entry(order_of_name(key)).or_insert(new).last = version;
+        // What has ended makes room for the rest.
+        loans.iter().for_each(|(name, _)| _ = self.settled.remove(*name));
+        for (name, loan) in loans {
+            loan.map(|it| self.settled.insert(name, it));
+        }
+        Ok(())
     }
 
-    /// `None` unless the pop after this version may be put back.
-    pub fn returned(&mut self, key: &[u8], version: u64) -> Option<&mut Returned> {
-        self.0
-            .get_mut(&order_of_name(key))
-            .filter(|it| it.first <= version)
-            .map(|it| &mut it.returned)
+    pub fn snapshot(&self) -> Option<Vec<u8>> {
+        (!self.settled.is_empty()).then(|| Changes::whole(self.settled.iter()).encode())
     }
 
-    pub fn end(&mut self, key: &[u8]) {
-        if !self.0.is_empty() {
-            self.0.remove(&order_of_name(key));
+    pub fn of_piece(&self, piece: &Piece) -> Option<Vec<u8>> {
+        let loans = self.own.as_ref()?.table.iter().filter(|it| piece.contains(&it.1.key));
+        Some(Changes::whole(loans)).filter(|it| !it.loans.is_empty()).map(|it| it.encode())
+    }
+
+    /// Takes what another group has given with a piece. What cannot be read is forgotten.
+    pub fn adopt(&mut self, given: &[u8]) {
+        self.make_room();
+        for (name, loan) in minicbor::decode::<Changes>(given).unwrap_or_default().loans {
+            loan.map(|it| self.put(name, it));
         }
     }
 
-    /// Call it after a command, whether or not that made an edit. A write ends its keys' loans unless it is known to be harmless.
-    pub fn note_command(&mut self, keys: &Keyspace, command: &Command, words: &Words) {
-        if self.0.is_empty() || !command.writes {
-            return;
+    /// Call it before a pop's loans are made, so that they do not push each other out.
+    pub fn make_room(&mut self) {
+        self.own().table.surplus().into_iter().for_each(|name| self.end(name));
+    }
+
+    /// Returns whether there was room.
+    pub fn lend(&mut self, name: LoanName, key: &[u8], pop: Moment) -> bool {
+        let table = &self.own().table;
+        let loan = match table.get(name) {
+            // So a busy queue's pops add nothing to its decisions.
+            Some(loan) if loan.covers(pop) && table.is_recent(loan) => return true,
+            Some(loan) => loan.clone(),
+            None => Loan::new(key),
+        };
+        self.put(name, loan.extended_to(pop))
+    }
+
+    /// `None` unless this pop may be put back.
+    pub fn covering(&self, name: LoanName, pop: Moment) -> Option<&Loan> {
+        self.own.as_ref()?.table.get(name).filter(|it| it.covers(pop))
+    }
+
+    pub fn put(&mut self, name: LoanName, loan: Loan) -> bool {
+        let own = self.own();
+        own.note_change(name);
+        own.table.insert_newest(name, loan)
+    }
+
+    fn end(&mut self, name: LoanName) {
+        if self.own().table.remove(name).is_some() {
+            self.own().note_change(name);
+        }
+    }
+
+    pub fn end_where(&mut self, has_ended: impl Fn(&[u8]) -> bool) {
+        let ended = self.own().table.iter().filter(|it| has_ended(&it.1.key));
+        Vec::from_iter(ended.map(|it| it.0)).into_iter().for_each(|name| self.end(name));
+    }
+
+    /// Whether this command ends a loan, whether or not it has made an edit. Any write does, unless it is known to be harmless.
+    pub fn are_ended_by(&self, keys: &Keyspace, command: &Command, words: &Words) -> bool {
+        if !command.writes || self.table().is_empty() {
+            return false;
         }
         let is_harmless = match command.name {
             "lpush" | "rpush" | "lpushx" | "rpushx" | "linsert" | "lpop" | "rpop" | "lmpop"
@@ -74,24 +208,32 @@ impl Loans {
             }
             _ => command.blocking.is_some(),
         };
-        if !is_harmless {
-            command.keys(words).for_each(|key| self.end(key));
-        }
+        !is_harmless && command.keys(words).any(|key| self.table().get(name_of_key(key)).is_some())
+    }
+
+    pub fn end_for_key(&mut self, key: &[u8]) {
+        self.end(name_of_key(key));
     }
 
     pub fn note_edit(&mut self, edit: Edit) {
         let (key, ends) = match edit {
-            _ if self.0.is_empty() => return,
-            Edit::Expire { key } => return self.end(key),
-            Edit::PutScore { key, member, .. } => return self.end(&name_of_member(key, member)),
+            _ if self.table().is_empty() => return,
+            Edit::Expire { key } => return self.end_for_key(key),
+            Edit::PutScore { key, member, .. } => return self.end(name_of_member(key, member)),
+            // Anything may have been deleted from a piece while it was away.
+            Edit::Piece { change: PieceChange::Show | PieceChange::Erase, piece } => {
+                let piece = Piece::decode(piece);
+                return self.end_where(|key| piece.as_ref().is_none_or(|it| it.contains(key)));
+            }
             Edit::Insert { key, rank, .. } | Edit::RemoveRange { key, rank, .. } => {
                 (key, if rank == 0 { 0..1 } else { 1..2 })
             }
             Edit::Delete { key } => (key, 0..2),
             _ => return,
         };
-        if let Some(loan) = self.0.get_mut(&order_of_name(key)) {
-            loan.returned[ends].fill(Vec::new());
+        let name = name_of_key(key);
+        if let Some(loan) = self.own().table.get(name).and_then(|it| it.without_returns(ends)) {
+            self.put(name, loan);
         }
     }
 }

@@ -70,6 +70,8 @@ pub struct Ownership {
     policy: Box<dyn Fn(&View) -> Policy + Send + Sync>,
     spreads_owners: bool,
     pub(crate) logs: Logs,
+    /// The view of the logs before those, and the number of each partition's last term there.
+    closed: (ViewId, Vec<u32>),
     audit: Audit,
     /// While this server is a member.
     stay: Option<(Assignment, Vec<Partition>)>,
@@ -97,6 +99,7 @@ impl Ownership {
             policy,
             spreads_owners: false,
             logs,
+            closed: Default::default(),
             audit,
             stay,
             ready,
@@ -123,6 +126,17 @@ impl Ownership {
     pub fn owns(&self, term: Term) -> bool {
         self.ready.is_empty()
             && self.partition(term).is_some_and(|(partition, log)| partition.is_owner(log))
+    }
+
+    /// The term that came just before this one in its partition, if this member can tell.
+    pub fn term_before(&self, term: Term) -> Option<Term> {
+        if let Some(number) = term.number.checked_sub(1) {
+            return Some(Term { number, ..term });
+        }
+        let (view, numbers) = &self.closed;
+        let number = *numbers.get(usize::from(term.partition))?;
+        (view.epoch == term.view.epoch && view.number.checked_add(1) == Some(term.view.number))
+            .then_some(Term { view: *view, number, ..term })
     }
 
     /// Whether this member has applied every decision of this term, in this view, that will ever be applied.
@@ -443,6 +457,7 @@ impl Ownership {
     fn close_logs(&mut self, next: ViewId) {
         self.stay = None;
         let logs = std::mem::replace(&mut self.logs, Logs { view: next, by_partition: Vec::new() });
+        self.closed = (logs.view, logs.by_partition.iter().map(|it| it.term).collect());
         let rest = logs.by_partition.into_iter().flat_map(Log::into_rest);
         self.ready.extend(rest.filter(|it| !it.is_empty()).map(|it| Update::Apply(logs.view, it)));
     }

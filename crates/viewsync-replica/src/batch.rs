@@ -58,7 +58,7 @@ pub struct Batch {
     #[n(9)]
     pub gained: Option<Serial>,
     /// Its router has been paused since it made the batch. The keys may meanwhile have moved to a group that lost them,
-    /// so only a group that has kept them repeats its replies. Release 0.4.0 does not say, which counts as yes.
+    /// so only a group that has kept them [stands by](Replies::are_void) its replies. Release 0.4.0 does not say, which counts as yes.
     #[n(10)]
     pub spans_a_pause: Option<bool>,
     /// How long the owner's own router kept it back for a round, after the last of its requests had come.
@@ -160,7 +160,7 @@ impl Batch {
     }
 
     /// Whether this answer repeats replies without saying that it has heeded [the pause](Batch::spans_a_pause), as an
-    /// owner of release 0.4.0 does. It then counts as [`Answer::Forgotten`], if the group's keys can move.
+    /// owner of release 0.4.0 does. If the group's keys can move, its router must then check that they have not.
     pub fn is_answered_blindly(&self, answer: &Answer) -> bool {
         let is_unchecked =
             |it: &Replies| it.count() > 0 && it.edits.is_none() && it.is_checked.is_none();
@@ -247,9 +247,11 @@ pub(crate) enum Outcome {
 }
 
 impl Outcome {
-    pub fn checked(self) -> Outcome {
+    pub fn checked(self, have_keys_stayed: bool) -> Outcome {
         match self {
-            Outcome::Replies(it) => Outcome::Replies(Replies { is_checked: Some(true), ..it }),
+            Outcome::Replies(it) => {
+                Outcome::Replies(Replies { is_checked: Some(have_keys_stayed), ..it })
+            }
             local => local,
         }
     }
@@ -281,7 +283,8 @@ pub struct Replies {
     /// Likewise. Some request got no reply because its router is out of date about pieces.
     #[n(8)]
     pub(crate) has_turned_back: Option<bool>,
-    /// Likewise. They are repeated for a batch that [spans a pause](Batch::spans_a_pause), whose keys have stayed.
+    /// Likewise. They are repeated for a batch that [spans a pause](Batch::spans_a_pause), and this says whether its
+    /// keys have stayed.
     #[n(9)]
     pub(crate) is_checked: Option<bool>,
 }
@@ -313,6 +316,12 @@ impl Replies {
     /// Whether the router should hear where pieces are now.
     pub fn has_turned_back(&self) -> bool {
         self.has_turned_back == Some(true)
+    }
+
+    /// Whether they are for no client, since their keys may have moved to a group that lost them. They only tell the
+    /// router what a pop took, so that it can be put back.
+    pub fn are_void(&self) -> bool {
+        self.is_checked == Some(false)
     }
 
     /// How many there are, in all runs.

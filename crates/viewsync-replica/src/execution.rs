@@ -10,6 +10,7 @@ use crate::batch::{Caller, Replies, Run};
 use crate::era::{Operator, halt_reply};
 use crate::format::Order;
 use crate::handover::obey;
+use crate::lending;
 use crate::long_requests::SharedLongRequests;
 use crate::reach::{Beyond, Reach};
 use crate::refusal;
@@ -192,8 +193,11 @@ impl<'a> Execution<'a> {
         self.context.protocol = if caller.speaks_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         self.context.author = caller.author;
         let uses_receipts = caller.wants_receipts == Some(true) || caller.puts_back.is_some();
-        self.context.tenure =
-            self.state.tenure.filter(|_| uses_receipts).map(|it| it.nonce(self.group));
+        self.context.term = self
+            .state
+            .owned_term
+            .filter(|_| uses_receipts)
+            .map(|it| lending::nonce(self.group, it));
         match self.check(caller, request) {
             Ok(command) if caller.wants_touched_keys == Some(true) => {
                 *self.state.host.touched() = Some(Touched::default());

@@ -11,6 +11,7 @@ use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, ViewId};
 
 use crate::batch::{Outcome, Process, Replies};
 use crate::era::EraAge;
+use crate::lending::SignedLoans;
 use crate::share::Share;
 use crate::skipped::Skipped;
 
@@ -34,6 +35,8 @@ pub struct Decision<'a> {
     /// While any key has a deadline.
     #[n(8)]
     pub stamp: Option<Stamp>,
+    #[n(9)]
+    pub loans: Option<SignedLoans>,
 }
 
 /// The time by which an owner was setting deadlines.
@@ -129,6 +132,8 @@ pub enum Part<'a> {
         /// Set in a state that has skipped something, unless it [may lack sales](crate::state::State::may_lack_sales).
         #[n(15)]
         has_no_better_copy: Option<bool>,
+        #[n(20)]
+        loans: Option<SignedLoans>,
     },
     #[n(1)]
     Record(#[n(0)] ViewId, #[n(1)] Record),

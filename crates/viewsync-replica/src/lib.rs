@@ -34,6 +34,7 @@ mod group_time;
 mod handover;
 mod host;
 mod interface;
+mod lending;
 mod long_requests;
 mod marks;
 mod moves;
@@ -49,7 +50,6 @@ mod settings;
 mod share;
 mod skipped;
 mod state;
-mod tenure;
 #[cfg(test)]
 mod tests;
 mod touched;

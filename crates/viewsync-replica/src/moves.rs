@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use viewsync_directory::Generation;
 /// The version of the fleet's record that began a move or assigned pieces. None is used twice.
@@ -40,9 +41,10 @@ pub enum Instruction {
         #[cbor(n(2), with = "viewsync_proto::tagged::bytes")] Bytes,
     ),
     /// From the source: it has given the piece, having sent exactly this much. The flag is set if the source has ever
-    /// had a possible loss, or has [inherited one](MoveRecord::inherited_loss).
+    /// had a possible loss, or has [inherited one](MoveRecord::inherited_loss). The piece's
+    /// [loans](viewsync_engine::Engine::loans_of) come last, and release 0.4.0 skips them.
     #[n(6)]
-    Open(#[n(0)] Progress, #[n(1)] bool),
+    Open(#[n(0)] Progress, #[n(1)] bool, #[n(2)] Option<ByteVec>),
 }
 
 /// The directory's answer to a group that [awaits one](Report::awaits_pieces), or its word to any other that must

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use viewsync_engine::{Context, Host, MAX_WRITE_BYTES, Version};
+use viewsync_engine::{Context, Host, MAX_LOAN_BYTES, MAX_WRITE_BYTES, Version};
 use viewsync_owners::{Apply, MAX_SPANNING_BYTES, Network, Ownership, Term};
 use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
@@ -20,6 +20,7 @@ use crate::format::{self, Decision, Order, Record, Stamp};
 use crate::group_time::{GroupTime, Moment, Now};
 use crate::handover::{Leave, Sender};
 use crate::interface::Output;
+use crate::lending::{self, SignedLoans};
 use crate::long_requests::SharedLongRequests;
 use crate::reply_cache::{Fate, reply_bytes};
 use crate::request::Request;
@@ -242,6 +243,10 @@ impl Owner {
         {
             self.must_catch_up = turn.ownership.unapplied(self.term).next().is_some();
         }
+        // While the disk is full no write is run, and no round may be a decision.
+        if !self.must_catch_up && turn.now.steady() >= self.disk_full_until {
+            lending::take_over(turn.state, turn.ownership, self.term);
+        }
         let ends_at = turn.state.host.stopwatch() + TURN;
         if self.is_full(turn) {
             self.send(turn);
@@ -457,7 +462,7 @@ impl Owner {
         edit_bytes: usize,
     ) {
         let mut record = Record { session, number, replies: None, local_attempt: None, process };
-        let used = edit_bytes + self.open.record_bytes + 3 * OVERHEAD_BYTES;
+        let used = edit_bytes + MAX_LOAN_BYTES + self.open.record_bytes + 3 * OVERHEAD_BYTES;
         if let Some((local, attempt)) = local_attempt {
             local.put(attempt, lasting);
             record.local_attempt = Some(attempt);
@@ -507,6 +512,7 @@ impl Owner {
         let now = turn.now.steady();
         let is_empty = self.open.held.is_empty()
             && !self.open.needs_stamp
+            && !turn.state.engine.has_unsealed_loans()
             && turn.state.engine.unsealed_bytes() == 0;
         let is_full = self.is_full(turn);
         if !self.send_last(turn) || is_empty || self.rounds.len() >= MOST_ROUNDS {
@@ -530,9 +536,10 @@ impl Owner {
         let (bytes, edits) = (state.engine.unsealed_bytes() + record_bytes, state.engine.seal());
         let exclusive_halt = state.exclusive_halt_after(order);
         let stamp = self.deadlines.stamp.or(state.stamp).filter(|_| state.engine.has_deadlines());
-        let encoded = match edits.is_some() || order.is_some() || needs_stamp {
+        let loans = SignedLoans::seal(state, self.term);
+        let encoded = match edits.is_some() || loans.is_some() || order.is_some() || needs_stamp {
             true => format::encode(
-                &Decision { edits: edits.as_deref(), records, order, exclusive_halt, stamp },
+                &Decision { edits: edits.as_deref(), records, order, exclusive_halt, stamp, loans },
                 bytes,
             ),
             false => Bytes::new(),
@@ -571,10 +578,13 @@ impl Owner {
 fn fate(state: &mut State, batch: &Batch) -> Fate {
     match state.reply_cache.fate(batch) {
         Fate::Happened(outcome) if batch.spans_a_pause != Some(false) => {
-            if has_kept_keys(state, batch) {
-                Fate::Happened(outcome.checked())
-            } else {
-                Fate::Forgotten
+            match (has_kept_keys(state, batch), outcome) {
+                (true, outcome) => Fate::Happened(outcome.checked(true)),
+                // Only a router that says so knows not to believe these.
+                (false, outcome @ Outcome::Replies(_)) if batch.spans_a_pause.is_some() => {
+                    Fate::Happened(outcome.checked(false))
+                }
+                (false, _) => Fate::Forgotten,
             }
         }
         fate => fate,

@@ -22,7 +22,6 @@ use crate::reserve::Consents;
 use crate::route::{Placement, Route};
 use crate::settings::GroupSettings;
 use crate::state::{State, Unreadable};
-use crate::tenure::Tenure;
 
 /// The longest between polls, so that a wall clock that has jumped is noticed.
 const TICK_US: u64 = 250_000;
@@ -435,7 +434,6 @@ impl Replica {
             // The state stays, since the group may have to be recovered from it.
             Update::Excluded => {
                 (self.is_in_minority, self.state.max_memory_bytes) = (false, None);
-                self.state.tenure = None;
                 self.clocks.forget_readings();
                 self.outputs.push_back(Output::Gap);
             }
@@ -499,9 +497,6 @@ impl Replica {
             self.stand_down(now);
             self.owner = own.map(|it| Owner::new(it.term(), it.view().members.len()));
             self.state.owned_term = own.map(Placement::term);
-        }
-        if placement.is_some() {
-            self.state.tenure = Tenure::after(self.state.tenure, self.state.owned_term);
         }
         let route = match placement {
             Some(_) if self.is_in_minority => Route::Minority,

@@ -133,6 +133,16 @@ pub fn for_keys(out: &mut impl BufMut, bytes: &[u8], keys: &[&[u8]]) {
     }
 }
 
+/// Adds reads that an owner answers, with no error, only if it serves all that the requests in these bytes name. Counts them.
+pub fn reads_for(out: &mut impl BufMut, bytes: &[u8]) -> usize {
+    let read_for = |request: Request| match request {
+        Request::InPiece(piece, _) => in_piece(out, &piece, &["DBSIZE"]),
+        _ => command(out, &[&[&b"EXISTS"[..]], &request.keys()[..]].concat()),
+    };
+    let names_any = |it: &Request| matches!(it, Request::InPiece(..)) || !it.keys().is_empty();
+    Request::all(bytes).filter(names_any).map(read_for).count()
+}
+
 /// `None` unless this is a script with which Redisson renews many locks. Each stands alone, so it may span pieces.
 pub fn keys_per_renewed_lock(words: &[&[u8]]) -> Option<usize> {
     /// In Redisson 4.8. After the lease, this script takes one argument for each key.

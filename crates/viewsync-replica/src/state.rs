@@ -13,11 +13,11 @@ use crate::era::Era;
 use crate::format::{self, Decision, Order, Part, Stamp};
 use crate::host::Host;
 use crate::interface::{Changes, Position, Surroundings};
+use crate::lending::SignedLoans;
 use crate::moves::MoveRecord;
 use crate::reply_cache::{ReplyCache, reply_bytes};
 use crate::settings::{GroupSettings, OnLoss};
 use crate::skipped::Skipped;
-use crate::tenure::Tenure;
 
 pub type Unreadable = Box<dyn Error>;
 
@@ -33,7 +33,8 @@ pub struct State {
     pub has_reserve: bool,
     /// While it is this member's.
     pub owned_term: Option<Term>,
-    pub tenure: Option<Tenure>,
+    /// The term of the last decision that had [loans](crate::lending).
+    pub loans_signed_in: Option<Term>,
     /// The latest epoch in which, being movable, it began or may have lost data.
     unsure_since: Option<Epoch>,
     /// The engine's note, and what that says.
@@ -73,6 +74,7 @@ pub struct State {
     /// Of a snapshot that is arriving: the start of its next part, and the engine's data.
     arriving: Vec<u8>,
     loader: Loader,
+    arriving_loans: Option<SignedLoans>,
 }
 
 impl State {
@@ -86,7 +88,7 @@ impl State {
             allows_streams: false,
             has_reserve: false,
             owned_term: None,
-            tenure: None,
+            loans_signed_in: None,
             unsure_since: None,
             move_record: Default::default(),
             paused_piece: None,
@@ -108,6 +110,7 @@ impl State {
             halts_on_loss: true,
             arriving: Vec::new(),
             loader: Loader::default(),
+            arriving_loans: None,
         }
     }
 
@@ -233,7 +236,8 @@ impl State {
         own: Option<Version>,
         now: Time,
     ) -> Result<Option<Changes>, Unreadable> {
-        let Decision { edits, records, order, exclusive_halt, stamp } = format::decode(encoded)?;
+        let Decision { edits, records, order, exclusive_halt, stamp, loans } =
+            format::decode(encoded)?;
         let from = Position { epoch: view.epoch, edits: self.applied.0 };
         match (edits, own) {
             (None, _) => {}
@@ -243,6 +247,7 @@ impl State {
                 self.applied = end;
             }
         }
+        loans.map_or(Ok(()), |it| it.apply(self))?;
         self.stamp = stamp;
         records.into_iter().for_each(|record| self.reply_cache.insert(view, record, now));
         self.is_halted |= order == Some(Order::Halt);
@@ -302,6 +307,7 @@ impl State {
             unsure_since: self.unsure_since,
             has_no_better_copy: (self.skipped.digest().is_some() && !self.may_lack_sales)
                 .then_some(true),
+            loans: SignedLoans::for_snapshot(self),
         };
         let records = self.reply_cache.records().into_iter().map(|(view, record)| {
             let bytes = reply_bytes(&record);
@@ -329,6 +335,7 @@ impl State {
                 stamp,
                 unsure_since,
                 has_no_better_copy,
+                loans,
             } => {
                 if let Some(share) = share {
                     let share = Some(share).filter(|it| it.is_possible());
@@ -346,6 +353,7 @@ impl State {
                 self.reply_cache.covers_from = reply_cache_covers_from;
                 self.reply_cache.ancestors = ancestors.unwrap_or_default();
                 (self.stamp, self.unsure_since) = (stamp, unsure_since);
+                self.arriving_loans = loans;
             }
             Part::Record(view, record) => self.reply_cache.insert(view, record, now),
             Part::Data(part) => self.loader.add(part)?,
@@ -356,6 +364,6 @@ impl State {
     pub fn finish_restoring(&mut self) -> Result<(), Unreadable> {
         self.engine.install(std::mem::take(&mut self.loader))?;
         self.applied = self.engine.version();
-        Ok(())
+        self.arriving_loans.take().map_or(Ok(()), |it| it.apply(self))
     }
 }

@@ -12,14 +12,16 @@
 //!
 //! At a member other than the owner, what is likely to make no edit is first tried [locally](local).
 
+mod checking;
 mod following;
 mod local;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use viewsync_proto::{Format, Time};
-use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Placement, Replies, Run};
+use viewsync_proto::Time;
+use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Replies, Run};
 
+use self::checking::Check;
 use self::following::SMOOTH_TRIP;
 use self::local::Local;
 use crate::client::Clients;
@@ -82,6 +84,10 @@ struct Trip {
     /// For the attempt that is under way.
     ticket: Option<u64>,
     stale_confirmations: u8,
+    /// The runs that its batch had, if they have been withdrawn.
+    withdrawn: Vec<Run>,
+    /// While the ticket is for this.
+    check: Option<Check>,
 }
 
 impl Lane {
@@ -206,7 +212,7 @@ impl Lane {
         let Some(trip) = session.trip.as_mut().filter(is_due) else { return };
         let awaited = trip.clients.iter().filter(|it| clients.expire(net, **it, self.id)).count();
         if !trip.clients.iter().all(|it| clients.awaits_whole_run(*it, self.id)) {
-            trip.batch.withdraw();
+            trip.withdraw();
             session.needs_fence |= trip.has_writes;
         }
         if let Some(trip) = session.trip.take_if(|_| awaited == 0) {
@@ -234,7 +240,7 @@ impl Lane {
             }
             let Some(trip) = &mut self.sessions[session].trip else { return };
             if !trip.batch.earlier().is_empty() {
-                trip.batch.withdraw();
+                trip.withdraw();
             }
             trip.batch.retry_in(term);
             trip.batch.follows = None;
@@ -283,6 +289,8 @@ impl Lane {
             made_at: net.clock.now,
             ticket: None,
             stale_confirmations: 0,
+            withdrawn: Vec::new(),
+            check: None,
         };
         for (client, count) in followers {
             trip.add(client, clients.take_following_run(net, client, self.id, count));
@@ -329,8 +337,15 @@ impl Lane {
         let Some(mut trip) = session.trip.take_if(|_| !is_behind) else {
             return session.trip.iter_mut().for_each(Trip::recall);
         };
+        let is_stale = trip.has_writes && reply.confirms() && net.clock.has_paused_since(asked_at);
+        if let (Reply::Answer(Answer::Replies(replies, _)), None) = (&reply, &trip.check)
+            && (is_stale || replies.are_void())
+        {
+            let runs = trip.clients.iter().zip(replies.runs());
+            runs.for_each(|(client, run)| clients.note_unconfirmed(*client, self.id, run));
+        }
         // The group may since have lost these writes, been resumed, and sold the same seats. So it is asked again.
-        if trip.has_writes && reply.confirms() && net.clock.has_paused_since(asked_at) {
+        if is_stale {
             trip.batch.doubt();
             (trip.stale_confirmations, self.stall) = (trip.stale_confirmations + 1, None);
             if trip.stale_confirmations < STALE_CONFIRMATIONS {
@@ -339,12 +354,10 @@ impl Lane {
             }
             reply = Reply::Answer(Answer::Forgotten);
         }
-        let may_move = |it: &Placement| it.view().configuration.format >= Format::V8;
-        if matches!(&reply, Reply::Answer(it) if trip.batch.is_answered_blindly(it))
-            && net.groups[self.id].placement().is_none_or(may_move)
-        {
-            reply = Reply::Answer(Answer::Forgotten);
-        }
+        let Some(reply) = trip.check(self.id, net, reply) else {
+            session.trip = Some(trip);
+            return;
+        };
         let lacked_only_a_pass = matches!(reply, Reply::ShowPass(_));
         let may_have_happened = match trip.with_local_replies(reply) {
             Reply::Answer(Answer::Replies(replies, era)) => {
@@ -433,6 +446,11 @@ impl Trip {
         self.clients.push(client);
     }
 
+    fn withdraw(&mut self) {
+        self.withdrawn.extend_from_slice(&self.batch.runs);
+        self.batch.withdraw();
+    }
+
     /// No answer to the attempt that is under way will count.
     fn recall(&mut self) {
         if self.ticket.take().is_some() && self.has_writes {
@@ -447,6 +465,6 @@ impl Trip {
     }
 
     fn send(&mut self, id: GroupId, net: &mut Net) {
-        self.ticket = Some(net.send_batch(id, self.batch.clone()));
+        (self.ticket, self.check) = (Some(net.send_batch(id, self.batch.clone())), None);
     }
 }

@@ -337,6 +337,15 @@ fn a_pause_of_this_server_fails_no_request() {
     }
 }
 
+#[test]
+fn unless_its_owner_says_that_the_key_has_left() {
+    let mut it = paused_with_a_write();
+    it.serve();
+    let replies = minicbor::decode(b"\xa4\x00\x81\x01\x01\x81\x05\x02\x45+OK\r\n\x09\xf4");
+    it.end(Reply::Answer(Answer::Replies(replies.unwrap(), EraAge::default())));
+    assert!(it.heard().starts_with("-INDOUBT"));
+}
+
 fn paused_with_a_write() -> Outsider {
     let mut it = Outsider::new();
     it.say("SET seat ann\n");
@@ -346,10 +355,25 @@ fn paused_with_a_write() -> Outsider {
 }
 
 #[test]
-fn unless_its_owner_repeats_a_reply_without_having_heeded_the_pause() {
-    let mut it = paused_with_a_write();
-    assert_eq!([it.serve(), it.serve()].map(|it| it.spans_a_pause), [Some(false), Some(true)]);
-    assert!(it.heard().starts_with("-INDOUBT"));
+fn a_reply_that_is_repeated_with_no_heed_of_the_pause_counts_only_if_its_key_can_still_be_read_there()
+ {
+    let reads: [(&[u8], _); 4] = [
+        (b"\xa3\x00\x81\x01\x01\x81\x04\x02\x44:1\r\n", "+OK"),
+        (b"\xa3\x00\x81\x01\x01\x81\x04\x02\x44-E\r\n", "-INDOUBT"),
+        (b"\xa3\x00\x80\x01\x80\x02\x40", "-INDOUBT"),
+        (b"\xa4\x00\x80\x01\x80\x02\x40\x08\xf5", "-INDOUBT"),
+    ];
+    for (read, reply) in reads {
+        let mut it = paused_with_a_write();
+        let attempts = [it.serve(), it.serve()];
+        assert_eq!(attempts.each_ref().map(|it| it.spans_a_pause), [Some(false), Some(true)]);
+        assert_eq!(it.heard(), "");
+        let read = Answer::Replies(minicbor::decode(read).unwrap(), EraAge::default());
+        let check = it.end(Reply::Answer(read));
+        assert_eq!((check.term, check.gained), (attempts[1].term, attempts[1].gained));
+        assert!(check.runs[0].requests.ends_with(b"EXISTS\x04seat"));
+        assert!(it.heard().starts_with(reply));
+    }
 }
 
 #[test]

@@ -74,7 +74,8 @@ pub fn dbsize(call: &mut Call, _: &Words) -> Result {
 
 pub fn void_stamps(call: &mut Call, _: &Words) -> Result {
     call.require_owner()?;
-    (call.voidings, call.loans) = (call.voidings + 1, Default::default());
+    call.voidings += 1;
+    call.loans.end_where(|_| true);
     call.reply.ok();
     Ok(())
 }

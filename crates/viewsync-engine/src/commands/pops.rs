@@ -19,14 +19,13 @@ fn pop_with(
     count: usize,
     answer: impl FnOnce(&mut Reply, Popped),
 ) -> Result {
-    give_receipt(call, &[key]);
+    let pop = give_receipt(call, &[key]);
     let held = call.keys.collection(key, kind)?;
     let ranks = end.window(0..held.len(), 0, count);
     answer(&mut call.reply, &mut call.budget.visit_each(held.range(end.walk(ranks.clone())))?);
-    if kind == Kind::Sorted && call.may_wait && call.context.tenure.is_some() {
-        for member in held.range(ranks.clone()) {
-            call.loans.lend(&name_of_member(key, member.name()), call.keys.version());
-        }
+    if let (Kind::Sorted, Some(pop)) = (kind, pop) {
+        let mut names = held.range(ranks.clone()).map(|it| name_of_member(key, it.name()));
+        names.all(|name| call.loans.lend(name, key, pop));
     }
     call.announce(pop_event(kind, end));
     call.remove_range(key, kind, ranks)

@@ -1,7 +1,7 @@
 //! Putting back what a blocking command took for a client that has gone.
 //!
 //! The router makes plain commands of the reply, and sends each inside a `PUTBACK`, with the pop's [`Receipt`]. If the
-//! owner still [has the loan](crate::loans), it leaves the data as if there had been no pop: it uses the room beyond the limit
+//! group still [has the loan](crate::loans), it leaves the data as if there had been no pop: it uses the room beyond the limit
 //! on memory, restores the key's deadline, keeps the order of several pops, and has a consumer group read its entries
 //! again. Release 0.4.0 refuses `PUTBACK`, as it must, since it cannot tell what that would undo.
 
@@ -16,7 +16,7 @@ use crate::call::Call;
 use crate::data::Kind;
 use crate::error::{Result, fail};
 use crate::format::edit::Edit;
-use crate::loans::{Returned, name_of_member};
+use crate::loans::{Loan, Moment, name_of_key, name_of_member};
 use crate::text::number::integer;
 
 /// A line before a pop's reply, with the receipt's numbers.
@@ -36,31 +36,36 @@ pub struct Receipt {
     /// That of its key.
     #[n(1)]
     pub deadline_ms: Option<u64>,
-    /// See [`Context::tenure`].
+    /// See [`Context::term`].
     #[n(2)]
-    tenure: u64,
+    term: u64,
 }
 
 impl Receipt {
-    /// Takes it from the start of a reply, if that [has one](Context::tenure).
+    /// Takes it from the start of a reply, if that [has one](Context::term).
     pub fn take(reply: &mut &[u8]) -> Option<Receipt> {
         let mut rest = reply.strip_prefix(RECEIPT.as_bytes())?;
         let mut numbers = str::from_utf8(take_line(&mut rest)?).ok()?.split(' ');
         let mut next = || numbers.next()?.parse().ok();
         *reply = rest;
-        Some(Receipt { tenure: next()?, version: next()?, deadline_ms: next() })
+        Some(Receipt { term: next()?, version: next()?, deadline_ms: next() })
+    }
+
+    fn pop(self) -> Moment {
+        Moment { term: self.term, version: self.version }
     }
 }
 
 /// Call it as a pop from these keys begins. Only a stream's has several, and that removes no key.
-pub fn give_receipt(call: &mut Call, keys: &Words) {
-    if let (true, Some(tenure)) = (call.may_wait, call.context.tenure) {
-        let version = call.keys.version();
-        keys.iter().for_each(|key| call.loans.lend(key, version));
-        let deadline_ms = call.keys.deadline_ms(keys[0]).map_or("-".into(), |it| it.to_string());
-        let line = format!("{RECEIPT}{tenure} {version} {deadline_ms}\r\n");
-        call.reply.bytes.extend_from_slice(line.as_bytes());
-    }
+pub fn give_receipt(call: &mut Call, keys: &Words) -> Option<Moment> {
+    let term = call.context.term.filter(|_| call.may_wait && call.context.is_owner)?;
+    let pop = Moment { term, version: call.keys.version() };
+    call.loans.make_room();
+    keys.iter().for_each(|key| _ = call.loans.lend(name_of_key(key), key, pop));
+    let deadline_ms = call.keys.deadline_ms(keys[0]).map_or("-".into(), |it| it.to_string());
+    let line = format!("{RECEIPT}{term} {} {deadline_ms}\r\n", pop.version);
+    call.reply.bytes.extend_from_slice(line.as_bytes());
+    Some(pop)
 }
 
 /// The command that puts back what another takes.
@@ -182,11 +187,12 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
     };
     // Its own edits end no loan, since it may be refused and come again.
     let mut loans = std::mem::take(&mut call.loans);
+    let (pop, name_of_loan) = (receipt.pop(), name_of_key(key));
     let outcome = call.atomically(context, |call| {
         call.require_owner()?;
         let is_due = call.keys.get(key).is_some_and(|it| it.is_due(context.expired_before_ms));
         let is_wanted = |words: &&Words| match words {
-            [_, member] => loans.returned(&name_of_member(key, member), receipt.version).is_some(),
+            [_, member] => loans.covering(name_of_member(key, member), pop).is_some(),
             _ => false,
         };
         let arguments = match (*name, rest) {
@@ -196,14 +202,9 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
                 .collect(),
             _ => rest.to_vec(),
         };
-        // The horizon also moves when a piece comes back.
-        let is_valid =
-            context.tenure == Some(receipt.tenure) && call.keys.horizon() <= receipt.version;
         let is_any = *name != b"ZADD" || arguments.len() > 1;
-        match loans.returned(key, receipt.version).filter(|_| is_valid && is_any && !is_due) {
-            Some(returned) => {
-                restore(call, &[&[*name, key], &arguments[..]].concat(), receipt, returned)
-            }
+        match loans.covering(name_of_loan, pop).filter(|_| is_any && !is_due) {
+            Some(loan) => restore(call, &[&[*name, key], &arguments[..]].concat(), receipt, loan),
             None => {
                 fail("ERR the owner cannot rule out that it has been deleted or replaced since")
             }
@@ -211,19 +212,19 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
     });
     if outcome.is_ok()
         && name.ends_with(b"PUSH")
-        && let Some(returned) = loans.returned(key, receipt.version)
+        && let Some(mut loan) = loans.covering(name_of_loan, pop).cloned()
     {
-        returned[usize::from(*name == b"RPUSH")].push((receipt.version, rest.len()));
+        loan.note_return(usize::from(*name == b"RPUSH"), pop, rest.len());
+        loans.put(name_of_loan, loan);
     }
     call.loans = loans;
 }
 
-fn restore(call: &mut Call, words: &Words, receipt: Receipt, returned: &Returned) -> Result {
+fn restore(call: &mut Call, words: &Words, receipt: Receipt, loan: &Loan) -> Result {
     let (command, key, bytes) = (Command::resolve(words)?, words[1], call.keys.bytes());
     let is_new = call.keys.get(key).is_none();
     // Elements go behind any that were popped earlier from the same end, and are back already.
-    let depth =
-        |end: usize| returned[end].iter().filter(|it| it.0 < receipt.version).map(|it| it.1).sum();
+    let depth = |end: usize| loan.depth(end, receipt.pop());
     call.announce(command.event);
     match command.name {
         "lpush" => push(call, words, End::Front, depth(0))?,

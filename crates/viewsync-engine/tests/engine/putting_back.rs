@@ -1,6 +1,6 @@
 //! A pop that is put back leaves the data as it was.
 
-use viewsync_engine::{Command, Protocol, Receipt, Wait};
+use viewsync_engine::{Command, MAX_LOAN_BYTES, Protocol, Receipt, Wait};
 
 use crate::support::{Member, NOW_MS};
 
@@ -10,7 +10,7 @@ impl Member {
     fn take(&mut self, line: &str) -> Taken {
         let words = Vec::from_iter(line.split(' ').map(str::as_bytes));
         let wait = Wait::of(Command::resolve(&words).unwrap(), &words).unwrap();
-        self.context.tenure = Some(1);
+        self.context.term = Some(1);
         let mut reply = self.engine.execute(&self.context, &words);
         let receipt = Receipt::take(&mut reply).unwrap();
         assert!(wait.pops(), "{line}");
@@ -139,7 +139,7 @@ fn nothing_is_put_back_after_a_delete_even_if_that_found_nothing() {
 }
 
 #[test]
-fn nor_by_another_owner_nor_after_a_group_has_been_set_back() {
+fn nor_by_an_owner_that_lacks_the_loan_nor_after_a_group_has_been_set_back() {
     let mut owner = Member::with_jobs();
     let taken =
         [POPS[0], "XREADGROUP GROUP g w BLOCK 0 NOACK STREAMS s >"].map(|it| owner.take(it));
@@ -147,7 +147,7 @@ fn nor_by_another_owner_nor_after_a_group_has_been_set_back() {
     owner.unread("s");
     let before = owner.engine.version();
     owner.put_back(&taken[1]).unwrap_err();
-    owner.context.tenure = Some(2);
+    owner.engine.take_loans_over(false);
     owner.put_back(&taken[0]).unwrap_err();
     assert_eq!(owner.engine.version(), before);
 }
@@ -226,4 +226,22 @@ fn or_stay_pending_if_a_later_entry_has_been_delivered() {
     owner.put_back(&taken).unwrap();
     assert_eq!(owner.ask(&["XPENDING", "s", "g", "-", "+", "9", "w"]).items.len(), 2);
     assert!(owner.ask(&["XREADGROUP", "GROUP", "g", "w", "STREAMS", "s", ">"]).items.is_empty());
+}
+
+#[test]
+fn the_latest_pops_keep_their_loans_within_a_limit_and_a_busy_queue_adds_nothing_to_decisions() {
+    let (mut owner, mut follower) = (Member::new(), Member::new());
+    let mut take = |owner: &mut Member, key: String| {
+        owner.say(&format!("RPUSH {key} job"));
+        let taken = owner.take(&format!("BLPOP {key} 0"));
+        let changes = owner.engine.seal_loans();
+        changes.iter().for_each(|it| follower.engine.apply_loans(it).unwrap());
+        (taken, changes.is_some())
+    };
+    assert_eq!([(); 3].map(|()| take(&mut owner, "left".into()).1), [true, false, false]);
+    let all = Vec::from_iter((0..60_000).map(|it| take(&mut owner, format!("{it:040}")).0));
+    assert!(follower.engine.loans_for_snapshot().unwrap().len() < MAX_LOAN_BYTES / 2);
+    follower.engine.take_loans_over(true);
+    follower.put_back(&all[0]).unwrap_err();
+    all[52_000..].iter().for_each(|it| follower.put_back(it).unwrap());
 }

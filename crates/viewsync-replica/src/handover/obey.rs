@@ -14,6 +14,8 @@ pub(super) struct Step<'a> {
     held: Vec<HeldPiece>,
     changes: Vec<(PieceChange, Piece)>,
     hidden_edits: &'a [u8],
+    /// Those of a piece that it opens.
+    loans: Option<&'a [u8]>,
     /// A cut to begin.
     cut: Option<(Piece, u16)>,
     halts: bool,
@@ -74,7 +76,7 @@ impl<'a> Step<'a> {
             record.assigned_in = state.era.lost_in();
         }
         let changes = Vec::from_iter(first);
-        Step { record, held, changes, hidden_edits: &[], cut: None, halts: false }
+        Step { record, held, changes, hidden_edits: &[], loans: None, cut: None, halts: false }
     }
 
     /// Returns whether there is anything to do.
@@ -142,10 +144,13 @@ impl<'a> Step<'a> {
                 self.record.under_way.iter_mut().for_each(|it| it.progress.parts += 1);
                 self.hidden_edits = edits;
             }
-            Instruction::Open(progress, had_loss) if self.record.receiving() == Some(progress) => {
+            Instruction::Open(progress, had_loss, ref loans)
+                if self.record.receiving() == Some(progress) =>
+            {
                 let opened = self.record.under_way.take();
                 self.changes.extend(opened.map(|it| (PieceChange::Show, it.piece)));
                 (self.record.closed, self.record.gained) = (progress.serial, progress.serial);
+                self.loans = loans.as_ref().map(|it| &it[..]);
                 if had_loss {
                     self.record.inherited_loss = Some(progress.serial);
                 }
@@ -229,6 +234,8 @@ impl<'a> Step<'a> {
         let edits =
             edits.chain(cut.iter().map(|(piece, at)| Edit::Cut { piece, at: *at, below: 0 }));
         let made = state.engine.make_edits(max_memory_bytes, edits.chain([Edit::Note { note }]));
-        made.map_err(|why| why.to_string())
+        made.map_err(|why| why.to_string())?;
+        self.loans.inspect(|it| state.engine.adopt_loans(it));
+        Ok(())
     }
 }

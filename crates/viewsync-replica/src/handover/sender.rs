@@ -95,7 +95,7 @@ impl Sender {
             Some(Instruction::Part(sent, ..)) => {
                 report.record.receiving() == Some(Progress { parts: sent.parts + 1, ..sent })
             }
-            Some(Instruction::Open(given, _)) => report.record.closed >= given.serial,
+            Some(Instruction::Open(given, ..)) => report.record.closed >= given.serial,
             _ => false,
         };
         if target == Some(from) {
@@ -152,7 +152,7 @@ impl Sender {
             return (pause_ends_at.min(next_part_at.unwrap_or(Time::NEVER)), false);
         };
         if now >= self.send_at {
-            if let (Instruction::Open(given, _), Some((task, _))) = (instruction, &self.task) {
+            if let (Instruction::Open(given, ..), Some((task, _))) = (instruction, &self.task) {
                 let (group, pieces) = (to.clone(), vec![task.piece.clone()]);
                 outputs.push_back(Output::Pieces(Claim { group, serial: given.serial, pieces }));
             }
@@ -204,7 +204,8 @@ impl Sender {
     fn tell_of_gift(&mut self, state: &mut State, task: Move) {
         let had_loss =
             state.era.lost_in().is_some() || state.move_record().inherited_loss.is_some();
-        self.unanswered = Some(Instruction::Open(task.progress, had_loss));
+        let loans = state.engine.loans_of(&task.piece).map(Into::into);
+        self.unanswered = Some(Instruction::Open(task.progress, had_loss, loans));
         self.task = Some((task, Task::TellOfGift));
         (self.decided, self.send_at) = (Some(state.engine.version()), Time::default());
     }

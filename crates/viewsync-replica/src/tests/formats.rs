@@ -69,6 +69,7 @@ fn a_header_with_every_field_but_ancestors_is_written_as_its_sample_and_restored
         stamp: None,
         unsure_since: None,
         has_no_better_copy: None,
+        loans: None,
     };
     assert_eq!(format::encode(&header, 0), HEADER);
 
@@ -121,6 +122,7 @@ fn orders_announcements_and_records_without_replies_are_written_and_read_as_thei
         assert_eq!(
             format::encode(
                 &Decision {
+                    loans: None,
                     edits: None,
                     records,
                     order: Some(order),

@@ -4,7 +4,7 @@ use super::pieces::{piece, serial};
 use super::*;
 
 /// The piece with `b` is to go from the first to the second. The one with `c` stays.
-fn about_to_move(lines: &str) -> (Group, Group) {
+pub(super) fn about_to_move(lines: &str) -> (Group, Group) {
     let mut source = Group::holding(&[piece(0..4096), piece(4096..12288)]);
     source.ask(run(lines));
     send(&mut source, 2);
@@ -34,7 +34,7 @@ fn tell(source: &mut Group, report: Report) {
 }
 
 /// Carries parts until the source has given, and returns its word of that.
-fn until_given(source: &mut Group, target: &mut Group) -> Instruction {
+pub(super) fn until_given(source: &mut Group, target: &mut Group) -> Instruction {
     for _ in 0..1000 {
         match next(source) {
             open @ Instruction::Open(..) => return open,
@@ -44,7 +44,7 @@ fn until_given(source: &mut Group, target: &mut Group) -> Instruction {
     panic!("the source never gives");
 }
 
-fn finish(source: &mut Group, target: &mut Group) {
+pub(super) fn finish(source: &mut Group, target: &mut Group) {
     let open = until_given(source, target);
     tell(source, target.instruct(&open));
 }
@@ -112,7 +112,7 @@ fn writers_that_outrun_the_copy_are_slowed_until_it_ends() {
     for _ in 0..200 {
         written += (0..3).filter(|_| source.ask(run(&write)) == "+OK").count();
         match next(&mut source) {
-            Instruction::Open(progress, _) => {
+            Instruction::Open(progress, ..) => {
                 return assert!(written > 34 && progress.attempt == 1);
             }
             part => tell(&mut source, target.instruct(&part)),
@@ -130,7 +130,7 @@ fn a_backlog_for_a_silent_target_is_dropped_and_the_piece_is_served() {
     assert_eq!(source.ask(run("SET b 2")), "+OK");
     source.instructions.clear();
     assert!(
-        matches!(until_given(&mut source, &mut target), Instruction::Open(it, _) if (it.attempt, it.parts) == (2, 1))
+        matches!(until_given(&mut source, &mut target), Instruction::Open(it, ..) if (it.attempt, it.parts) == (2, 1))
     );
 }
 
@@ -163,14 +163,16 @@ fn a_new_attempt_erases_the_last_and_no_late_part_or_other_gift_is_taken() {
     source.wait_ms(50);
     assert_eq!(source.ask(run("DEL {b}2; SET b 3")), ":1 +OK");
     source.change_view();
-    let Instruction::Open(given, false) = until_given(&mut source, &mut target) else {
+    let Instruction::Open(given, false, None) = until_given(&mut source, &mut target) else {
         unreachable!()
     };
     let others = [Progress { attempt: 1, ..given }, Progress { parts: 2, ..given }];
-    for late in [first, second].into_iter().chain(others.map(|it| Instruction::Open(it, false))) {
+    for late in
+        [first, second].into_iter().chain(others.map(|it| Instruction::Open(it, false, None)))
+    {
         assert_eq!(target.instruct(&late).record.under_way.unwrap().progress, given);
     }
-    target.instruct(&Instruction::Open(given, false));
+    target.instruct(&Instruction::Open(given, false, None));
     assert_eq!([target.in_each_piece("KEYS *"), target.ask(run("GET b"))], ["*1 $1 b", "$1 3"]);
 }
 
@@ -348,9 +350,9 @@ fn a_router_that_was_paused_has_a_write_confirmed_again_only_by_a_group_that_has
     assert_eq!(batches.each_mut().map(|it| source.send_again(it)), [":2", ":2"]);
     let unchecked = source.answers[&source.tokens].clone();
     // A router of 0.4.0 does not say.
-    for spans_a_pause in [None, Some(true)] {
+    for (spans_a_pause, moved) in [(None, "Forgotten"), (Some(true), "void")] {
         batches.iter_mut().for_each(|it| it.spans_a_pause = spans_a_pause);
-        assert_eq!(batches.each_mut().map(|it| source.send_again(it)), ["Forgotten", ":2"]);
+        assert_eq!(batches.each_mut().map(|it| source.send_again(it)), [moved, ":2"]);
     }
     assert!(batches[1].is_answered_blindly(&unchecked));
     assert!(!batches[1].is_answered_blindly(&source.answers[&source.tokens]));

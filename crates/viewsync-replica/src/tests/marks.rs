@@ -4,10 +4,10 @@ use viewsync_proto::Format;
 
 use super::*;
 
-const FOR_OWNER: &str = "for the owner";
+pub const FOR_OWNER: &str = "for the owner";
 
 /// With a member other than its owner.
-fn group() -> (Group, usize) {
+pub(super) fn group() -> (Group, usize) {
     let mut group = Group::new();
     Arc::make_mut(&mut group.view.configuration).format = Format::V8;
     group.change_view();
@@ -30,7 +30,7 @@ impl Group {
         format!("{}{rest}", String::from_utf8_lossy(replies.bytes())).trim().replace("\r\n", " ")
     }
 
-    fn ask_at(&mut self, member: usize, run: Run) -> String {
+    pub(super) fn ask_at(&mut self, member: usize, run: Run) -> String {
         let token = self.try_at(member, run);
         self.run(ALL);
         self.local_answer(token)

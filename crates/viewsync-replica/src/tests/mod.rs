@@ -3,6 +3,7 @@
 mod deadlines;
 mod formats;
 mod handover;
+mod loans;
 mod marks;
 mod nonsense;
 mod pieces;
@@ -334,6 +335,7 @@ impl Group {
     /// Runs are parted by bars.
     fn answer(&self, token: u64) -> String {
         match self.answers.get(&token) {
+            Some(Answer::Replies(replies, _)) if replies.are_void() => "void".into(),
             Some(Answer::Replies(replies, _)) => {
                 let text = |run: RunReplies| {
                     String::from_utf8_lossy(run.bytes).trim().replace("\r\n", " ")

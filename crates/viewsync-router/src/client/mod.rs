@@ -329,6 +329,11 @@ impl Clients {
         backlog.is_some_and(|it| it.awaits_whole_run())
     }
 
+    /// Its run has had these replies, which it may yet be denied.
+    pub fn note_unconfirmed(&mut self, id: ClientId, group: GroupId, replies: RunReplies) {
+        self.change(id, |connection, _| connection.note_unconfirmed(group, replies));
+    }
+
     pub fn abandon(&mut self, net: &Net, id: ClientId, group: GroupId) {
         self.change(id, |connection, stats| connection.abandon(net, stats, group));
     }

@@ -235,6 +235,20 @@ fn a_job_goes_back_with_its_receipt_and_is_offered_to_a_full_group_for_a_minute(
 }
 
 #[test]
+fn a_job_whose_reply_is_in_doubt_only_after_a_pause_is_put_back() {
+    let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
+    it.tell_of_jobs();
+    it.measure_sockets(false);
+    it.now = it.now + std::time::Duration::from_secs(1);
+    it.end(Reply::Answer(crate::pieces::replies(&[&format!("+TAKEN 1 7 -\r\n{JOB}")], false)));
+    it.end(Reply::Answer(Answer::Forgotten));
+    assert_eq!(it.play(0).len, 1);
+    assert_eq!(it.heard(), "-INDOUBT the write may or may not have happened\r\n");
+    it.say("PING\n");
+    assert_eq!(it.heard(), "+PONG\r\n");
+}
+
+#[test]
 fn a_connection_that_has_been_closed_lasts_no_longer_than_its_try() {
     let mut it = Outsider::waiting(1, "BLPOP jobs 0\n");
     it.tell_of_jobs();

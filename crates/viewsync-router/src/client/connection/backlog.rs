@@ -196,6 +196,15 @@ impl Connection {
         answered
     }
 
+    pub fn note_unconfirmed(&mut self, id: GroupId, replies: RunReplies) {
+        let Some(backlog) = self.backlogs.get(&id).filter(|it| !it.has_gap) else { return };
+        let Sent { given_up, left } = backlog.sent.front().copied().unwrap_or_default();
+        let answered = replies.iter().skip(given_up).take(left).zip(&backlog.requests);
+        if let Some(((reply, request), waiting)) = answered.last().zip(self.waiting.as_mut()) {
+            waiting.note_unconfirmed(request.slot, reply);
+        }
+    }
+
     /// Its run is no longer in a batch. Returns whether it has more to send, and no other run under way.
     pub fn unsend(&mut self, id: GroupId) -> bool {
         let Some(backlog) = self.backlogs.get_mut(&id) else { return false };

@@ -6,7 +6,7 @@
 //!
 //! Later commands do not start meanwhile. But the connection is still read from, so that it is seen to hang up.
 //! A [look at its socket](super::presence) comes before each try, and before a pop's reply. If the client has gone
-//! between the two, what was popped is put back.
+//! between the two, what was popped is put back. So it is if the client is told `INDOUBT` although this server knows.
 
 use std::time::Duration;
 
@@ -30,6 +30,16 @@ pub struct Waiting {
     ends_at: Time,
     state: State,
     debt: Debt,
+    /// The reply to this try, if that has waited out a pause of this server, and has yet to be confirmed.
+    unconfirmed: Option<Vec<u8>>,
+}
+
+impl Waiting {
+    pub(super) fn note_unconfirmed(&mut self, slot: u64, reply: &[u8]) {
+        if self.state == State::Trying(slot) && self.wait.pops() {
+            self.unconfirmed = Some(reply.into());
+        }
+    }
 }
 
 /// What is to be put back.
@@ -40,14 +50,16 @@ struct Debt {
     /// The last is the next.
     commands: Vec<Vec<Vec<u8>>>,
     sent_at: Time,
-    gives_up_at: Time,
+    gives_up_at: Option<Time>,
     is_refused: bool,
+    /// What its client is told afterwards.
+    error: Option<Vec<u8>>,
 }
 
 impl Debt {
     fn note_reply(&mut self, reply: &[u8]) {
         let is_for_now = |code: &&str| reply.starts_with(code.as_bytes());
-        self.is_refused = self.sent_at < self.gives_up_at
+        self.is_refused = Some(self.sent_at) < self.gives_up_at
             && ["-OOM", "-MISCONF", "-CLUSTERDOWN", "-BUSY"].iter().any(is_for_now);
         if !self.is_refused && self.commands.pop().is_some() && reply.starts_with(b"-") {
             let why = reply.trim_ascii_end().escape_ascii();
@@ -77,8 +89,14 @@ impl Connection {
         let longest = Duration::from_secs(u32::MAX.into());
         let ends_at = cx.net.clock.running + wait.timeout.unwrap_or(longest).min(longest);
         let state = State::Trying(self.last_slot);
-        self.waiting =
-            Some(Box::new(Waiting { command, wait, ends_at, state, debt: Debt::default() }));
+        self.waiting = Some(Box::new(Waiting {
+            command,
+            wait,
+            ends_at,
+            state,
+            debt: Debt::default(),
+            unconfirmed: None,
+        }));
     }
 
     pub(super) fn is_probe(&self, slot: u64) -> bool {
@@ -96,6 +114,13 @@ impl Connection {
             return b"";
         } else if !is_probe && waiting.state != State::Trying(slot) {
             return reply;
+        }
+        if let Some(unconfirmed) = waiting.unconfirmed.take().filter(|_| is_error) {
+            let mut taken = &unconfirmed[..];
+            waiting.debt.receipt = Receipt::take(&mut taken);
+            (waiting.debt.commands, waiting.state) = (waiting.wait.undoing(taken), State::Owing);
+            waiting.debt.error = Some(reply.into());
+            return b"";
         }
         waiting.debt.receipt = Receipt::take(&mut reply);
         waiting.state = match waiting.wait.note_reply(reply) {
@@ -142,7 +167,7 @@ impl Connection {
                     "an owner of 0.4.0 cannot put back what a client popped as it hung up"
                 );
             }
-            (waiting.debt.gives_up_at, waiting.state) = (now + PUTTING_BACK_LASTS, State::Owing);
+            waiting.state = State::Owing;
         }
         if waiting.state == State::Owing {
             waiting.state = self.put_back(cx, &mut waiting.debt)?;
@@ -189,6 +214,7 @@ impl Connection {
 
     fn put_back(&mut self, cx: &mut Context, debt: &mut Debt) -> Outcome<State> {
         let Some((words, _)) = debt.commands.last().zip(debt.receipt) else {
+            debt.error.iter().for_each(|it| self.outbox.answer(it));
             return Ok(State::Answered);
         };
         let now = cx.net.clock.running;
@@ -199,6 +225,7 @@ impl Connection {
         let command = Command::resolve(&words).or_else(|it| fail(it.text()))?;
         let id = self.group_of(cx, words[1])?;
         debt.sent_at = now;
+        debt.gives_up_at.get_or_insert(now + PUTTING_BACK_LASTS);
         self.forget_lateness(now);
         self.send(cx, id, Kind::Command(command), true, &words, |out| {
             request::command(out, &words)
