@@ -89,6 +89,9 @@ pub struct Report {
     /// Its answer to the roll call, while its copy is in doubt.
     #[n(9)]
     pub findings: Option<Findings>,
+    /// For each group that it is catching up with, how often this process has begun to. Release 0.4.0 does not say.
+    #[n(10)]
+    pub catch_ups: Option<BTreeMap<Name, u64>>,
 }
 
 /// What a server knows, and its copy lacks (D10).
@@ -153,6 +156,9 @@ pub struct GroupReport {
     /// The number of its view.
     #[n(5)]
     pub view: u64,
+    /// The servers of the roster that its view lacks. Release 0.4.0 does not say.
+    #[n(6)]
+    pub absent: Option<Vec<Name>>,
 }
 
 /// The way from one server's copy to a later version.

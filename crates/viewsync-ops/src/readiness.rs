@@ -1,6 +1,7 @@
 //! Whether a server is ready: whether it serves, and whether a rolling restart may go on to the next.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use tokio::sync::watch;
 use viewsync::directory::is_directory_group;
 use viewsync::{AppState, Fleet, Name, Origin, Server, ServerStatus};
 
+use crate::managed::Keeper;
 use crate::overview::{GroupOverview, Overview};
 use crate::part::Part;
 use crate::words::few;
@@ -27,6 +29,7 @@ const SHUTTING_DOWN: &str = "shutting down";
 #[derive(Debug)]
 pub(crate) struct Readiness {
     server: Server,
+    keeper: Arc<Keeper>,
     groups_at_start: BTreeSet<Name>,
     started_at: Instant,
     leaving: AtomicBool,
@@ -36,9 +39,10 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub fn new(server: &Server) -> Readiness {
+    pub fn new(server: &Server, keeper: Arc<Keeper>) -> Readiness {
         Readiness {
             server: server.clone(),
+            keeper,
             groups_at_start: server.groups().into_iter().collect(),
             started_at: Instant::now(),
             leaving: AtomicBool::new(false),
@@ -56,6 +60,7 @@ impl Readiness {
         let status = self.server.status();
         let problem = |part| problem_with(&part, &status);
         let mut problems: Vec<_> = self.duties(&status).into_iter().filter_map(problem).collect();
+        problems.extend(self.keeper.why_shut_out().map(String::from));
         // One caller's word holds up a rolling restart, but takes no running server out of service.
         let missed_by = match self.has_been_ready.load(Ordering::Relaxed) {
             true => &status.missed_by,
@@ -91,7 +96,8 @@ impl Readiness {
     fn duties(&self, status: &ServerStatus) -> Vec<Part> {
         let mut parts = Part::all(&self.server, status);
         if parts.iter().any(|part| part.in_primary) {
-            parts.retain(|part| !part.is_new(&self.groups_at_start));
+            let recorded = self.keeper.first_groups.get().unwrap_or(&self.groups_at_start);
+            parts.retain(|part| !part.is_new(&self.groups_at_start) || !part.is_new(recorded));
         }
         parts
     }

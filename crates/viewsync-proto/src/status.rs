@@ -171,6 +171,9 @@ pub struct Counters {
     pub views: u64,
     /// Time spent wedged in flushes.
     pub flush_micros: u64,
+    /// Times that it has begun to catch up from a donor, or has had to begin writing what that sent again.
+    #[serde(default)]
+    pub catch_ups: u64,
 }
 
 /// One installed view and what led to it.

@@ -93,7 +93,9 @@ impl Controller {
     }
 
     fn placement(&self, now: Time, record: &Record) -> Placement {
-        Placement::of(record.description(), |it| self.may_take(now, record, &self.healing, it))
+        Placement::of(record.description(), |it| {
+            self.is_a_good_choice(now, record, &self.healing, it)
+        })
     }
 
     /// Gives a roster to each that has only `replicas`.
@@ -113,6 +115,10 @@ impl Controller {
             let replicas = group.replicas.map_or(0, usize::from);
             group.roster =
                 placement.get_or_insert_with(|| self.placement(now, record)).place(name, replicas);
+            if group.roster.len() < replicas {
+                let may_take = |it: &Name| self.may_take(now, record, it);
+                group.roster = Placement::of(record.description(), may_take).place(name, replicas);
+            }
             if group.roster.len() < replicas {
                 let why = format!(
                     "it asks for {replicas} replicas, and only {} servers can take one",
@@ -253,7 +259,22 @@ impl Controller {
             }
             _ => {}
         }
-        let changes = vec![Change::Set(Item::Server(name.clone(), entry.clone()))];
+        let mut changes = vec![Change::Set(Item::Server(name.clone(), entry.clone()))];
+        // A parked server has no claim on its address. Its entry needs one, so it gets one that never resolves.
+        let mut others = record.description().servers.iter().filter(|it| it.0 != name);
+        if let Some((other, old)) = others.find(|it| it.1.address == entry.address)
+            && record.is_parked(other)
+            && self.fresh(now, other).is_none_or(|it| it.is_stopping)
+        {
+            if record.is_voter(other) {
+                return Err(Refusal::NotYet(format!("{other} is being parked at that address")));
+            }
+            let address = format!("parked-{:x}.invalid:1", record.version().hash);
+            changes.push(Change::Set(Item::Server(
+                other.clone(),
+                ServerEntry { address, ..old.clone() },
+            )));
+        }
         check(&record.result_of(&changes)?).map_err(Refusal::Invalid)?;
         record.bounded_entry(changes).map(Some)
     }

@@ -1,6 +1,7 @@
 //! The controller's own changes to the rosters of groups that have `replicas` (D7). Each is one that `apply` could make.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::time::Duration;
 
 use viewsync_proto::{Name, Time};
@@ -8,6 +9,7 @@ use viewsync_proto::{Name, Time};
 use super::brakes::Brakes;
 use super::steps::Members;
 use super::{Controller, SILENT_AFTER};
+use crate::description::Key;
 use crate::entry::Change;
 use crate::placement::Placement;
 use crate::record::Record;
@@ -17,7 +19,9 @@ use crate::version::{Version, is_directory_group};
 const GROUPS_PER_MOVE: usize = 50;
 /// A server that is still catching up gets at least this long.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(3600);
-/// A process that answers, and has failed to join a group, is given no other for this long.
+/// One that has had to begin again so often is not catching up.
+const MOST_FRESH_STARTS: u64 = 3;
+/// A process that answers, and has failed to join a group, is the last choice for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(3600);
 /// The directory's size in a fleet that is too small for all its replicas. A fourth would add no safety.
 pub(crate) const SMALL_DIRECTORY: usize = 3;
@@ -26,8 +30,8 @@ pub(crate) const SMALL_DIRECTORY: usize = 3;
 #[derive(Debug, Default)]
 pub(super) struct Healing {
     last_look: Option<(Time, Version)>,
-    /// For each group and server, since when the group has been running without it.
-    out_since: BTreeMap<(Name, Name), Time>,
+    /// By group and server.
+    absences: BTreeMap<(Name, Name), Absence>,
     /// The servers of a zone do not all return at once, so their waits begin again when a brake lifts.
     braked_at: Time,
     shunned: BTreeMap<Name, (u64, Time)>,
@@ -36,27 +40,72 @@ pub(super) struct Healing {
     unplaced: BTreeSet<Name>,
 }
 
+/// A group has been running without a server that it has, or is to have.
+#[derive(Debug, Clone, Copy)]
+struct Absence {
+    since: Time,
+    /// The last time at which it could not have joined, through no fault of its own.
+    excused_at: Time,
+    /// Its process and that one's count of beginnings, when it was first seen to be catching up.
+    first_try: Option<(u64, u64)>,
+    is_catching_up: bool,
+}
+
+impl Absence {
+    fn observe(&mut self, look: &Look, group: &Running, server: &Name) {
+        self.is_catching_up = false;
+        let Some(report) = look.heard.fresh(look.now, server) else { return };
+        if report.learning.contains(group.name) {
+            let count = report.catch_ups.as_ref().and_then(|it| it.get(group.name));
+            let count = count.copied().unwrap_or(0);
+            let (process, first) = *self.first_try.get_or_insert((report.process, count));
+            self.is_catching_up = process == report.process && count < first + MOST_FRESH_STARTS;
+        }
+        let is_willing = report.disk.version.is_some_and(|it| it.count >= group.changed_at)
+            && !report.waiting.contains_key(&Key::Group(group.name.clone()));
+        let is_uninvited = !group.agreed.contains(server) && self.first_try.is_none();
+        if is_willing && is_uninvited && group.is_held_up {
+            self.excused_at = look.now;
+        }
+    }
+}
+
 /// A group with `replicas` that has a primary.
 struct Running<'a> {
     name: &'a Name,
     replicas: usize,
     wanted: &'a [Name],
     agreed: &'a [Name],
+    /// A member that cannot report still serves, so its group's word for it is enough.
     members: BTreeSet<&'a Name>,
+    /// The count of the version that last changed it.
+    changed_at: u64,
+    /// Some member does not ask for the wanted roster, so a newcomer may not have been invited.
+    is_held_up: bool,
 }
 
 impl<'a> Running<'a> {
     fn all(record: &'a Record, members: &'a Members) -> impl Iterator<Item = Running<'a>> {
         record.description().groups.iter().filter_map(|(name, group)| {
             let (replicas, words) = (group.replicas?.into(), members.get(name)?);
-            let agreed = &words.iter().max_by_key(|it| it.2.view)?.2.agreed;
-            let members = words.iter().map(|it| it.0).filter(|it| agreed.contains(it)).collect();
+            let latest = words.iter().max_by_key(|it| (it.2.view, it.2.absent.is_some()))?.2;
+            let is_member = |server: &&Name| {
+                latest.absent.as_ref().is_some_and(|it| !it.contains(server))
+                    || words.iter().any(|it| it.0 == *server)
+            };
+            let members = BTreeSet::from_iter(latest.agreed.iter().filter(is_member));
+            let changed_at = record.changed_at(&Key::Group(name.clone()));
+            let followers = words.iter().filter(|(server, count, word)| {
+                members.contains(server) && *count >= changed_at && word.is_following
+            });
             (!record.is_starting(name)).then_some(Running {
                 name,
                 replicas,
                 wanted: &group.roster,
-                agreed,
+                agreed: &latest.agreed,
+                is_held_up: followers.count() < members.len(),
                 members,
+                changed_at,
             })
         })
     }
@@ -101,7 +150,7 @@ impl Healing {
         members: &Members,
     ) -> Vec<Change> {
         let groups = Vec::from_iter(Running::all(record, members));
-        let mut earlier = std::mem::take(&mut self.out_since);
+        let mut earlier = std::mem::take(&mut self.absences);
         if self
             .last_look
             .replace((now, record.version()))
@@ -109,13 +158,17 @@ impl Healing {
         {
             earlier.clear();
         }
+        let out = BTreeSet::from_iter(groups.iter().flat_map(Running::absentees));
+        let look = Look { now, heard, record, groups: &groups, out: &out };
+        let new = Absence { since: now, excused_at: now, first_try: None, is_catching_up: false };
         for group in &groups {
             for server in group.absentees().chain(group.newcomers()) {
                 let key = (group.name.clone(), server.clone());
-                self.out_since.insert(key.clone(), earlier.get(&key).copied().unwrap_or(now));
+                let mut absence = earlier.remove(&key).unwrap_or(new);
+                absence.observe(&look, group, server);
+                self.absences.insert(key, absence);
             }
         }
-        let out = BTreeSet::from_iter(groups.iter().flat_map(Running::absentees));
         self.brakes = Brakes::of(record, |it| out.contains(it) || heard.is_silent(now, it));
         if self.brakes.reason.is_some() {
             self.braked_at = now;
@@ -125,7 +178,6 @@ impl Healing {
         if record.is_held() || !heard.has_heard_all(now, record) {
             return Vec::new();
         }
-        let look = Look { now, heard, record, groups: &groups, out: &out };
         match self.withdrawals(&look) {
             changes if changes.is_empty() => self.moves(&look),
             changes => changes,
@@ -133,15 +185,10 @@ impl Healing {
     }
 
     fn is_overdue(&self, look: &Look, group: &Name, server: &Name, not_before: Time) -> bool {
-        let is_learning =
-            look.heard.fresh(look.now, server).is_some_and(|it| it.learning.contains(group));
-        let patience = look.record.replace_after().max(if is_learning {
-            LONGEST_CATCH_UP
-        } else {
-            Duration::ZERO
-        });
-        let since = self.out_since.get(&(group.clone(), server.clone()));
-        since.is_some_and(|it| look.now - not_before.max(*it) >= patience)
+        self.absences.get(&(group.clone(), server.clone())).is_some_and(|it| {
+            let least = if it.is_catching_up { LONGEST_CATCH_UP } else { Duration::ZERO };
+            look.now - not_before.max(it.excused_at) >= look.record.replace_after().max(least)
+        })
     }
 
     fn shun(&mut self, look: &Look, server: &Name) {
@@ -149,6 +196,18 @@ impl Healing {
             look.heard.fresh(look.now, server).filter(|_| !look.record.is_drained(server))
         {
             self.shunned.insert(server.clone(), (report.process, look.now));
+        }
+    }
+
+    /// With nobody else to choose, the one that failed longest ago is tried again, since it may have been mended.
+    fn forgive(&mut self, look: &Look, is_of_use: impl Fn(&Name) -> bool) {
+        let due = self.shunned.iter().filter(|(server, (_, at))| {
+            look.now - *at >= look.record.replace_after()
+                && look.heard.may_take(look.now, look.record, server)
+                && is_of_use(server)
+        });
+        if let Some(server) = due.min_by_key(|it| it.1.1).map(|it| it.0.clone()) {
+            self.shunned.remove(&server);
         }
     }
 
@@ -224,19 +283,26 @@ impl Healing {
         let needs = free.filter_map(|it| Some((self.need(look, it)?, it)));
         let mut needs = Vec::from_iter(needs);
         needs.sort_by_key(|(need, group)| (*need, group.members.len()));
-        let mut arriving =
-            BTreeSet::from_iter(look.groups.iter().flat_map(Running::newcomers).cloned());
+        // A slow move gives up its turn, and its newcomer takes no other group meanwhile.
+        let (mut arriving, mut slow) = (BTreeSet::new(), BTreeSet::new());
+        for (group, server) in look.groups.iter().flat_map(|it| repeat(it).zip(it.newcomers())) {
+            let since = self.absences[&(group.name.clone(), server.clone())].since;
+            let is_slow = look.now - since >= record.replace_after();
+            if is_slow { &mut slow } else { &mut arriving }.insert(server.clone());
+        }
+        let is_free = |it: &Name| !look.out.contains(it) && !slow.contains(it);
         let most = (record.description().groups.len() / GROUPS_PER_MOVE).max(1);
         let mut placement = match needs.is_empty() {
             true => Placement::default(),
             false => Placement::of(record.description(), |it| {
-                look.heard.may_take(look.now, record, self, it) && !look.out.contains(it)
+                look.heard.is_a_good_choice(look.now, record, self, it) && is_free(it)
             }),
         };
         for (need, group) in needs {
             let from = match need {
                 Need::Shrink => {
-                    let may_stay = |it: &Name| look.heard.may_take(look.now, record, self, it);
+                    let may_stay =
+                        |it: &Name| look.heard.is_a_good_choice(look.now, record, self, it);
                     let is_kept = |it: &&Name| (group.members.contains(it), may_stay(it));
                     placement.worst_first(group.wanted).into_iter().min_by_key(is_kept).cloned()
                 }
@@ -254,6 +320,7 @@ impl Healing {
                 Some(_) => continue,
                 None => {
                     self.unplaced.insert(group.name.clone());
+                    self.forgive(look, |it| is_free(it) && !group.wanted.contains(it));
                     continue;
                 }
             };

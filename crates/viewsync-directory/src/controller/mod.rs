@@ -196,16 +196,21 @@ impl Controller {
     }
 
     /// Whether the controller may put a group there.
-    fn may_take(&self, now: Time, record: &Record, healing: &Healing, server: &Name) -> bool {
+    fn may_take(&self, now: Time, record: &Record, server: &Name) -> bool {
         let is_fit = |it: &Report| {
             !it.is_stopping
                 && it.disk.version.is_some()
-                && !healing.is_shunned(server, it.process)
                 && (it.disk.can_call_the_roll() || !record.is_in_doubt())
         };
         self.fresh(now, server).is_some_and(is_fit)
             && !record.is_drained(server)
             && !record.is_parked(server)
+    }
+
+    /// The same, unless it has lately failed to join one.
+    fn is_a_good_choice(&self, now: Time, record: &Record, healing: &Healing, it: &Name) -> bool {
+        self.may_take(now, record, it)
+            && self.fresh(now, it).is_some_and(|report| !healing.is_shunned(it, report.process))
     }
 
     fn fresh(&self, now: Time, server: &Name) -> Option<&Report> {

@@ -3,6 +3,7 @@
 mod bytes;
 mod edits;
 mod groups;
+mod healing;
 mod oracle;
 mod placing;
 mod placing_seeds;

@@ -25,6 +25,8 @@ struct Run {
     /// When each server last reported each group, and when anybody did.
     in_view_at: BTreeMap<(Name, usize), Time>,
     ran_at: BTreeMap<Name, Time>,
+    /// When each group's wanted roster last changed.
+    placed_at: BTreeMap<Name, Time>,
     replacements: usize,
 }
 
@@ -33,8 +35,9 @@ impl Run {
         let mut rng = Rng::with_seed(seed);
         let servers = ZONES * rng.usize(2..=5);
         let world = World::placed(servers, rng.usize(3..=servers), rng.usize(1..=6));
-        let (dead, cut, braked_at, in_view_at, ran_at, replacements) = Default::default();
-        Run { world, rng, dead, cut, braked_at, in_view_at, ran_at, replacements }
+        let (dead, cut, braked_at, in_view_at, ran_at, placed_at, replacements) =
+            Default::default();
+        Run { world, rng, dead, cut, braked_at, in_view_at, ran_at, placed_at, replacements }
     }
 
     fn disturb(&mut self) {
@@ -93,6 +96,7 @@ impl Run {
         for (group, new) in &after.description().groups {
             if new.roster != before.description().groups[group].roster {
                 self.judge(&before, group, &new.roster);
+                self.placed_at.insert(group.clone(), self.world.now);
             }
         }
     }
@@ -122,7 +126,10 @@ impl Run {
         );
         assert!(added.iter().all(|it| !before.is_drained(it)), "{group} goes to a drained server");
         let Some((_, from)) = added.first().zip(dropped.first()) else { return };
-        let is_moving = |it: &&Name| is_unfinished(it) && self.ran_at.get(*it) == Some(&now);
+        let has_the_turn = |it: &Name| self.placed_at.get(it).is_none_or(|at| now - *at < PATIENCE);
+        let is_moving = |it: &&Name| {
+            is_unfinished(it) && self.ran_at.get(*it) == Some(&now) && has_the_turn(it)
+        };
         assert_eq!(groups.keys().find(is_moving), None, "{group} moves beside another");
         if !before.is_drained(from) && !before.is_rebalancing() {
             let seen = self.in_view_at.get(&(group.clone(), index_of(from)));

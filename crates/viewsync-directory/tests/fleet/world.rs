@@ -219,7 +219,7 @@ impl World {
                     is_settled: true,
                     identity,
                     app,
-                    view: 0,
+                    ..GroupReport::default()
                 },
             )
         });

@@ -116,6 +116,11 @@ impl Client {
         self
     }
 
+    /// The same client, presenting the second line of its token file, if that has two.
+    pub(crate) fn with_second_token(&self) -> Option<Client> {
+        Some(Client { token: Some(self.token.as_ref()?.second()?), ..self.clone() })
+    }
+
     /// Connects to a server's operator port, with TLS if the fleet has it. The token may be sent there.
     pub async fn connect(&self, address: &str) -> Result<Box<dyn Stream>, RequestError> {
         Ok(match self.connect_trusted(address).await? {

@@ -110,11 +110,12 @@ impl Port {
         copy: Option<LocalCopy>,
     ) -> Port {
         let reloader = Arc::new(reloader);
+        let keeper = Keeper::new(server.clone(), home.clone(), reloader.clone(), copy);
         Port {
-            readiness: Readiness::new(&server),
+            readiness: Readiness::new(&server, keeper.clone()),
             monitor: Monitor::default(),
             renewal: server.credentials().cloned().map(Renewal::new),
-            keeper: Keeper::new(server.clone(), home.clone(), reloader.clone(), copy),
+            keeper,
             server,
             home,
             reloader,

@@ -1,6 +1,6 @@
 //! One server's copy of the record, how far it has followed that, and its answers to `POST /directory`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -50,6 +50,16 @@ pub(super) struct Progress {
     pub stopping: Stopping,
 }
 
+/// How this server's last call to the directory went.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub(super) enum Hearing {
+    #[default]
+    Unheard,
+    /// Its token has been refused since then, and no controller has heard it.
+    Refused(Instant),
+    Heard,
+}
+
 pub(crate) enum Reply {
     Bytes(Vec<u8>),
     /// The connection is to carry this server's reports.
@@ -75,6 +85,9 @@ pub(crate) struct Keeper {
     pub(super) member: watch::Sender<Option<Arc<Member>>>,
     /// No controller has taken this server's reports.
     pub(super) unheard: Notify,
+    pub(super) hearing: watch::Sender<Hearing>,
+    /// Its groups, by the first record that this process had. An erased server's file may have had it guess others.
+    pub first_groups: OnceLock<BTreeSet<Name>>,
     pub is_retired: watch::Sender<bool>,
 }
 
@@ -100,6 +113,8 @@ impl Keeper {
             progress,
             member,
             unheard,
+            hearing: Default::default(),
+            first_groups: OnceLock::new(),
             is_retired,
         })
     }
@@ -114,6 +129,30 @@ impl Keeper {
 
     pub(super) fn client(&self) -> Client {
         Client::of_server(&self.server, &self.reloader, REQUEST_TIMEOUT)
+    }
+
+    pub(super) fn note_call(&self, is_refused: bool, is_heard: bool) {
+        self.hearing.send_modify(|it| match *it {
+            _ if is_heard => *it = Hearing::Heard,
+            Hearing::Refused(_) => {}
+            _ if is_refused => *it = Hearing::Refused(Instant::now()),
+            _ => *it = Hearing::Unheard,
+        });
+    }
+
+    /// Why other servers take no requests from this one, if it is parked, or must have been without hearing of it.
+    pub fn why_shut_out(&self) -> Option<&'static str> {
+        let (record, me) = (self.record()?, self.server.name());
+        let why = match *self.hearing.borrow() {
+            _ if record.is_parked(me) => {
+                "parked: it can serve once the directory has heard from it"
+            }
+            Hearing::Refused(since) if since.elapsed() >= record.replace_after() / 2 => {
+                "the directory refuses its operator token, and so parks it"
+            }
+            _ => return None,
+        };
+        (!record.is_on_a_roster(me)).then_some(why)
     }
 
     /// A server with a group is not parked, and so never waits for the directory.

@@ -38,6 +38,10 @@ pub(crate) async fn run(keeper: Arc<Keeper>) {
     keeper.runtime.get_or_init(tokio::runtime::Handle::current);
     let mut copies = keeper.copy.subscribe();
     let _ = copies.wait_for(|it| it.as_ref().is_some_and(|it| it.record().is_some())).await;
+    if let Some(record) = keeper.record() {
+        let groups = record.groups_at(keeper.server.name()).filter(|it| !record.is_starting(it));
+        keeper.first_groups.get_or_init(|| groups.cloned().collect());
+    }
     tokio::spawn(follower::run(keeper.clone()));
     tokio::spawn(reporter::run(keeper.clone()));
     tokio::spawn(stray::run(keeper.clone()));

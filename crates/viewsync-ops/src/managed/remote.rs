@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use viewsync::directory::{
     Answer, Certainty, Key, Offer, Record, Seen, ServerEntry, Stage, Summary, Version,
 };
@@ -26,6 +26,7 @@ use crate::words::few;
 pub const PATIENCE: Duration = Duration::from_secs(15);
 const RECORD_IS_LOST: &str = "no server that answers has the record that this file was saved from: start those that \
     have it or, if it is lost, run `viewsync recover`. To begin a new fleet, delete the `# for recover` lines";
+const PARKED_ANSWER_IN: Duration = Duration::from_millis(500);
 const SHORTEST_REST: Duration = Duration::from_millis(5);
 const LONGEST_REST: Duration = Duration::from_millis(200);
 /// How long a creation waits for servers off the roster to know of it, so that clients can use any.
@@ -238,6 +239,20 @@ impl ManagedFleet {
         let offer = Request::Take(Offer::lending(self.record.clone()));
         let offers = self.client.ask_ports(behind.into_iter().map(|(it, _)| (it, offer.clone())));
         offers.join_all().await.into_iter().filter_map(|(at, it)| Some((at.server?, it))).collect()
+    }
+
+    /// The parked servers that answer at once. Most are dead, so it does not wait for them.
+    pub async fn parked_yet_running(&self) -> BTreeSet<Name> {
+        let parked =
+            self.record.description().servers.keys().filter(|it| self.record.is_parked(it));
+        let looks =
+            parked.filter_map(|it| Some((Port::of(&self.record, it)?, Request::Look(None))));
+        let (mut looks, mut running) = (self.client.ask_ports::<Answer>(looks), BTreeSet::new());
+        let deadline = Instant::now() + PARKED_ANSWER_IN;
+        while let Ok(Some(Ok((port, answer)))) = timeout_at(deadline, looks.join_next()).await {
+            running.extend(port.server.filter(|_| answer.is_ok()));
+        }
+        running
     }
 
     /// Looks once.

@@ -14,25 +14,36 @@ use super::keeper::{Keeper, Stopping, id_of};
 use super::member::NOT_CONTROLLER;
 use crate::client::RequestError;
 use crate::client::directory::Port;
+use crate::client::trust::WRONG_TOKEN;
 use crate::survey::in_primary;
 
 /// After any news, it looks at its groups this soon, and then ever more seldom.
 const SHORTEST_REST: Duration = Duration::from_millis(5);
 /// While there is no controller, every server calls the same few, so those of a large fleet call less often.
 const REST_PER_SERVER: Duration = Duration::from_millis(2);
+/// That grows with each search that fails, up to this, so that they cannot keep a busy controller from answering any.
+const LONGEST_SPREAD: Duration = Duration::from_secs(4);
 /// A stop waits this long for the next controller, since the last may have been moved to make way for it.
 const HANDOVER: Duration = Duration::from_secs(1);
+const MOST_BACK_OFF: u32 = 4;
 const LONGEST_SEARCH_REST: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(keeper: Arc<Keeper>) {
     let keeper = &keeper;
     let (mut copies, mut progress) = (keeper.copy.subscribe(), keeper.progress.subscribe());
     let (mut rest, mut told) = (SHORTEST_REST, String::new());
-    let mut heard_at = None;
+    let (mut heard_at, mut failures) = (None, 0);
     while let Some(record) = keeper.record() {
         let (client, began) = (keeper.client(), Instant::now());
         for port in Port::of_directory(&record) {
-            match client.open_reports(&port, keeper.server.name()).await {
+            let mut outcome = client.open_reports(&port, keeper.server.name()).await;
+            if has_wrong_token(&outcome)
+                && let Some(client) = client.with_second_token()
+            {
+                outcome = client.open_reports(&port, keeper.server.name()).await;
+            }
+            keeper.note_call(has_wrong_token(&outcome), outcome.is_ok());
+            match outcome {
                 Ok(stream) => {
                     let (input, output) = tokio::io::split(stream);
                     tokio::select! {
@@ -40,7 +51,8 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
                         _ = tell(keeper, output) => {}
                         () = until_revoked(keeper, port.server.as_ref()) => {}
                     }
-                    heard_at = Some(Instant::now());
+                    (heard_at, failures) = (Some(Instant::now()), 0);
+                    keeper.note_call(false, false);
                     break;
                 }
                 Err(RequestError::Refused(why)) if why != NOT_CONTROLLER && why != told => {
@@ -61,6 +73,8 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
             LONGEST_SEARCH_REST.min(2 * rest)
         };
         let spread = REST_PER_SERVER * record.description().servers.len() as u32;
+        failures = MOST_BACK_OFF.min(failures + 1);
+        let spread = spread.max(LONGEST_SPREAD.min(spread * failures));
         tokio::select! {
             () = sleep(rest + spread.mul_f64(fastrand::f64())) => {}
             _ = copies.changed() => rest = SHORTEST_REST,
@@ -70,6 +84,10 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
             } => {}
         }
     }
+}
+
+fn has_wrong_token<T>(outcome: &Result<T, RequestError>) -> bool {
+    matches!(outcome, Err(RequestError::Refused(why)) if why.contains(WRONG_TOKEN))
 }
 
 async fn until_revoked(keeper: &Keeper, controller: Option<&Name>) {
@@ -135,8 +153,9 @@ fn own_report(keeper: &Keeper) -> Option<Report> {
         followed: progress.followed,
         ..Report::default()
     };
-    for GroupStatus { group, phase, view, wanted, .. } in statuses {
+    for GroupStatus { group, phase, view, wanted, counters, .. } in statuses {
         if phase == Phase::Learning {
+            report.catch_ups.get_or_insert_default().insert(group.clone(), counters.catch_ups);
             report.learning.insert(group.clone());
         }
         let Some(view) = view.filter(|_| in_primary(phase)) else { continue };
@@ -148,7 +167,9 @@ fn own_report(keeper: &Keeper) -> Option<Report> {
                 it.roster.len() == roster.len() && roster.iter().all(|server| it.lists(server))
             })
         };
+        let is_absent = |server: &&Name| view.members.iter().all(|it| it.server != **server);
         let word = GroupReport {
+            absent: Some(agreed.roster.iter().filter(is_absent).cloned().collect()),
             agreed: agreed.roster.clone(),
             is_following: entry.is_some_and(|it| asks_for(&it.roster))
                 && !progress.waiting.contains_key(&Key::Group(group.clone())),

@@ -154,7 +154,7 @@ impl Reloader {
     ) -> Result<BTreeMap<Name, Vec<u8>>, String> {
         let local = self.server.fleet();
         let (before, file) = (fleet_of(&local, record.description())?, fleet_of(&local, result)?);
-        check_edit(&before, &file)?;
+        check_edit(record, &before, &file)?;
         let mut started = started_in(record);
         started.extend(strays.into_iter().map(|(it, app)| (it, with_app(&[], &app))));
         let census = Census { custody: Some(record.custody().clone()), ..census_of(started) };
@@ -182,9 +182,10 @@ impl Reloader {
     }
 }
 
-fn check_edit(before: &Fleet, after: &Fleet) -> Result<(), String> {
+fn check_edit(record: &Record, before: &Fleet, after: &Fleet) -> Result<(), String> {
     let moves = |it: &&viewsync::ServerSpec| {
-        before.server(&it.name).is_some_and(|was| was.address != it.address)
+        let is_dialled = !record.is_parked(&it.name) || record.is_voter(&it.name);
+        is_dialled && before.server(&it.name).is_some_and(|was| was.address != it.address)
     };
     if after
         .named_format()

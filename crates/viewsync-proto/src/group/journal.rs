@@ -17,6 +17,7 @@ const RECENT_VIEWS: usize = 32;
 pub(super) struct Journal {
     recent: VecDeque<(Time, ViewChange)>,
     views: u64,
+    pub catch_ups: u64,
     flushing: Duration,
     configuration: Option<Arc<Configuration>>,
 }
@@ -71,6 +72,7 @@ impl Journal {
     }
 
     pub fn add_to(&self, counters: Counters) -> Counters {
-        Counters { views: self.views, flush_micros: self.flushing.as_micros() as u64, ..counters }
+        let Journal { views, catch_ups, flushing, .. } = *self;
+        Counters { views, catch_ups, flush_micros: flushing.as_micros() as u64, ..counters }
     }
 }

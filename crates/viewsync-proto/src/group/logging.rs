@@ -402,6 +402,7 @@ impl Group {
         self.drop_checkpoint(cx);
         let Err(why) = outcome else { return debug!(group = %cx.group(), "wrote a checkpoint") };
         warn!(group = %cx.group(), %why, "could not write a checkpoint");
+        self.journal.catch_ups += u64::from(matches!(self.role, Role::Learner(..)));
         self.logging.retry_at = cx.now + FILE_RETRY_INTERVAL;
         if !cx.is_log_whole() {
             self.break_log(cx);

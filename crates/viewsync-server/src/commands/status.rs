@@ -51,7 +51,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         tokio::time::sleep(REDIALLED_WITHIN).await;
         overview = target::overview(&client, &args.groups).await?;
     }
-    let directory = managed.as_ref().map(|it| Standing::of(it, &mut overview));
+    let mut directory = managed.as_ref().map(|it| Standing::of(it, &mut overview));
+    if let Some(directory) = &mut directory {
+        directory.ask_the_parked().await;
+    }
     if let Some(directory) = directory.as_ref().filter(|_| args.json) {
         let mut all = serde_json::to_value(&overview)?;
         all["directory"] = directory.to_json();

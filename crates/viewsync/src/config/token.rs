@@ -76,6 +76,11 @@ impl Token {
         Token(self.reveal().into())
     }
 
+    /// The second secret alone, for a server that has already dropped the first.
+    pub fn second(&self) -> Option<Token> {
+        self.0.lines().nth(1).map(|it| Token(it.into()))
+    }
+
     /// Shows the first secret to somebody who has it too, and to nobody else. Use a challenge only once.
     pub fn prove(&self, challenge: &[u8]) -> [u8; 32] {
         let tag =

@@ -1,6 +1,6 @@
 //! What `status` adds for a managed fleet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 use viewsync::Name;
@@ -15,6 +15,10 @@ pub struct Standing<'a> {
     /// Why the fleet cannot be changed.
     pub trouble: Option<String>,
     parked: Vec<&'a Name>,
+    /// The parked that are running, and so fail their clients.
+    shut_out: BTreeSet<Name>,
+    /// The others that answer, and that the controller does not hear.
+    unheard: Vec<&'a Name>,
     drained: Vec<&'a Name>,
     /// For each removed group, the servers that have yet to delete its files.
     removals: BTreeMap<&'a Name, Vec<&'a Name>>,
@@ -54,7 +58,24 @@ impl<'a> Standing<'a> {
             Stage::Removed(awaited) => Some((group, awaited.iter().collect())),
             _ => None,
         });
-        Standing { fleet, trouble, parked, drained, removals: removals.collect() }
+        let silent = fleet.summary().into_iter().flat_map(|it| &it.silent);
+        let has_answered = |it: &&Name| {
+            overview.by_server.iter().any(|asked| asked.server == **it && asked.build.is_some())
+        };
+        let (unheard, shut_out) = (silent.filter(has_answered).collect(), BTreeSet::new());
+        Standing {
+            fleet,
+            trouble,
+            parked,
+            shut_out,
+            unheard,
+            drained,
+            removals: removals.collect(),
+        }
+    }
+
+    pub async fn ask_the_parked(&mut self) {
+        self.shut_out = self.fleet.parked_yet_running().await;
     }
 
     pub fn say(&self) {
@@ -68,6 +89,18 @@ impl<'a> Standing<'a> {
         self.trouble.iter().for_each(|it| say(format_args!("THE FLEET CANNOT BE CHANGED: {it}")));
         if !self.parked.is_empty() {
             say(format_args!("parked, until they return or are retired: {}", few(&self.parked, 8)));
+        }
+        if !self.shut_out.is_empty() {
+            let servers = few(&self.shut_out, 8);
+            say(format_args!(
+                "PARKED AND RUNNING, and serving nobody until the directory hears them: {servers}"
+            ));
+        }
+        if !self.unheard.is_empty() {
+            let servers = few(&self.unheard, 8);
+            say(format_args!(
+                "running, and not reporting to the directory (see their logs): {servers}"
+            ));
         }
         if !self.drained.is_empty() {
             say(format_args!("drained, until `viewsync undrain`: {}", few(&self.drained, 8)));
@@ -95,7 +128,7 @@ impl<'a> Standing<'a> {
 
     /// While the record is in doubt, some keys may have no group.
     pub fn is_well(&self) -> bool {
-        self.trouble.is_none() && !self.fleet.record().is_in_doubt()
+        self.trouble.is_none() && self.shut_out.is_empty() && !self.fleet.record().is_in_doubt()
     }
 
     pub fn to_json(&self) -> Value {
@@ -115,6 +148,8 @@ impl<'a> Standing<'a> {
             "version": self.fleet.record().version().to_string(),
             "trouble": self.trouble,
             "parked": self.parked,
+            "parked_and_running": self.shut_out,
+            "not_reporting": self.unheard,
             "drained": self.drained,
             "held": self.fleet.record().is_held(),
             "brake": self.fleet.summary().and_then(|it| it.brake.as_ref()),
