@@ -151,7 +151,8 @@ class Fleet:
             (group, epoch, number, server), (at, why) = key, evictions[key]
             lives = [it for it in self.lives if it.server == server and datetime.fromisoformat(at).timestamp() < it.ended_at]
             if any((group, epoch, int(number) - 1) in it.views for it in lives):
-                wrong.append(f"{at[11:23]} {group[:9]} evicts {server}: {why}")
+                own = [it[17:23] + it.split(": ", 1)[-1][:70] for it in lives[0].log.read_text(errors="replace").splitlines() if it < at]
+                wrong.append(f"{at[11:23]} {group[:9]} evicts {server}: {why}, after {own[-3:]}")
         self._judged |= evictions.keys()
         return wrong
 

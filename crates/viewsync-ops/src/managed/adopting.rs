@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use viewsync::Name;
@@ -18,6 +19,8 @@ use crate::words::few;
 
 /// Each request has the whole description, which is megabytes in a large fleet.
 const COMPARED_AT_ONCE: usize = 64;
+/// Every server has to find the new controller, and to answer it several times.
+const PATIENCE_PER_SERVER: Duration = Duration::from_millis(100);
 
 /// An adoption that has been planned, and has changed nothing yet.
 pub struct Proposal {
@@ -75,7 +78,9 @@ impl Proposal {
             it.is_published()
                 && (!it.record().is_in_doubt() || it.roll_call_waits_only_for(is_down))
         };
-        fleet.wait_until(PATIENCE, has_settled).await;
+        fleet
+            .wait_until(PATIENCE + PATIENCE_PER_SERVER * adoption.answers.len() as u32, has_settled)
+            .await;
         ensure!(
             fleet.is_published(),
             "the directory has started, and has yet to publish: see `viewsync status`"

@@ -2,11 +2,15 @@
 //! If that has lost it, it keeps its own, and asks to be taken back (D11).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use viewsync::directory::{Offer, REPORT_EVERY};
 
-use super::keeper::Keeper;
+use super::keeper::{Hearing, Keeper};
 use super::remote::ManagedFleet;
+
+/// When a controller fails, every server is unheard at once, and each search is a dozen TLS handshakes.
+const WAIT_PER_SERVER: Duration = Duration::from_millis(30);
 
 /// An empty disk's fleet file may be from long ago, and a directory that is down cannot tell it so.
 pub(super) async fn borrow_a_copy(keeper: Arc<Keeper>) {
@@ -27,6 +31,11 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
     let me = keeper.server.name();
     loop {
         keeper.unheard.notified().await;
+        let servers = keeper.server.fleet().servers().len();
+        tokio::time::sleep(WAIT_PER_SERVER.mul_f64(servers as f64 * fastrand::f64())).await;
+        if *keeper.hearing.borrow() == Hearing::Heard {
+            continue;
+        }
         let Some(own) = keeper.record() else { return };
         let mut newest = ManagedFleet::newest_copy(keeper.client(), own.clone()).await;
         if let Some(entry) = own.description().servers.get(me).filter(|_| newest.lacks(me)) {
