@@ -2,9 +2,9 @@
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{
     CWD, FallocateFlags, IFlags, OFlags, RenameFlags, fallocate, fcntl_setfl, ioctl_getflags,
@@ -14,6 +14,11 @@ use rustix::io::Errno;
 
 use crate::dir::{Dir, File, PAGE_BYTES};
 use crate::local;
+
+/// The year 2001.
+const EARLIEST_BIRTH_S: u64 = 1_000_000_000;
+/// Five years.
+const CLOCK_PUT_BACK_S: u64 = 5 * 365 * 86_400;
 
 /// A directory on a real disk. It is made along with its first file, and is empty until then.
 /// The files hold users' data, so only their owner can read them.
@@ -176,6 +181,33 @@ impl File for fs::File {
     }
 
     fn birth(&self) -> io::Result<Option<SystemTime>> {
-        Ok(self.metadata()?.created().ok().filter(|&it| it != SystemTime::UNIX_EPOCH))
+        let metadata = self.metadata()?;
+        let is_real = |&it: &SystemTime| {
+            it != UNIX_EPOCH && (can_be_a_birth(it, metadata.ctime()) || !local::is_btrfs(self))
+        };
+        Ok(metadata.created().ok().filter(is_real))
+    }
+}
+
+/// Until a fix of August 2025, a power cut gave btrfs's synced files whatever bytes lay in its log for a birth. A copy has a true
+/// one, so it still shows unless a clock was decades behind, or has since been put back by years.
+fn can_be_a_birth(birth: SystemTime, changed_at_s: i64) -> bool {
+    let seconds = birth.duration_since(UNIX_EPOCH).map(|it| it.as_secs());
+    let latest = changed_at_s.unsigned_abs().saturating_add(CLOCK_PUT_BACK_S);
+    seconds.is_ok_and(|it| (EARLIEST_BIRTH_S..=latest).contains(&it))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn only_a_time_that_no_clock_can_have_shown_is_no_birth() {
+        let (now, year) = (1_800_000_000, 365 * 86_400);
+        let can_be = |it| can_be_a_birth(UNIX_EPOCH + Duration::from_secs(it), now as i64);
+        assert_eq!([now - 10 * year, now, now + year].map(can_be), [true; 3]);
+        assert_eq!([7, 1 << 24, 1 << 32, 1 << 56].map(can_be), [false; 4]);
     }
 }
