@@ -92,4 +92,4 @@ With the final rule, and a busy machine, the row of 60% above evicted one member
 
 `deployed-slow-disk`, cut to eight servers with no network, then evicted its slow disk in five runs of six. Older builds did in none of five, and one without 4359a6cc in neither of two.
 That change fills new segments two at a time, so on a slow disk a growing log always needs tending, and tending went before a checkpoint's writes. The checkpoint stood still for four seconds, and by reckoning the log reached its bound.
-The two now take turns, and four runs of four evicted nobody. There is no test of it but that scenario.
+The two now take turns, and four runs of four evicted nobody. The test is in `data_dir/queues/turns.rs`.

@@ -4,9 +4,10 @@
 //! lock, so a sync costs two wake-ups, and the runtime never waits for a thread that has lost its processor.
 
 mod appends;
+mod turns;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -14,16 +15,13 @@ use tokio::time::sleep;
 use viewsync_proto::{Append, FileError, FileRequest, Name};
 
 use self::appends::Appends;
+use self::turns::{Turn, Turns};
 use super::log::GroupLog;
 use super::pace::Pace;
 use super::ring::RingDriver;
 use super::threads::Threads;
 use super::worker::{Outcome, Worker};
 use crate::state::{DiskJob, Shared, State, Store};
-
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
-/// So that an idle group's figures are fresh.
-const TEND_EVERY: Duration = Duration::from_secs(5);
 
 /// With whoever waits for it, if that is not the node.
 type Request = (Store, FileRequest, Option<oneshot::Sender<Outcome>>);
@@ -86,21 +84,12 @@ impl Lines {
     async fn carry_out(
         self: Arc<Self>,
         mut worker: Worker,
-        mut requests: mpsc::UnboundedReceiver<Request>,
+        requests: mpsc::UnboundedReceiver<Request>,
     ) -> Option<()> {
-        let mut has_just_tended = false;
+        let mut turns = Turns::new(requests);
         loop {
-            let rest = if self.log.has_room() { TEND_EVERY } else { LOOK_FOR_ROOM_EVERY };
-            // On a slow disk a growing log always needs tending, and only a checkpoint ends its growth.
-            let may_tend = self.log.has_room() && (!has_just_tended || requests.is_empty());
-            let next = tokio::select! {
-                biased;
-                () = self.needs_tending.notified(), if may_tend => None,
-                next = requests.recv() => Some(next?),
-                () = sleep(rest) => None,
-            };
-            has_just_tended = next.is_none();
-            let Some((store, request, waiter)) = next else {
+            let turn = turns.next(&self.needs_tending, self.log.has_room()).await?;
+            let Turn::Request((store, request, waiter)) = turn else {
                 let log = self.log.clone();
                 self.threads.upkeep.run(move || log.tend()).await?;
                 self.tell_node(|_| {});

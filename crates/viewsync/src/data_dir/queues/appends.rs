@@ -9,7 +9,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use viewsync_proto::Append;
 
-use super::{LOOK_FOR_ROOM_EVERY, Lines};
+use super::Lines;
+use super::turns::LOOK_FOR_ROOM_EVERY;
 use crate::data_dir::lock;
 
 pub(super) struct Appends {
