@@ -50,6 +50,10 @@ pub struct Fence {
     #[n(4)]
     #[serde(default)]
     pub founder: Option<Name>,
+    /// In a managed fleet, the version of the record that the plan rested on.
+    #[n(5)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub based_on: Option<String>,
 }
 
 impl Fence {
@@ -260,6 +264,25 @@ impl Fences {
     /// Takes note of a sighting that was asked for after this record last changed.
     pub fn see(&mut self, it: &Sighting, are_rivals: &AreRivals) {
         self.give_pass(&it.group, &it.configuration, it.epoch, are_rivals);
+    }
+
+    /// Takes note of a managed fleet's creation of a group, which is an order that no server answers. `precedes` says whether a
+    /// version of the record is from before it, since this server may hear of it only after a later order.
+    pub fn hear_of_creation(
+        &mut self,
+        (group, its): (&Name, &Configuration),
+        mark: u64,
+        precedes: impl Fn(&str) -> bool,
+        are_rivals: &AreRivals,
+    ) {
+        let key = wire::digest([&**group]);
+        for Entry { fence, passes, .. } in &mut self.entries {
+            if fence.based_on.as_deref().is_some_and(&precedes)
+                && fence.concerns(key, its, are_rivals)
+            {
+                keep_pass(passes, mark);
+            }
+        }
     }
 
     fn give_pass(&mut self, group: &Name, its: &Configuration, epoch: u64, are_rivals: &AreRivals) {

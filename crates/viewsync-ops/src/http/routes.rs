@@ -410,7 +410,7 @@ impl Port {
 
     async fn record_orders(
         &self,
-        fences: Vec<viewsync::Fence>,
+        mut fences: Vec<viewsync::Fence>,
         based_on: Option<Version>,
     ) -> Response {
         if let Err(why) =
@@ -424,6 +424,7 @@ impl Port {
                 .filter(|it| !is_directory_group(&it.group))
                 .for_each(|it| hear(&it.group, &it.configuration.roster));
         }
+        fences.iter_mut().for_each(|it| it.based_on = based_on.map(|it| it.to_string()));
         let server = self.server.clone();
         self.carry_out(async move { server.record_orders(fences).await }).await
     }

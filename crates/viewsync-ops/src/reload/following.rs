@@ -5,7 +5,7 @@ mod doubt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, MutexGuard, PoisonError};
 
-use viewsync::directory::{Description, Item, Key, Record};
+use viewsync::directory::{Description, Item, Key, Record, Stage, Version};
 use viewsync::{Configuration, Fleet, Name, Order};
 
 use super::Reloader;
@@ -96,7 +96,7 @@ impl Reloader {
         (following.started, following.marks) = (started, marks);
         drop(following);
 
-        new.iter().for_each(|it| self.server.expect_new_group(it));
+        new.iter().for_each(|it| self.expect_new_group(record, it));
         let (fleet, description, waiting) = self.usable_part(wanted, running)?;
         if fleet != *self.server.fleet() || !new.is_empty() {
             let _home = self.home.enter();
@@ -104,6 +104,17 @@ impl Reloader {
         }
         self.following().description = Some(description.into());
         Ok(waiting)
+    }
+
+    fn expect_new_group(&self, record: &Record, group: &Name) {
+        let life = &record.lives()[group];
+        let precedes = |version: &str| {
+            let is_earlier = |it: Version| it.count < life.ordered_at && record.extends(it);
+            !matches!(life.stage, Stage::Removed(_)) && version.parse().is_ok_and(is_earlier)
+        };
+        let roster = record.description().groups.get(group).map_or(&[][..], |it| &it.roster);
+        let its = with_app(roster, life.app.as_ref().map_or(&[], |it| it));
+        self.server.expect_new_group((group, &its), life.mark, precedes);
     }
 
     fn usable_part(

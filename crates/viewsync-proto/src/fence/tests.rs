@@ -28,7 +28,14 @@ fn no_twentieth_of_a_large_fleet_holds_a_group_up_and_no_rack_is_a_quorum() {
 
 fn fence(group: &str, mark: u64, silent: &str) -> Fence {
     let (configuration, silent) = (configuration("de"), silent.chars().map(name).collect());
-    Fence { group: name(group), configuration, mark, silent, founder: Some(name("d")) }
+    Fence {
+        group: name(group),
+        configuration,
+        mark,
+        silent,
+        founder: Some(name("d")),
+        based_on: None,
+    }
 }
 
 fn told(
@@ -59,6 +66,21 @@ fn a_later_order_keeps_out_those_that_an_earlier_one_for_a_rival_did() {
         Vec::from_iter(orders.into_iter().map(|it| (it.mark, it.passes)))
     };
     assert_eq!([marks("a"), marks("b")], [vec![(2, vec![3]), (3, vec![])], vec![]]);
+}
+
+#[test]
+fn a_creation_passes_only_the_orders_that_are_known_to_be_earlier() {
+    let (mut fences, are_rivals, its) = (Fences::default(), all_are_rivals(), configuration("a"));
+    for (mark, based_on) in [(1, Some("earlier")), (2, None), (3, Some("later"))] {
+        let based_on = based_on.map(String::from);
+        fences.add(Fence { based_on, ..fence("g", mark, "a") }, None, &are_rivals);
+    }
+    fences.hear_of_creation((&name("g"), &its), 9, |it| it == "earlier", &are_rivals);
+    let orders = told(&fences, ("g", &its), &are_rivals);
+    assert_eq!(
+        Vec::from_iter(orders.iter().map(|it| it.passes.contains(&9))),
+        [true, false, false]
+    );
 }
 
 #[test]

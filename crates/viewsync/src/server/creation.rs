@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync_proto::{Answers, Cause, Name, Order, Wait, Why};
+use viewsync_proto::{Answers, Cause, Configuration, Name, Order, Wait, Why};
 
 use super::Server;
 use super::standings::Standings;
@@ -51,10 +51,15 @@ impl Server {
         }
     }
 
-    /// Says that a group of this name is about to start, with no word to this server. It then looks for the new epoch,
-    /// so that its record of an earlier group's orders holds up no restart.
-    pub fn expect_new_group(&self, group: &Name) {
-        self.0.fences.expect_new_group(&self.0.hold, group);
+    /// Says that a group is about to start with this `mark`, with no word to this server. Its record of an order then holds
+    /// up no restart of that group, if the order's [basis](crate::Fence::based_on) `precedes` the creation, or once it has seen it running.
+    pub fn expect_new_group(
+        &self,
+        (group, its): (&Name, &Configuration),
+        mark: u64,
+        precedes: impl Fn(&str) -> bool,
+    ) {
+        self.0.fences.expect_new_group(&self.0.hold, (group, its), mark, precedes);
     }
 
     /// Tells this run of the server from every other.

@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use viewsync_proto::{AreRivals, Fence, Fences, Name, Node, ScopeOf};
+use viewsync_proto::{AreRivals, Configuration, Fence, Fences, Name, Node, ScopeOf};
 use viewsync_store::{Dir, small_file};
 
 use super::kept::Kept;
@@ -116,8 +116,19 @@ impl FenceFile {
         self.news.notify_one();
     }
 
-    pub fn expect_new_group(&self, hold: &Hold, group: &Name) {
-        let has_changed = self.kept.list().orders.reopen_gap_for(group);
+    pub fn expect_new_group(
+        &self,
+        hold: &Hold,
+        (group, its): (&Name, &Configuration),
+        mark: u64,
+        precedes: impl Fn(&str) -> bool,
+    ) {
+        let mut contents = self.kept.list();
+        let before = contents.orders.clone();
+        contents.orders.reopen_gap_for(group);
+        contents.orders.hear_of_creation((group, its), mark, precedes, &self.are_rivals);
+        let has_changed = contents.orders != before;
+        drop(contents);
         if has_changed {
             self.publish(hold);
         }
