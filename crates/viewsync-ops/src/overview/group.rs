@@ -246,7 +246,8 @@ impl GroupOverview {
         if let Some((asked, view)) = overview.epoch_asked_for().zip(overview.view.as_mut()) {
             view.epoch = asked;
         }
-        only_copy::put_it_first(group, &mut overview.servers);
+        let apps = overview.servers.iter_mut().map(|it| (&it.server, &mut it.app));
+        only_copy::put_it_first(group, &members, apps.collect());
         overview.remedy = match (&overview.hung_founder, &obstacle) {
             _ if overview.sides.len() > 1 => {
                 Some(Remedy::choose_a_side(group, &overview.sides, survey))
