@@ -371,6 +371,8 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A group that sold unseen is created again](2027-01-10-a-group-that-sold-unseen-is-created-again.md)
+- [A group that the record never saw cannot be forced](2027-01-10-a-group-that-the-record-never-saw-cannot-be-forced.md)
 - [A relay was sent its own post](2027-01-10-a-relay-was-sent-its-own-post.md)
 - [A borrowed server leads commands to its old fleet](2027-01-10-a-borrowed-server-leads-commands-to-its-old-fleet.md)
 - [A directory of 0.4.0 ends a roll call early](2027-01-10-a-directory-of-the-last-release-ends-the-roll-call.md)
@@ -386,6 +388,7 @@ Since 0.4.0:
 - [A slow root of a view of one or two panicked](2027-01-10-a-slow-root-of-a-view-of-one-panics.md)
 - [Commands acted on a fleet that the file does not list](2027-01-10-commands-act-on-a-fleet-that-the-file-does-not-list.md)
 - [Doubled packets hid a lossy member (P602)](2027-01-10-doubled-packets-hide-a-lossy-member.md)
+- [`recover` with the first file frees sold seats](2027-01-10-recover-with-the-first-file-frees-sold-seats.md)
 - [ioredis forgot a watch, and its workers lost jobs (W629, W630)](2027-01-10-ioredis-forgets-a-watch.md)
 - [Redisson loses its locks after a merge](2027-01-10-redisson-loses-its-locks-after-a-merge.md)
 - [With no fault, members on slow machines were evicted](2027-01-10-slow-machines-are-evicted.md)
