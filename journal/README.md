@@ -373,6 +373,7 @@ Since 0.4.0:
 
 - [A group that sold unseen is created again](2027-01-10-a-group-that-sold-unseen-is-created-again.md)
 - [A group that the record never saw cannot be forced](2027-01-10-a-group-that-the-record-never-saw-cannot-be-forced.md)
+- [A member that missed `durable` counts as an empty disk](2027-01-10-a-member-that-missed-durable-counts-as-an-empty-disk.md)
 - [A relay was sent its own post](2027-01-10-a-relay-was-sent-its-own-post.md)
 - [A borrowed server leads commands to its old fleet](2027-01-10-a-borrowed-server-leads-commands-to-its-old-fleet.md)
 - [A directory of 0.4.0 ends a roll call early](2027-01-10-a-directory-of-the-last-release-ends-the-roll-call.md)
