@@ -54,6 +54,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 - [One way to learn the record, and servers that refuse a stale plan](2027-01-10-one-way-to-learn-the-record.md)
 - [A server proves the operator token before it is sent it](2027-01-10-proving-the-token.md)
 - [Testing the roll call](2027-01-10-testing-the-roll-call.md)
+- [Testing the operator's tools](2027-01-10-testing-the-operators-tools.md)
 - [Tests that failed by chance](2027-01-10-tests-that-failed-by-chance.md)
 - [Tests that were weakened after a failure](2027-01-10-tests-that-were-weakened.md)
 - [The roll call replaces the audit](2027-01-10-the-roll-call.md)
