@@ -122,6 +122,7 @@ impl Call {
         if let (Ok(()), Some(copy)) = (&outcome, &mut self.copy) {
             copy.follow(&self.edits[edits..]);
         }
+        self.loans.end_request(outcome.is_ok());
         outcome.inspect_err(|error| {
             self.keys.undo(self.undo.drain(undo..), version);
             self.edits.truncate(edits);
@@ -217,7 +218,7 @@ impl Call {
             return Err(self.budget.refuse(NO_STREAMS));
         }
         self.budget.spend(STEPS_PER_EDIT)?;
-        self.loans.note_edit(edit);
+        self.loans.note_edit(edit, &self.context);
         format::append(edit, &mut self.edits);
         if self.written_bytes() > MAX_WRITE_BYTES {
             return Err(self.budget.refuse(WRITE_TOO_LARGE));

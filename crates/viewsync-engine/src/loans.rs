@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::table::Table;
 pub use self::table::{Loan, MAX_LOAN_BYTES, Moment};
+use crate::Context;
 use crate::commands::{Command, Words};
 use crate::data::Keyspace;
 use crate::format::FormatError;
@@ -61,6 +62,8 @@ pub struct Loans {
     /// As the decisions that have been applied left them.
     settled: Table,
     own: Option<Own>,
+    /// Those that the present request has given.
+    deadlines: Vec<(LoanName, Option<u64>)>,
 }
 
 /// An owner's loans, with changes that are not settled.
@@ -158,16 +161,43 @@ impl Loans {
         self.own().table.surplus().into_iter().for_each(|name| self.end(name));
     }
 
+    /// For a key that has this deadline.
+    pub fn lend_key(
+        &mut self,
+        key: &[u8],
+        pop: Moment,
+        deadline_ms: Option<u64>,
+        context: &Context,
+    ) {
+        self.end_if_lapsed(key, context);
+        self.lend(name_of_key(key), key, pop, deadline_ms);
+    }
+
     /// Returns whether there was room.
-    pub fn lend(&mut self, name: LoanName, key: &[u8], pop: Moment) -> bool {
+    pub fn lend_member(&mut self, key: &[u8], member: &[u8], pop: Moment) -> bool {
+        self.lend(name_of_member(key, member), key, pop, None)
+    }
+
+    fn lend(&mut self, name: LoanName, key: &[u8], pop: Moment, deadline_ms: Option<u64>) -> bool {
         let table = &self.own().table;
         let loan = match table.get(name) {
             // So a busy queue's pops add nothing to its decisions.
-            Some(loan) if loan.covers(pop) && table.is_recent(loan) => return true,
+            Some(it) if it.covers(pop) && it.deadline_ms == deadline_ms && table.is_recent(it) => {
+                return true;
+            }
             Some(loan) => loan.clone(),
             None => Loan::new(key),
         };
-        self.put(name, loan.extended_to(pop))
+        self.put(name, loan.extended_to(pop, deadline_ms))
+    }
+
+    /// Gives it otherwise.
+    fn end_if_lapsed(&mut self, key: &[u8], context: &Context) -> Option<&Loan> {
+        let name = name_of_key(key);
+        if self.own().table.get(name)?.has_lapsed(context.expired_before_ms) {
+            self.end(name);
+        }
+        self.own().table.get(name)
     }
 
     /// `None` unless this pop may be put back.
@@ -211,14 +241,29 @@ impl Loans {
         !is_harmless && command.keys(words).any(|key| self.table().get(name_of_key(key)).is_some())
     }
 
+    /// A request that is undone may end loans, but gives them no deadline.
+    pub fn end_request(&mut self, stands: bool) {
+        for (name, deadline_ms) in
+            std::mem::take(&mut self.deadlines).into_iter().filter(|_| stands)
+        {
+            if let Some(loan) = self.own().table.get(name).cloned() {
+                self.put(name, loan.given(deadline_ms));
+            }
+        }
+    }
+
     pub fn end_for_key(&mut self, key: &[u8]) {
         self.end(name_of_key(key));
     }
 
-    pub fn note_edit(&mut self, edit: Edit) {
+    pub fn note_edit(&mut self, edit: Edit, context: &Context) {
         let (key, ends) = match edit {
             _ if self.table().is_empty() => return,
             Edit::Expire { key } => return self.end_for_key(key),
+            Edit::Deadline { key, deadline_ms } => {
+                let has_loan = self.end_if_lapsed(key, context).is_some();
+                return self.deadlines.extend(has_loan.then(|| (name_of_key(key), deadline_ms)));
+            }
             Edit::PutScore { key, member, .. } => return self.end(name_of_member(key, member)),
             // Anything may have been deleted from a piece while it was away.
             Edit::Piece { change: PieceChange::Show | PieceChange::Erase, piece } => {

@@ -6,12 +6,11 @@
 use bytes::Bytes;
 use minicbor::decode::Error;
 use minicbor::{Decode, Decoder, Encode, Encoder};
-use viewsync_owners::MAX_SPANNING_BYTES;
+use viewsync_owners::{MAX_SPANNING_BYTES, Term};
 use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, ViewId};
 
 use crate::batch::{Outcome, Process, Replies};
 use crate::era::EraAge;
-use crate::lending::SignedLoans;
 use crate::share::Share;
 use crate::skipped::Skipped;
 
@@ -37,6 +36,15 @@ pub struct Decision<'a> {
     pub stamp: Option<Stamp>,
     #[n(9)]
     pub loans: Option<SignedLoans>,
+}
+
+/// What has become of the engine's [loans](crate::lending), and in which term.
+#[derive(Clone, Encode, Decode)]
+pub struct SignedLoans {
+    #[n(0)]
+    pub term: Term,
+    #[cbor(n(1), with = "viewsync_proto::tagged::bytes")]
+    pub changes: Bytes,
 }
 
 /// The time by which an owner was setting deadlines.

@@ -3,38 +3,10 @@
 //! An owner of release 0.4.0 ends no loan, and a delete that finds nothing leaves no trace of it. So each owner that has
 //! loans signs them with its term, by a decision, and the next keeps them only if no other term came between.
 
-use bytes::Bytes;
-use minicbor::{Decode, Encode};
 use viewsync_owners::{Ownership, Term};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::state::{State, Unreadable};
-
-/// What a decision or a snapshot says of them.
-#[derive(Clone, Encode, Decode)]
-pub struct SignedLoans {
-    #[n(0)]
-    term: Term,
-    #[cbor(n(1), with = "viewsync_proto::tagged::bytes")]
-    changes: Bytes,
-}
-
-impl SignedLoans {
-    pub fn seal(state: &mut State, term: Term) -> Option<SignedLoans> {
-        Some(SignedLoans { term, changes: state.engine.seal_loans()?.into() })
-    }
-
-    pub fn for_snapshot(state: &State) -> Option<SignedLoans> {
-        let changes = state.engine.loans_for_snapshot()?.into();
-        Some(SignedLoans { term: state.loans_signed_in?, changes })
-    }
-
-    pub fn apply(self, state: &mut State) -> Result<(), Unreadable> {
-        state.engine.apply_loans(&self.changes)?;
-        state.loans_signed_in = Some(self.term);
-        Ok(())
-    }
-}
+use crate::state::State;
 
 /// For an owner that has applied all that came before it.
 pub fn take_over(state: &mut State, ownership: &Ownership, term: Term) {

@@ -16,11 +16,11 @@ use crate::batching::Batching;
 use crate::deadlines::{Deadlines, MarkTime};
 use crate::execution::{BRIEF, BRIEF_STEPS, Executed, Execution};
 use crate::followed::{Followed, Unrecorded};
-use crate::format::{self, Decision, Order, Record, Stamp};
+use crate::format::{self, Decision, Order, Record, SignedLoans, Stamp};
 use crate::group_time::{GroupTime, Moment, Now};
 use crate::handover::{Leave, Sender};
 use crate::interface::Output;
-use crate::lending::{self, SignedLoans};
+use crate::lending;
 use crate::long_requests::SharedLongRequests;
 use crate::reply_cache::{Fate, reply_bytes};
 use crate::request::Request;
@@ -166,7 +166,7 @@ impl Owner {
 
     pub fn submit(&mut self, token: u64, batch: Batch) {
         let takes_the_time = batch.runs.iter().any(|run| {
-            run.caller.puts_back.is_some_and(|it| it.deadline_ms.is_some())
+            run.caller.puts_back.is_some()
                 || Request::all(&run.requests).any(|it| it.takes_the_time())
         });
         self.waiting.push_back(Waiting { token, batch, takes_the_time, seen_at: None });
@@ -536,7 +536,8 @@ impl Owner {
         let (bytes, edits) = (state.engine.unsealed_bytes() + record_bytes, state.engine.seal());
         let exclusive_halt = state.exclusive_halt_after(order);
         let stamp = self.deadlines.stamp.or(state.stamp).filter(|_| state.engine.has_deadlines());
-        let loans = SignedLoans::seal(state, self.term);
+        let loans =
+            state.engine.seal_loans().map(|it| SignedLoans { term: self.term, changes: it.into() });
         let encoded = match edits.is_some() || loans.is_some() || order.is_some() || needs_stamp {
             true => format::encode(
                 &Decision { edits: edits.as_deref(), records, order, exclusive_halt, stamp, loans },

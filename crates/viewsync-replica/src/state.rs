@@ -10,10 +10,9 @@ use viewsync_owners::Term;
 use viewsync_proto::{Epoch, Format, Name, Origin, Time, View, ViewId};
 
 use crate::era::Era;
-use crate::format::{self, Decision, Order, Part, Stamp};
+use crate::format::{self, Decision, Order, Part, SignedLoans, Stamp};
 use crate::host::Host;
 use crate::interface::{Changes, Position, Surroundings};
-use crate::lending::SignedLoans;
 use crate::moves::MoveRecord;
 use crate::reply_cache::{ReplyCache, reply_bytes};
 use crate::settings::{GroupSettings, OnLoss};
@@ -247,7 +246,7 @@ impl State {
                 self.applied = end;
             }
         }
-        loans.map_or(Ok(()), |it| it.apply(self))?;
+        self.apply_loans(loans)?;
         self.stamp = stamp;
         records.into_iter().for_each(|record| self.reply_cache.insert(view, record, now));
         self.is_halted |= order == Some(Order::Halt);
@@ -266,6 +265,14 @@ impl State {
         }
         let to = Position { edits: self.applied.0, ..from };
         Ok(edits.map(|edits| Changes { from, to, edits: encoded.slice_ref(edits) }))
+    }
+
+    fn apply_loans(&mut self, loans: Option<SignedLoans>) -> Result<(), Unreadable> {
+        if let Some(SignedLoans { term, changes }) = loans {
+            self.engine.apply_loans(&changes)?;
+            self.loans_signed_in = Some(term);
+        }
+        Ok(())
     }
 
     fn allow_for_an_uncounted_halt(&mut self, now: Time) {
@@ -307,7 +314,10 @@ impl State {
             unsure_since: self.unsure_since,
             has_no_better_copy: (self.skipped.digest().is_some() && !self.may_lack_sales)
                 .then_some(true),
-            loans: SignedLoans::for_snapshot(self),
+            loans: self
+                .loans_signed_in
+                .zip(self.engine.loans_for_snapshot())
+                .map(|(term, it)| SignedLoans { term, changes: it.into() }),
         };
         let records = self.reply_cache.records().into_iter().map(|(view, record)| {
             let bytes = reply_bytes(&record);
@@ -364,6 +374,7 @@ impl State {
     pub fn finish_restoring(&mut self) -> Result<(), Unreadable> {
         self.engine.install(std::mem::take(&mut self.loader))?;
         self.applied = self.engine.version();
-        self.arriving_loans.take().map_or(Ok(()), |it| it.apply(self))
+        let loans = self.arriving_loans.take();
+        self.apply_loans(loans)
     }
 }

@@ -6,7 +6,6 @@ use super::putting_back::give_receipt;
 use crate::call::Call;
 use crate::data::{Kind, Member};
 use crate::error::{Error, Result, SYNTAX};
-use crate::loans::name_of_member;
 use crate::reply::Reply;
 
 type Popped<'a, 'b> = &'b mut dyn ExactSizeIterator<Item = &'a Member>;
@@ -24,8 +23,7 @@ fn pop_with(
     let ranks = end.window(0..held.len(), 0, count);
     answer(&mut call.reply, &mut call.budget.visit_each(held.range(end.walk(ranks.clone())))?);
     if let (Kind::Sorted, Some(pop)) = (kind, pop) {
-        let mut names = held.range(ranks.clone()).map(|it| name_of_member(key, it.name()));
-        names.all(|name| call.loans.lend(name, key, pop));
+        held.range(ranks.clone()).all(|it| call.loans.lend_member(key, it.name(), pop));
     }
     call.announce(pop_event(kind, end));
     call.remove_range(key, kind, ranks)

@@ -2,7 +2,7 @@
 //!
 //! The router makes plain commands of the reply, and sends each inside a `PUTBACK`, with the pop's [`Receipt`]. If the
 //! group still [has the loan](crate::loans), it leaves the data as if there had been no pop: it uses the room beyond the limit
-//! on memory, restores the key's deadline, keeps the order of several pops, and has a consumer group read its entries
+//! on memory, restores the key's latest deadline, keeps the order of several pops, and has a consumer group read its entries
 //! again. Release 0.4.0 refuses `PUTBACK`, as it must, since it cannot tell what that would undo.
 
 use minicbor::{Decode, Encode};
@@ -61,7 +61,9 @@ pub fn give_receipt(call: &mut Call, keys: &Words) -> Option<Moment> {
     let term = call.context.term.filter(|_| call.may_wait && call.context.is_owner)?;
     let pop = Moment { term, version: call.keys.version() };
     call.loans.make_room();
-    keys.iter().for_each(|key| _ = call.loans.lend(name_of_key(key), key, pop));
+    for key in keys {
+        call.loans.lend_key(key, pop, call.keys.deadline_ms(key), &call.context);
+    }
     let deadline_ms = call.keys.deadline_ms(keys[0]).map_or("-".into(), |it| it.to_string());
     let line = format!("{RECEIPT}{term} {} {deadline_ms}\r\n", pop.version);
     call.reply.bytes.extend_from_slice(line.as_bytes());
@@ -187,7 +189,7 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
     };
     // Its own edits end no loan, since it may be refused and come again.
     let mut loans = std::mem::take(&mut call.loans);
-    let (pop, name_of_loan) = (receipt.pop(), name_of_key(key));
+    let (pop, name_of_loan, version) = (receipt.pop(), name_of_key(key), call.keys.version());
     let outcome = call.atomically(context, |call| {
         call.require_owner()?;
         let is_due = call.keys.get(key).is_some_and(|it| it.is_due(context.expired_before_ms));
@@ -211,6 +213,7 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
         }
     });
     if outcome.is_ok()
+        && call.keys.version() > version
         && name.ends_with(b"PUSH")
         && let Some(mut loan) = loans.covering(name_of_loan, pop).cloned()
     {
@@ -223,6 +226,12 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
 fn restore(call: &mut Call, words: &Words, receipt: Receipt, loan: &Loan) -> Result {
     let (command, key, bytes) = (Command::resolve(words)?, words[1], call.keys.bytes());
     let is_new = call.keys.get(key).is_none();
+    // They would have expired, even if the key has been made afresh. No read empties a stream.
+    let is_due = |it| it < call.context.expired_before_ms;
+    if command.name != "xclaim" && loan.deadline_of(receipt.deadline_ms).is_some_and(is_due) {
+        call.reply.ok();
+        return Ok(());
+    }
     // Elements go behind any that were popped earlier from the same end, and are back already.
     let depth = |end: usize| loan.depth(end, receipt.pop());
     call.announce(command.event);
@@ -236,8 +245,8 @@ fn restore(call: &mut Call, words: &Words, receipt: Receipt, loan: &Loan) -> Res
         groups::rewind(call, key, words[2])?;
     }
     call.announce("");
-    if is_new && receipt.deadline_ms.is_some() && call.keys.get(key).is_some() {
-        call.edit(Edit::Deadline { key, deadline_ms: receipt.deadline_ms })?;
+    if is_new && loan.deadline_ms.is_some() && call.keys.get(key).is_some() {
+        call.edit(Edit::Deadline { key, deadline_ms: loan.deadline_ms })?;
         call.expire_if_due(key)?;
     }
     call.delivery_bytes = call.keys.bytes().saturating_sub(bytes);

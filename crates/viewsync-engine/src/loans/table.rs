@@ -12,7 +12,7 @@ const USUAL_BYTES: usize = 2 << 20;
 /// A table takes no more, and [its changes](crate::Engine::seal_loans) are no larger.
 pub const MAX_LOAN_BYTES: usize = 2 * USUAL_BYTES;
 /// At least what a loan's own numbers, and each item of its lists, take when they are encoded.
-const LOAN_BYTES: usize = 48;
+const LOAN_BYTES: usize = 64;
 const ITEM_BYTES: usize = 32;
 /// A pop counts until its key has been popped from in so many later terms.
 const MOST_TERMS: usize = 32;
@@ -43,6 +43,12 @@ pub struct Loan {
     /// Higher for one that has changed later.
     #[n(3)]
     serial: u64,
+    /// The key's latest deadline, which it would still have if no pop had emptied it.
+    #[n(4)]
+    pub deadline_ms: Option<u64>,
+    /// That was given after a pop, and so outranks the pop's own.
+    #[n(5)]
+    is_deadline_given: Option<bool>,
 }
 
 impl Loan {
@@ -54,7 +60,25 @@ impl Loan {
         self.firsts.iter().rev().any(|it| it.term == pop.term && it.version <= pop.version)
     }
 
-    pub(super) fn extended_to(mut self, pop: Moment) -> Loan {
+    /// Whether the key's time would be up. No later deadline can then save what has been popped.
+    pub(super) fn has_lapsed(&self, expired_before_ms: u64) -> bool {
+        self.deadline_ms.is_some_and(|it| it < expired_before_ms)
+    }
+
+    /// That of elements whose key had this one when they were popped.
+    pub fn deadline_of(&self, at_pop: Option<u64>) -> Option<u64> {
+        if self.is_deadline_given == Some(true) { self.deadline_ms } else { at_pop }
+    }
+
+    pub(super) fn given(self, deadline_ms: Option<u64>) -> Loan {
+        Loan { deadline_ms, is_deadline_given: Some(true), ..self }
+    }
+
+    pub(super) fn extended_to(mut self, pop: Moment, deadline_ms: Option<u64>) -> Loan {
+        // The key has been emptied, and made afresh.
+        if deadline_ms != self.deadline_ms {
+            (self.deadline_ms, self.is_deadline_given) = (deadline_ms, None);
+        }
         if !self.covers(pop) {
             self.firsts.push(pop);
             self.firsts.drain(..self.firsts.len().saturating_sub(MOST_TERMS));

@@ -245,3 +245,42 @@ fn the_latest_pops_keep_their_loans_within_a_limit_and_a_busy_queue_adds_nothing
     follower.put_back(&all[0]).unwrap_err();
     all[52_000..].iter().for_each(|it| follower.put_back(it).unwrap());
 }
+
+#[test]
+fn what_goes_back_has_its_keys_latest_deadline_unless_its_own_had_passed_first() {
+    // `T` is the moment at which the pop's deadline passes. Then come whether `a` is back, and the key's deadline.
+    let stories = [
+        ("PERSIST left; LPOP left; T", true, -1),
+        ("PEXPIRE left 20; LPOP left; T", true, 14),
+        ("PEXPIRE left 1; LPOP left; T", false, -2),
+        ("LPOP left; RPUSH left c; PEXPIRE left 20; T", true, 14),
+        (
+            "PERSIST left; EVAL redis.call('pexpire','left',1)while(1)do(type)(1)end 0; LPOP left; T",
+            true,
+            -1,
+        ),
+        ("LPOP left; T; RPUSH left c", false, -1),
+        ("LPOP left; T; RPUSH left c; PEXPIRE left 20", false, 20),
+        ("LPOP left; RPUSH left c; BLPOP left 0; T", false, -2),
+        ("LPOP left; RPUSH left c; BLPOP left 0", true, -1),
+    ];
+    for (story, is_back, left_ms) in stories {
+        let mut owner = Member::new();
+        ["RPUSH left a b", "PEXPIRE left 5"].iter().for_each(|it| _ = owner.say(it));
+        let taken = owner.take(POPS[0]);
+        for line in story.split("; ") {
+            match line {
+                "T" => {
+                    (owner.context.now_ms, owner.context.expired_before_ms) =
+                        (NOW_MS + 6, NOW_MS + 6)
+                }
+                "BLPOP left 0" => _ = owner.take(line),
+                _ => _ = owner.say(line),
+            }
+        }
+        let _ = owner.put_back(&taken);
+        let found = ["LPOS left a", "PTTL left"]
+            .map(|it| owner.ask(&Vec::from_iter(it.split(' '))).integer());
+        assert_eq!(found, [is_back.then_some(0), Some(left_ms)], "{story}");
+    }
+}
