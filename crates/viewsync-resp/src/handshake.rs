@@ -61,6 +61,33 @@ enum Standing {
     Trusted,
 }
 
+/// What a client has called itself, with `CLIENT SETINFO LIB-NAME`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Library {
+    /// It has given no name, as Redisson does not, or Redisson's.
+    MaybeRedisson,
+    /// redis-py or go-redis, which greet each connection of their pools alike.
+    Pooling,
+    /// ioredis, which replaces a connection without a word to its caller.
+    Ioredis,
+    /// Any other.
+    Other,
+}
+
+impl Library {
+    /// A framework may add its own name behind the library's.
+    fn named(name: &[u8]) -> Library {
+        let known = [
+            ("redisson", Library::MaybeRedisson),
+            ("redis-py", Library::Pooling),
+            ("go-redis", Library::Pooling),
+            ("ioredis", Library::Ioredis),
+        ];
+        let name = name.to_ascii_lowercase();
+        known.iter().find(|it| name.starts_with(it.0.as_bytes())).map_or(Library::Other, |it| it.1)
+    }
+}
+
 /// Who one connection's client is, and the commands with which it says so.
 pub struct Handshake {
     admission: Arc<Admission>,
@@ -84,8 +111,8 @@ pub struct Handshake {
     pub is_cluster: bool,
     /// It has sent `CLIENT NO-EVICT ON`, so it is not taken for dead while its commands wait behind a full socket.
     pub(crate) is_patient: Arc<AtomicBool>,
-    /// It has sent `CLIENT SETINFO LIB-NAME`, with a name that is not Redisson's.
-    pub names_another_library: bool,
+    /// Which library it says that it is.
+    pub library: Library,
     /// For a [`Conversation`](crate::Conversation) over TCP: the client's end.
     pub address: Option<SocketAddr>,
 }
@@ -120,7 +147,7 @@ impl Handshake {
             connected_at: None,
             is_cluster: false,
             is_patient: Arc::default(),
-            names_another_library: false,
+            library: Library::MaybeRedisson,
             address: None,
         };
         // If there is no room, it may yet prove to be the operator. A client is told at its first command.
@@ -364,8 +391,7 @@ impl Handshake {
             }
             (b"setinfo", [what, name]) => {
                 if what.eq_ignore_ascii_case(b"lib-name") {
-                    self.names_another_library =
-                        !name.to_ascii_lowercase().starts_with(b"redisson");
+                    self.library = Library::named(name);
                 }
                 Value::OK
             }

@@ -55,7 +55,7 @@ mod wire;
 pub use admission::{Gate, Operator, Security, Unprotected, User};
 pub use command::{Command, CommandSpec};
 pub use conversation::{Conversation, Flow, MODEST_BYTES};
-pub use handshake::{Handshake, REDIS_VERSION, Step};
+pub use handshake::{Handshake, Library, REDIS_VERSION, Step};
 pub use limits::Limits;
 pub use listener::{ListenError, Listener};
 pub use request::{CUT_SHORT, Request, RequestParser, encode_command, split_command};

@@ -7,12 +7,14 @@
 //! router.rs   the interface, and what follows from each input
 //! lane.rs     gathers clients' requests for one group into batches, and sees each through to its owner
 //! courier.rs  takes the instructions of moves to groups' owners
+//! announcer.rs tells Sentinel's subscribers of owners
 //! client/     connections: their commands, their replies in order, and the memory that they share
 //! feed/       subscriptions and tracking, and the changes that owners send for them
 //! topology.rs the fleet as a cluster client is shown it
 //! net/        which group holds a key, who owns it, and the way to that server
 //! ```
 
+mod announcer;
 mod client;
 mod courier;
 mod feed;

@@ -11,9 +11,10 @@ use viewsync_replica::{
 };
 use viewsync_resp::{CommandSpec, Flow, Handshake};
 
+use crate::announcer::Announcer;
 use crate::client::{self, Clients};
 use crate::courier::Courier;
-use crate::feed::{Audience, Feeds, SWITCH_MASTER, Sources, Topics};
+use crate::feed::{Audience, Feeds, Sources};
 use crate::lane::Lane;
 use crate::limits::IN_HAND_BYTES;
 use crate::net::{Asker, Extent, GroupId, Membership, Net, Purpose, Reach};
@@ -36,8 +37,7 @@ pub struct Router {
     busy_lanes: BTreeSet<GroupId>,
     courier: Courier,
     sources: Sources,
-    /// The owner that each group's Sentinel clients were last told of.
-    announced: BTreeMap<GroupId, Name>,
+    announcer: Announcer,
     in_hand: BTreeMap<u64, InHand>,
     /// Where its group was when each first attempt among those was submitted.
     submitted_at: BTreeMap<u64, Position>,
@@ -55,7 +55,7 @@ struct InHand {
 impl Router {
     /// It knows of no group until it is given a [layout](Router::set_layout).
     pub fn new(config: Config) -> Router {
-        let (feeds, clients, lanes, busy_lanes, sources, announced, in_hand, in_hand_bytes) =
+        let (feeds, clients, lanes, busy_lanes, sources, announcer, in_hand, in_hand_bytes) =
             Default::default();
         Router {
             net: Net::new(config),
@@ -65,7 +65,7 @@ impl Router {
             busy_lanes,
             courier: Courier::default(),
             sources,
-            announced,
+            announcer,
             in_hand,
             in_hand_bytes,
             submitted_at: BTreeMap::new(),
@@ -286,21 +286,12 @@ impl Router {
             Output::Gap => self.sources.forget(id),
             Output::Route(route) => {
                 if let Route::Primary(placement) = &route {
-                    self.announce(id, placement.owner());
+                    let (topics, sink) = (&self.feeds.topics, &mut self.clients.sink());
+                    self.announcer.tell_of_owner(&self.net, id, placement.owner(), topics, sink);
                     self.net.tell_of_first_start(id, placement.view());
                 }
                 self.net.set_route(id, route);
             }
-        }
-    }
-
-    fn announce(&mut self, id: GroupId, owner: &Name) {
-        let old = self.announced.insert(id, owner.clone()).filter(|old| old != owner);
-        let messages = old.and_then(|old| client::switch_master(&self.net, id, &old, owner));
-        for (message, channel) in messages.iter().flatten().zip([Topics::OWNER_DOWN, SWITCH_MASTER])
-        {
-            let sink = &mut self.clients.sink();
-            self.feeds.topics.announce(channel, message.as_bytes(), sink);
         }
     }
 }
@@ -546,6 +537,7 @@ impl Router {
         }
         feeds.poll(net, clients.are_catching_up(net.clock.running), &mut clients.sink());
         busy_lanes.retain(|id| lanes.get_mut(id).is_some_and(|lane| lane.poll(net, clients)));
+        self.announcer.poll(net, &feeds.topics, &mut clients.sink());
         self.courier.poll(net);
         net.poll_inquiries();
         net.poll_searches();

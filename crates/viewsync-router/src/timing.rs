@@ -44,8 +44,12 @@ pub const BELIEVE_NO_VIEW: Duration = ms(1000);
 pub const BELIEVE_CUT_OFF: Duration = ms(2000);
 /// A group that refuses requests is asked after for so long after the last.
 pub const REFUSAL_LASTS: Duration = ms(3000);
-/// What may be a Sentinel client's connection is closed once it has had only `CLUSTERDOWN` for this long.
+/// A Sentinel or cluster client is sent to another server once this one has refused it for this long.
 pub const STRANDED_AFTER: Duration = ms(5000);
+/// A group that has had no owner for this long is taken for down, and not for changing its view.
+pub const OWNERLESS_IS_DOWN_AFTER: Duration = ms(1000);
+/// How often Sentinel's subscribers are told that it is.
+pub const DOWN_IS_ANNOUNCED_EVERY: Duration = ms(2000);
 /// A cluster client is sent to an owner only when it has been the owner for this long.
 pub const OWNER_IS_STEADY_AFTER: Duration = ms(1000);
 /// The longest that a lookup holds up a connection.

@@ -86,7 +86,15 @@ fn ends(range: &RangeInclusive<u16>) -> [Value; 2] {
 impl Topology {
     /// What a client is told, and so also [where it listens](crate::feed) for each slot's events.
     pub fn shown(net: &Net, has_replicas: bool) -> Topology {
-        let whole = Topology::of(net);
+        Topology::with_masters(net, has_replicas, |id| Node::master_of(net, id))
+    }
+
+    pub fn with_masters(
+        net: &Net,
+        has_replicas: bool,
+        master_of: impl Fn(GroupId) -> Option<Node>,
+    ) -> Topology {
+        let whole = Topology::of(net, master_of);
         if has_replicas { whole } else { whole.without_replicas() }
     }
 
@@ -95,10 +103,10 @@ impl Topology {
         shard.map(|it| it.ranges).unwrap_or_default()
     }
 
-    fn of(net: &Net) -> Topology {
+    fn of(net: &Net, master_of: impl Fn(GroupId) -> Option<Node>) -> Topology {
         let (mut shards, mut by_master, mut groups) = (Vec::new(), BTreeMap::new(), Vec::new());
         for (range, id) in net.groups.slots().ranges() {
-            let Some(master) = Node::master_of(net, id) else { continue };
+            let Some(master) = master_of(id) else { continue };
             let index = *by_master.entry(master.server.clone()).or_insert_with(|| {
                 shards.push(Shard { master, replicas: Vec::new(), ranges: Vec::new() });
                 shards.len() - 1

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use connection::memory::{Memory, Usage};
 pub use connection::own::specs;
 use connection::scripts::Texts;
-pub use connection::sentinel::switch_master;
+pub use connection::sentinel::client_address;
 use connection::turns::Turns;
 use connection::{Connection, Connections, Context, Stage};
 use viewsync_proto::Time;

@@ -12,7 +12,7 @@ use crate::work::{MOST_STEPS, STEPS_PER_ITEM, Work};
 
 pub const INVALIDATIONS: &[u8] = b"__redis__:invalidate";
 pub const SWITCH_MASTER: &[u8] = b"+switch-master";
-/// Sentinel's clients also subscribe to these, on which nothing is ever sent.
+/// Sentinel's clients also subscribe to these, of which only `+sdown` is used.
 const OTHER_SENTINEL_CHANNELS: [&[u8]; 7] = [
     b"+replica-reconf-done",
     b"+slave-reconf-done",

@@ -189,7 +189,7 @@ impl Net {
             }
             group.lost_owner_at = group.placement().map(|_| self.clock.running);
             (group.reach, group.approach, self.has_news) = (reach, Default::default(), true);
-            self.tell_of_referrals(id);
+            self.note_reach(id);
         }
     }
 

@@ -1,10 +1,12 @@
-//! Telling a member that Sentinel clients are sent to it. It cannot tell them from others, since they may have asked any server.
+//! What clients have asked about a group's owner, and telling a member that Sentinel clients are sent to it. It cannot tell
+//! them from others, since they may have asked any server.
 
-use viewsync_proto::Name;
+use viewsync_proto::{Name, Time};
 use viewsync_replica::Term;
 
 use super::paths::Way;
 use super::{GroupId, Net, Purpose};
+use crate::timing::OWNERLESS_IS_DOWN_AFTER;
 use crate::wire::{Question, Reply};
 
 /// For one group.
@@ -18,6 +20,12 @@ pub struct Referrals {
     replicas_told: Option<Term>,
     /// Clients have been sent to this server.
     pub are_received: bool,
+    /// A Sentinel client has named it here, and may be listening for its next owner.
+    pub is_named: bool,
+    /// When a client was last given an owner that nobody had vouched for.
+    pub guessed_at: Option<Time>,
+    /// Since when this server has known of no owner. It is `None` until it has had any news of the group.
+    pub ownerless_since: Option<Time>,
 }
 
 impl Net {
@@ -26,7 +34,21 @@ impl Net {
         self.tell_of_referrals(id);
     }
 
-    pub(super) fn tell_of_referrals(&mut self, id: GroupId) {
+    /// Call it whenever the group's reach has changed.
+    pub(super) fn note_reach(&mut self, id: GroupId) {
+        let group = &mut self.groups[id];
+        let since = group.referrals.ownerless_since.unwrap_or(self.clock.now);
+        group.referrals.ownerless_since = group.placement().is_none().then_some(since);
+        self.tell_of_referrals(id);
+    }
+
+    /// As far as this server can tell, which may itself be cut off.
+    pub fn is_down(&self, id: GroupId) -> bool {
+        let since = self.groups[id].referrals.ownerless_since;
+        since.is_some_and(|since| self.clock.now - since >= OWNERLESS_IS_DOWN_AFTER)
+    }
+
+    fn tell_of_referrals(&mut self, id: GroupId) {
         let group = &mut self.groups[id];
         if let Some(term) = group.term().filter(|_| group.referrals.are_made)
             && group.referrals.told.replace(term) != Some(term)

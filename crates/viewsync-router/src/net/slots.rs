@@ -9,7 +9,9 @@ use std::ops::{Range, RangeInclusive};
 use viewsync_engine::SLOTS;
 use viewsync_proto::Name;
 
+use super::group::Group;
 use super::{GroupId, Net};
+use crate::timing::STRANDED_AFTER;
 
 /// Each range's first slot and its group, in order. Unless there is no group, every slot is in a range.
 #[derive(Default)]
@@ -46,13 +48,36 @@ impl Net {
         Some((host.into(), port.parse().ok()?))
     }
 
-    /// The group's owner, as last heard. Failing that, a server that will forward, and that others would choose too.
+    /// The group's owner, as last heard. Failing that, a server that will forward.
     pub fn master_of(&self, id: GroupId) -> Option<Name> {
         let (group, has_port) = (&self.groups[id], |it: &&Name| self.cluster_port_of(it).is_some());
         let owner = group.placement().map(|it| it.owner());
         (owner.into_iter().chain(self.members_of(id)).find(has_port).cloned())
+            .or_else(|| self.stand_in(id))
             .or_else(|| group.likely_members().iter().find(has_port).cloned())
             .or_else(|| self.servers.names().into_iter().find(has_port).cloned())
+    }
+
+    /// For a group that is down. If this server still reaches another, it names itself, since a dead master stops some
+    /// libraries' work for every group. Otherwise it is probably the one that is cut off, and names the others in turn.
+    fn stand_in(&self, id: GroupId) -> Option<Name> {
+        let since = self.groups[id].referrals.ownerless_since.filter(|_| self.is_down(id))?;
+        let is_reached = |it: &Group| {
+            it.placement().is_some() && (!it.is_outside() || it.confirmed_at > Some(since))
+        };
+        if self.groups.all().any(is_reached) {
+            return self.cluster_port_of(&self.config.server).map(|_| self.config.server.clone());
+        }
+        let others = self.other_masters(id);
+        let turn = (self.clock.now - since).as_secs() / STRANDED_AFTER.as_secs();
+        others.get((turn as usize).checked_rem(others.len())?).cloned()
+    }
+
+    /// The group's other servers that have a cluster port.
+    pub fn other_masters(&self, id: GroupId) -> Vec<Name> {
+        let mut others = self.others_on_rosters(id);
+        others.retain(|it| self.cluster_port_of(it).is_some());
+        others
     }
 
     /// As last heard.

@@ -3,15 +3,20 @@
 //! Every server can forward, so the first `MOVED` is only advice, and is given before a request is sent anywhere.
 //! But **a connection that has been redirected for a range of slots is never again forwarded for it**. Nothing tells when its
 //! client has read the `MOVED`, and until then a forwarded request would overtake the one that has to be sent again.
+//!
+//! A server that has long had no owner for a group may be the one that is cut off, and most libraries fetch a map only after
+//! `MOVED`. So it says that once, of another of the group's servers. To say it again at once would send a client round in
+//! circles if the group is down everywhere.
 
 use std::ops::Range;
 
 use viewsync_engine::{CROSS_SLOT, Command, slot};
+use viewsync_proto::Time;
 use viewsync_resp::Value;
 
 use super::{Connection, Context, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
-use crate::timing::OWNER_IS_STEADY_AFTER;
+use crate::timing::{NEWS_LASTS, OWNER_IS_STEADY_AFTER, STRANDED_AFTER};
 use crate::topology::{Node, Topology, UNMOVED_SLOTS, node_id};
 
 /// What a connection to the cluster port remembers.
@@ -22,6 +27,8 @@ pub struct Redirects {
     pipeline: u64,
     /// It has sent `READONLY`, so it means to read at replicas.
     pub reads_anywhere: bool,
+    /// When it was last sent away for want of an owner, for which group, and where. Its own map agrees with that.
+    sent_away: Option<Box<(Time, GroupId, Node)>>,
 }
 
 impl Redirects {
@@ -76,16 +83,21 @@ impl Connection {
         if !redirects.ranges.is_empty() && keys.any(is_redirected_apart) {
             return fail(CROSS_SLOT.text());
         }
+        // Not every client can follow `MOVED` from inside a transaction.
+        let may_move = command.name != "watch"
+            && !self.transaction.has_begun()
+            && !UNMOVED_SLOTS.contains(&slot);
+        let is_shown = |net: &Net| net.groups.place(key).is_some_and(|it| it.group == id);
         let master = match redirects.last(slot) {
+            _ if may_move && self.is_stranded(cx.net, id) && is_shown(cx.net) => {
+                self.send_away(cx, id)?
+            }
             Some(last) => self.redirect_again(cx, id, last == redirects.pipeline)?,
             None => {
-                // Not every client can follow `MOVED` from inside a transaction.
-                let is_plain = command.name != "watch" && !self.transaction.has_begun();
-                let is_moved = is_plain
-                    && !UNMOVED_SLOTS.contains(&slot)
+                let is_moved = may_move
                     && (command.writes || !redirects.reads_anywhere)
                     && has_steady_owner_elsewhere(cx.net, id)
-                    && cx.net.groups.place(key).is_some_and(|it| it.group == id);
+                    && is_shown(cx.net);
                 is_moved.then(|| Node::master_of(cx.net, id)).flatten()
             }
         };
@@ -95,6 +107,24 @@ impl Connection {
             redirects.set(range, master.is_some());
         }
         master.map_or(Ok(()), |it| fail(format!("MOVED {slot} {}", it.address())))
+    }
+
+    fn is_stranded(&self, net: &Net, id: GroupId) -> bool {
+        let Some(since) = net.groups[id].referrals.ownerless_since else { return false };
+        let sent_away = self.redirects.as_ref().and_then(|it| it.sent_away.as_ref());
+        let last = sent_away.map_or(self.opened_at, |it| it.0);
+        (net.clock.now - since).min(net.clock.running - last) >= STRANDED_AFTER
+            && !net.other_masters(id).is_empty()
+    }
+
+    fn send_away(&mut self, cx: &mut Context, id: GroupId) -> Outcome<Option<Node>> {
+        self.confirm_owners(cx, &[id])?;
+        let others = cx.net.other_masters(id);
+        let other = cx.net.random.choice(others).and_then(|it| Node::of(cx.net, &it));
+        if let Some(redirects) = &mut self.redirects {
+            redirects.sent_away = other.clone().map(|it| Box::new((cx.net.clock.running, id, it)));
+        }
+        Ok(other)
     }
 
     /// `None` once this server is itself the group's master, from the next pipeline on.
@@ -107,6 +137,7 @@ impl Connection {
         self.confirm_owners(cx, &[id])?;
         let (group, master) = (&cx.net.groups[id], Node::master_of(cx.net, id));
         match master.as_ref().is_none_or(|it| it.server == cx.net.config.server) {
+            _ if cx.net.is_down(id) => fail(group.unavailable()),
             true if group.placement().is_none() => fail(group.unavailable()),
             true if !is_same_pipeline => Ok(None),
             _ => Ok(master),
@@ -140,6 +171,15 @@ impl Connection {
     fn topology(&self, cx: &mut Context) -> Outcome<Topology> {
         let shown = Vec::from_iter(cx.net.groups.slots().ranges().map(|(_, id)| id));
         self.confirm_owners(cx, &shown)?;
-        Ok(Topology::shown(cx.net, self.may_read_at_replicas()))
+        let sent_away = self.redirects.as_ref().and_then(|it| it.sent_away.as_deref());
+        let master_of = |id| match sent_away {
+            Some((at, of, to))
+                if *of == id && cx.net.is_down(id) && cx.net.clock.running - *at < NEWS_LASTS =>
+            {
+                Some(to.clone())
+            }
+            _ => Node::master_of(cx.net, id),
+        };
+        Ok(Topology::with_masters(cx.net, self.may_read_at_replicas(), master_of))
     }
 }

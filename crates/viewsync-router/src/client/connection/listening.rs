@@ -92,6 +92,10 @@ impl Listening {
         self.tracking.is_some()
     }
 
+    pub fn is_redirected(&self) -> bool {
+        self.tracking.as_ref().is_some_and(|it| it.redirect.is_some())
+    }
+
     pub fn is_active(&self) -> bool {
         self.has_subscriptions() || self.tracking.is_some()
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use viewsync_proto::{Name, Time};
-use viewsync_resp::{Protocol, Value};
+use viewsync_resp::{Library, Protocol, Value};
 
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
 use crate::net::{GroupId, Net};
@@ -48,12 +48,21 @@ impl Connection {
             && self.outbox.is_settled()
             && self.has_started_all_input()
             && !self.listening.has_subscriptions()
+            && !self.would_lose_tracking()
+    }
+
+    /// Only a pool that tracks on each of its connections is sure to track on the next. Redisson and Lettuce do not, and
+    /// their near caches would stay stale for good.
+    fn would_lose_tracking(&self) -> bool {
+        self.listening.is_tracking()
+            && (self.handshake.library != Library::Pooling || self.listening.is_redirected())
     }
 
     /// Redisson's near cache reads at any replica that it is shown, and hears of changes only to what it has read at
     /// the master. That needs RESP3, and Redisson is the one such library that does not give its name.
     pub(super) fn may_read_at_replicas(&self) -> bool {
-        self.handshake.protocol == Protocol::Resp2 || self.handshake.names_another_library
+        self.handshake.protocol == Protocol::Resp2
+            || self.handshake.library != Library::MaybeRedisson
     }
 
     pub(super) fn sentinel(
@@ -70,10 +79,12 @@ impl Connection {
                 Value::array(groups.into_iter().filter_map(|id| master(cx.net, id)))
             }
             (b"master", 1, Some(id)) => {
+                cx.net.groups[id].referrals.is_named = true;
                 self.refer_to_owners(cx, &[id])?;
                 master(cx.net, id).map_or_else(|| fail(cx.net.groups[id].unavailable()), Ok)?
             }
             (b"get-master-addr-by-name", 1, Some(id)) => {
+                cx.net.groups[id].referrals.is_named = true;
                 self.refer_to_owners(cx, &[id])?;
                 let Some(address) = owner_address(cx.net, id) else {
                     return fail(cx.net.groups[id].unavailable());
@@ -105,12 +116,14 @@ impl Connection {
         self.confirm_owners(cx, groups)
     }
 
-    /// A server outside a group hears of a new owner only by asking. If that is slow, it says what it last knew.
+    /// A server outside a group hears of a new owner only by asking. If that is slow, it says what it last knew,
+    /// and [goes on asking](crate::announcer).
     pub(super) fn confirm_owners(&self, cx: &mut Context, groups: &[GroupId]) -> Outcome {
         let mut is_known = true;
         for &id in groups {
             if cx.net.groups[id].is_outside() && !cx.net.is_fresh(cx.net.groups[id].confirmed_at) {
                 cx.net.seek_owner(id);
+                cx.net.groups[id].referrals.guessed_at = Some(cx.net.clock.now);
                 is_known = false;
             }
         }
@@ -120,7 +133,7 @@ impl Connection {
 }
 
 /// A host and a port.
-fn client_address(net: &Net, server: &Name) -> Option<[String; 2]> {
+pub fn client_address(net: &Net, server: &Name) -> Option<[String; 2]> {
     let filed = net.servers.get(server)?;
     let (host, port) = filed.dialled(filed.client?)?;
     Some([host.into(), port.into()])
@@ -174,11 +187,4 @@ fn other_sentinels(net: &Net, id: GroupId) -> impl Iterator<Item = Value> {
     others
         .filter_map(|it| Some(instance(&it, client_address(net, &it)?, "sentinel", [])))
         .take(MOST_SENTINELS)
-}
-
-/// The messages on `+odown` and then `+switch-master`.
-pub fn switch_master(net: &Net, id: GroupId, old: &Name, new: &Name) -> Option<[String; 2]> {
-    let [old, new] = [client_address(net, old)?, client_address(net, new)?].map(|it| it.join(" "));
-    let group = &net.groups[id].name;
-    Some([format!("master {group} {old} #quorum 1/1"), format!("{group} {old} {new}")])
 }
