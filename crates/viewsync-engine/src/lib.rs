@@ -36,6 +36,7 @@ pub use limits::{
 pub use loans::MAX_LOAN_BYTES;
 pub use piece::{Piece, SlottedKey};
 pub use rdb::dumped::{DumpPages, Dumped};
+pub use rdb::{DISPUTED_WORD_BYTES, Packing};
 pub use reply::Protocol;
 pub use rules::{CHANNEL_OF_EVENT, CHANNEL_OF_KEY, Category, NO_CHANNEL, Pay, Rules, key_of_event};
 pub use script::MAX_SCRIPT_BYTES;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, anyhow, bail, ensure};
 use redis::Value;
-use viewsync_engine::{DumpPages, Dumped, MAX_KEY_BYTES};
+use viewsync_engine::{DISPUTED_WORD_BYTES, DumpPages, Dumped, MAX_KEY_BYTES, Packing};
 
 use crate::connection::{Connection, Pipeline, first_error};
 use crate::scratch;
@@ -321,7 +321,22 @@ impl Store {
         self.connection.parse(Value::Array(replies))
     }
 
+    /// Has Redis pack a stream of its own, since its version does not tell. Nothing stays.
+    fn packing_for(&mut self, write: &Write) -> anyhow::Result<Packing> {
+        let (name, mut trial) = (scratch::beside(&write.key), Pipeline::default());
+        trial.add(&["MULTI"]).add(&[b"XADD", &name[..], b"1", b"f", &[b'x'; DISPUTED_WORD_BYTES]]);
+        trial.add(&[b"DUMP", &name[..]]).add(&[b"DEL", &name[..]]).add(&["EXEC"]);
+        let last = self.succeed(&trial)?.pop().unwrap_or(Value::Nil);
+        let (_, payload, _): (Value, Vec<u8>, Value) = self.connection.parse(last)?;
+        Packing::shown_by(&payload).map_err(|_| anyhow!("Redis packs a stream in an unknown way"))
+    }
+
     pub fn write(&mut self, writes: &[Write]) -> anyhow::Result<()> {
+        let packing = match writes.iter().find(|it| !self.is_cache() && it.held.value.is_disputed())
+        {
+            Some(write) => self.packing_for(write).with_context(|| cannot_write(write))?,
+            None => Packing::Usual,
+        };
         let (small, large) =
             writes.iter().partition::<Vec<_>, _>(|it| self.is_one_command(&it.held.value));
         // What has taken a key meanwhile is found when it is verified.
@@ -331,7 +346,7 @@ impl Store {
                 b"RESTORE",
                 &key[..],
                 deadline.as_bytes(),
-                &held.value.payload(),
+                &held.value.payload_in(packing),
                 b"ABSTTL",
                 b"REPLACE",
             ];

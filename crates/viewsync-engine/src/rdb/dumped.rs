@@ -3,8 +3,12 @@
 //! `DUMP` and `RESTORE` are held to the limits of one request, and a collection may be of any size. So the cache gives
 //! one out in *pages*, with `DUMPPAGE`, and takes one in as ordinary commands.
 
-use super::read::{length, number};
-use super::{Input, Restored, kind_of, put_number, put_string, require, type_of};
+use super::read::{Reader, length, number};
+use super::{
+    DISPUTED_WORD_BYTES, Input, Packing, Restored, kind_of, put_number, put_string, require,
+    type_of,
+};
+use crate::data::stream::Stream;
 use crate::data::{Collection, Entry, Kind, Member, Value};
 use crate::error::Result;
 use crate::limits::Budget;
@@ -98,6 +102,26 @@ impl DumpPages {
     }
 }
 
+impl Packing {
+    /// That of the server which gave this `DUMP` of a stream. Its one value must be [`DISPUTED_WORD_BYTES`] letters.
+    ///
+    /// # Errors
+    ///
+    /// If it is no such payload.
+    pub fn shown_by(payload: &[u8]) -> Result<Packing> {
+        let budget = &mut Budget::unlimited();
+        let mut reader = Reader { budget, words: Vec::new(), bytes: 0, most_bytes: usize::MAX };
+        let mut input = Input(payload);
+        let _head = (input.byte()?, length(&mut input)?, reader.string(&mut input)?);
+        let pack = reader.string(&mut input)?;
+        match pack.iter().rposition(u8::is_ascii_alphabetic).map(|last| &pack[last + 1..]) {
+            Some([0, 0xff, 0xff, ..]) => Ok(Packing::Usual),
+            Some([0x7f, 0xff, ..]) => Ok(Packing::Short),
+            _ => Err(super::BAD_DATA),
+        }
+    }
+}
+
 impl Dumped {
     /// Reads what `DUMP` gave, in Redis 4 or later.
     ///
@@ -108,15 +132,30 @@ impl Dumped {
         super::read(payload, usize::MAX, &mut Budget::unlimited()).map(Dumped)
     }
 
+    /// Whether its payload depends on the [`Packing`].
+    pub fn is_disputed(&self) -> bool {
+        let Restored::Collection(Kind::Stream, records) = &self.0 else { return false };
+        let may_be = |it: &Member| it.value().len() >= DISPUTED_WORD_BYTES;
+        records.iter().any(may_be)
+            && self.payload_in(Packing::Usual) != self.payload_in(Packing::Short)
+    }
+
     /// For `RESTORE`.
     pub fn payload(&self) -> Vec<u8> {
+        self.payload_in(Packing::Usual)
+    }
+
+    /// The same, at a server that may pack otherwise.
+    pub fn payload_in(&self, packing: Packing) -> Vec<u8> {
         let budget = &mut Budget::unlimited();
         let written = match &self.0 {
             Restored::String(bytes) => super::write(Value::String(bytes), budget),
             Restored::Collection(Kind::Stream, records) => {
                 let mut stream = Collection::new(Kind::Stream);
                 records.iter().for_each(|it| drop(stream.put(it.clone())));
-                super::write(Value::Collection(&stream), budget)
+                let mut out = vec![type_of(Some(Kind::Stream))];
+                super::stream::write(&mut out, Stream(&stream), packing, budget)
+                    .map(|()| super::seal(out))
             }
             Restored::Collection(kind, members) => {
                 let mut out = vec![type_of(Some(*kind))];

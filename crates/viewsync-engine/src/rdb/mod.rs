@@ -9,6 +9,7 @@ mod stream;
 
 use crc::{CRC_64_REDIS, Crc, Table};
 use hashbrown::HashSet;
+pub use packed::{DISPUTED_WORD_BYTES, Packing};
 use read::Reader;
 
 use crate::data::stream::Stream;
@@ -98,7 +99,7 @@ pub fn write(value: Value, budget: &mut Budget) -> Result<Vec<u8>> {
             budget.visit(all.len())?;
             out.push(type_of(Some(all.kind())));
             match all.kind() {
-                Kind::Stream => stream::write(&mut out, Stream(all), budget)?,
+                Kind::Stream => stream::write(&mut out, Stream(all), Packing::Usual, budget)?,
                 kind => put_members(&mut out, kind, budget.timed(all.listed().into_iter())),
             }
         }

@@ -4,6 +4,20 @@ use super::{BAD_DATA, Input, digits, require};
 use crate::error::Result;
 
 const END: u8 = 0xff;
+/// Servers differ about an element of just this length, which a word of [`DISPUTED_WORD_BYTES`] has.
+const DISPUTED_BYTES: usize = 16_383;
+/// A stream with a field or a value of this length must be written in the [`Packing`] of the server that will read it.
+pub const DISPUTED_WORD_BYTES: usize = DISPUTED_BYTES - 5;
+
+/// How many bytes follow such an element. A server takes a stream with the wrong number, and crashes when it is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Packing {
+    /// Three.
+    #[default]
+    Usual,
+    /// Two, as in some releases of Redis 8.8, Redis 8.10 and Valkey 9.1.
+    Short,
+}
 
 /// Is given each element of a packed string in turn.
 pub type Sink<'a> = &'a mut dyn FnMut(Vec<u8>) -> Result;
@@ -55,25 +69,29 @@ pub fn listpack(packed: &[u8], sink: Sink) -> Result {
         };
         // Its own length follows, for reading backwards.
         let length = before - input.0.len();
-        // Redis 8.8 to 8.10 use one byte fewer for this length alone.
-        let is_short = length == 16_383 && input.0.first() == Some(&0x7f);
-        input.take(back_length_bytes(length) - usize::from(is_short))?;
+        let packing = if input.0.first() == Some(&0x7f) { Packing::Short } else { Packing::Usual };
+        input.take(back_length_bytes(length, packing))?;
         Ok(element)
     })
 }
 
-fn back_length_bytes(length: usize) -> usize {
-    1 + [128, 16_383, 2_097_151].iter().filter(|it| length >= **it).count()
+fn back_length_bytes(length: usize, packing: Packing) -> usize {
+    let second = DISPUTED_BYTES + usize::from(packing == Packing::Short);
+    1 + [128, second, 2_097_151].iter().filter(|it| length >= **it).count()
 }
 
 /// Writes one.
-#[derive(Default)]
 pub struct Listpack {
+    packing: Packing,
     elements: Vec<u8>,
     count: usize,
 }
 
 impl Listpack {
+    pub fn new(packing: Packing) -> Listpack {
+        Listpack { packing, elements: Vec::new(), count: 0 }
+    }
+
     pub fn len(&self) -> usize {
         self.count
     }
@@ -94,7 +112,7 @@ impl Listpack {
 
     fn add(&mut self, head: &[u8], bytes: &[u8]) {
         let length = head.len() + bytes.len();
-        let places = back_length_bytes(length);
+        let places = back_length_bytes(length, self.packing);
         let digit =
             |place: usize| (length >> (7 * place)) as u8 & 0x7f | u8::from(place + 1 < places) << 7;
         self.elements.extend_from_slice(head);

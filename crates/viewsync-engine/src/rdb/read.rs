@@ -1,9 +1,9 @@
 //! Reads the strings and the members of a payload.
 
 use super::packed::{self, Sink};
-use super::{BAD_DATA, HASH, Input, LIST, SET, SORTED, STRING};
+use super::{BAD_DATA, HASH, Input, LIST, SET, SORTED, STRING, require};
 use crate::data::{Kind, Member};
-use crate::error::{Result, fail};
+use crate::error::{Error, Result};
 use crate::limits::{Budget, MAX_VALUE_BYTES, STEPS_PER_SEARCH, VALUE_TOO_LARGE, WRITE_TOO_LARGE};
 use crate::text::number::{float, format_float};
 
@@ -15,6 +15,13 @@ const HASH_LISTPACK: u8 = 16;
 const SORTED_LISTPACK: u8 = 17;
 const LIST_OF_LISTPACKS: u8 = 18;
 const SET_LISTPACK: u8 = 20;
+/// A hash keeps these once any field has had a deadline. Each field has one, which is 0 for none.
+const TIMED_HASH: u8 = 24;
+const TIMED_HASH_LISTPACK: u8 = 25;
+
+const UNSUPPORTED: Error = Error::new(
+    "ERR Bad data format: only strings, lists, sets, sorted sets, streams and hashes whose fields do not expire can be restored",
+);
 
 /// Decompression writes so much in one step of the budget.
 const LZF_BYTES_PER_STEP: usize = 8;
@@ -52,17 +59,33 @@ impl Reader<'_> {
                 2 => self.packed(input, packed::listpack),
                 _ => Err(BAD_DATA),
             })?,
-            _ => {
-                return fail(
-                    "ERR Bad data format: only strings, lists, sets, sorted sets, streams and hashes whose fields do not expire can be restored",
-                );
+            TIMED_HASH => {
+                let _earliest = input.take(8)?;
+                (0..length(input)?).try_for_each(|_| match number(input)? {
+                    0 => self.plain(input).and_then(|()| self.plain(input)),
+                    _ => Err(UNSUPPORTED),
+                })?
             }
+            TIMED_HASH_LISTPACK => {
+                let (_earliest, mut count) = (input.take(8)?, 0);
+                packed::listpack(&self.string(input)?, &mut |word| {
+                    count += 1;
+                    match count % 3 {
+                        0 => (word == b"0").then_some(()).ok_or(UNSUPPORTED),
+                        _ => self.add(word),
+                    }
+                })?;
+                require(count % 3 == 0)?
+            }
+            _ => return Err(UNSUPPORTED),
         }
         Ok(match encoding {
             STRING => None,
             LIST | LIST_OF_ZIPLISTS | LIST_OF_LISTPACKS => Some(Kind::List),
             SET | INTSET | SET_LISTPACK => Some(Kind::Set),
-            HASH | HASH_ZIPLIST | HASH_LISTPACK => Some(Kind::Hash),
+            HASH | HASH_ZIPLIST | HASH_LISTPACK | TIMED_HASH | TIMED_HASH_LISTPACK => {
+                Some(Kind::Hash)
+            }
             _ => Some(Kind::Sorted),
         })
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::packed::{self, Listpack};
+use super::packed::{self, Listpack, Packing};
 use super::read::{Reader, length, number};
 use super::{BAD_DATA, Input, put_length, put_number, put_string, require};
 use crate::data::Member;
@@ -30,7 +30,7 @@ const SAME_FIELDS: i64 = 2;
 const NODE_ENTRIES: usize = 100;
 const NODE_BYTES: usize = 4096;
 
-pub fn write(out: &mut Vec<u8>, stream: Stream, budget: &mut Budget) -> Result {
+pub fn write(out: &mut Vec<u8>, stream: Stream, packing: Packing, budget: &mut Budget) -> Result {
     let put_id = |out: &mut Vec<u8>, id: Id| [id.ms(), id.sequence()].map(|it| put_number(out, it));
     let (mut nodes, mut bytes) = (Vec::<Vec<&Member>>::new(), 0);
     for entry in budget.timed(stream.0.range(stream.entry_ranks(Id::ALL))) {
@@ -47,7 +47,7 @@ pub fn write(out: &mut Vec<u8>, stream: Stream, budget: &mut Budget) -> Result {
     for node in nodes {
         budget.spend(node.iter().map(|it| entry_words(it).len()).sum())?;
         put_string(out, &Id::of(node[0]).0.to_be_bytes());
-        put_string(out, &pack(&node));
+        put_string(out, &pack(&node, packing));
     }
     put_length(out, stream.len());
     put_id(out, stream.last_id());
@@ -81,8 +81,8 @@ pub fn write(out: &mut Vec<u8>, stream: Stream, budget: &mut Budget) -> Result {
 }
 
 /// The first entry gives the node its ID and its usual fields.
-fn pack(entries: &[&Member]) -> Vec<u8> {
-    let (mut pack, first) = (Listpack::default(), Id::of(entries[0]));
+fn pack(entries: &[&Member], packing: Packing) -> Vec<u8> {
+    let (mut pack, first) = (Listpack::new(packing), Id::of(entries[0]));
     let usual = entry_words(entries[0]).step_by(2);
     [entries.len(), 0, usual.len()].into_iter().for_each(|it| pack.integer(it as i64));
     usual.clone().for_each(|field| pack.string(field));

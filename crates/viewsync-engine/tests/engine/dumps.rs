@@ -1,6 +1,6 @@
 //! `DUMP` and `RESTORE`. `beside_redis/dumps.rs` tries them on Redis's own payloads.
 
-use viewsync_engine::MAX_VALUE_BYTES;
+use viewsync_engine::{DISPUTED_WORD_BYTES, Dumped, MAX_VALUE_BYTES, Packing};
 
 use crate::support::Member;
 use crate::support::generator::signed;
@@ -52,7 +52,7 @@ fn a_bad_payload_is_refused_and_leaves_the_old_value() {
         (signed(b"\x01\x81\xff\xff\xff\xff\xff\xff\xff\xff"), "ERR Bad data format"),
         (signed(b"\0\xc3\x02\x03\x20\x05"), "ERR Bad data format"),
         (signed(&not_a_number), "ERR Bad data format"),
-        (signed(b"\x18\0"), "ERR Bad data format: only strings"),
+        (signed(b"\x18\0\0\0\0\0\0\0\0\x01\x01"), "ERR Bad data format: only strings"),
         (signed(&too_long), "ERR value is larger than 1 MiB"),
         (signed(b"\0\xc3\x01\x80\xff\xff\xff\xff\0"), "ERR value is larger than 1 MiB"),
         (signed(&bomb), "ERR request writes more than 12 MiB"),
@@ -60,5 +60,36 @@ fn a_bad_payload_is_refused_and_leaves_the_old_value() {
         let reply = restore(&mut owner, &payload);
         assert!(reply.starts_with(why), "{reply} for {:.80}", payload.escape_ascii().to_string());
         assert_eq!((owner.say("GET k"), owner.engine.seal()), ("old".into(), None));
+    }
+}
+
+#[test]
+fn a_hash_that_once_had_deadlines_is_read_unless_a_field_still_has_one() {
+    let table = |deadline: u8| [&[24][..], &[0; 8], &[1, deadline], b"\x01a\x01b"].concat();
+    let listpack = |deadline: u8| {
+        [&[25][..], &[0; 8], b"\x0f\x0f\0\0\0\x03\0\x81a\x02\x81b\x02", &[deadline, 1, 0xff]]
+            .concat()
+    };
+    for [without, with] in [[0, 9].map(table), [0, 9].map(listpack)] {
+        let mut owner = Member::new();
+        assert!(restore(&mut owner, &signed(&with)).contains("fields do not expire"));
+        assert_eq!(restore(&mut owner, &signed(&without)), "OK");
+        assert_eq!([owner.say("HLEN k"), owner.say("HGET k a")], ["1", "b"]);
+    }
+}
+
+#[test]
+fn a_stream_is_packed_as_its_reader_does_where_servers_differ() {
+    for length in DISPUTED_WORD_BYTES - 1..=DISPUTED_WORD_BYTES + 1 {
+        let mut source = Member::new();
+        source.say(&format!("XADD k 1 f {}", "x".repeat(length)));
+        let stream = Dumped::from_payload(&source.ask(&["DUMP", "k"]).text).unwrap();
+        assert_eq!(stream.is_disputed(), length == 16_378);
+        for packing in [Packing::Usual, Packing::Short].into_iter().filter(|_| stream.is_disputed())
+        {
+            let payload = stream.payload_in(packing);
+            assert_eq!(Packing::shown_by(&payload).unwrap(), packing);
+            assert!(Dumped::from_payload(&payload).unwrap() == stream);
+        }
     }
 }
