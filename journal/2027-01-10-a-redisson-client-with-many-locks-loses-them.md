@@ -19,6 +19,6 @@ Found by a model tester of the fixes. [The cure of W628](2027-01-10-two-redisson
 | Refuse the probe only in a fleet that is managed or has several groups | Every managed fleet would keep this bug, and an `adopt` under a running client the other |
 | Always let the probe pass | A release with other scripts would lose all its locks in fleets where it now keeps them |
 
-**What is left.** Where groups part `test1` and `test2`, the probe fails as it did in 0.4.0, and thousands of locks still lapse: `redisson-loses-many-locks-if-groups-part-its-probe` is expected to fail. A release of Redisson whose scripts differ has W628, and needs the cluster port.
+**What is left.** Where groups part `test1` and `test2`, the probe fails as it did in 0.4.0, and thousands of locks still lapsed, [until renewals stopped waiting](2027-01-10-no-group-holds-up-redissons-watchdog.md). A release of Redisson whose scripts differ has W628, and needs the cluster port.
 
 **Tests.** The script of this name, `two-redisson-clients-hold-one-lock` with a new case for read locks, and the router's `redissons_renewals_are_divided_both_during_a_move_and_after_it`.

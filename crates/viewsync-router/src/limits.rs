@@ -22,6 +22,11 @@ pub(crate) const WINDOW_BYTES: usize = 1 << 20;
 /// The unanswered commands of all connections together.
 pub(crate) const SHARED_BYTES: usize = 64 << 20;
 
+/// A connection that has this much of renewals in hand keeps none for another try.
+pub(crate) const RENEWALS_BYTES: usize = SPARE_BYTES / 2;
+/// The most passes of Redisson's watchdogs that a server remembers, and the most locks.
+pub(crate) const WATCHDOG_NOTES: usize = 100_000;
+
 /// With this much unread by all clients together, only those that have read all of theirs are served.
 pub(crate) const UNREAD_BYTES: usize = 256 << 20;
 /// With this much, none is.

@@ -564,7 +564,9 @@ mod limits;
 mod local;
 mod pieces;
 mod scripts;
+mod stranded;
 mod turns;
+mod watchdog;
 
 fn writes(count: usize) -> String {
     format!("SET seat {}\n", "v".repeat(100)).repeat(count)

@@ -23,6 +23,7 @@ pub mod sentinel;
 mod stamps;
 mod transaction;
 pub mod turns;
+pub mod watchdog;
 mod watching;
 
 use std::collections::HashMap;
@@ -47,6 +48,7 @@ use self::presence::Presence;
 use self::scripts::{Scripts, Texts};
 use self::transaction::Transaction;
 use self::turns::Place;
+use self::watchdog::Renewals;
 use crate::feed::Feeds;
 use crate::limits::{REQUEST_BYTES, SPARE_BYTES, WINDOW_BYTES};
 use crate::net::{GroupId, Net};
@@ -139,6 +141,7 @@ pub struct Connection {
 
     pub transaction: Transaction,
     pub scripts: Scripts,
+    pub renewals: Renewals,
     /// The present command or transaction must take its user's rules to the owner.
     sends_rules: bool,
     /// When its last costly check against those has been paid for.
@@ -198,6 +201,7 @@ impl Connection {
             written_groups: ByGroup::default(),
             transaction,
             scripts: Scripts::default(),
+            renewals: Renewals::default(),
             sends_rules: false,
             may_check_at: Time::default(),
             orders: Orders::new(now),
@@ -222,7 +226,10 @@ impl Connection {
         let unstarted =
             self.input.len() + self.parser.held_bytes() + held + self.transaction.bytes();
         Usage {
-            requests: unstarted + self.queued_bytes + self.outbox.slot_bytes(),
+            requests: unstarted
+                + self.queued_bytes
+                + self.outbox.slot_bytes()
+                + self.renewals.bytes,
             writable: self.outbox.writable_bytes,
             held: self.outbox.held_bytes,
         }
@@ -343,7 +350,7 @@ impl Connection {
         }
         self.held_since = None;
         self.presence.spend();
-        (self.commands, self.active_at) = (self.commands + 1, cx.net.clock.running);
+        (self.commands, self.active_at) = (self.commands + 1, cx.net.clock.now);
         cx.stats.all_commands += 1;
         self.end_command(words[0]);
         Some(())

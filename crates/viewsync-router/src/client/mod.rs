@@ -10,6 +10,7 @@ pub use connection::own::specs;
 use connection::scripts::Texts;
 pub use connection::sentinel::client_address;
 use connection::turns::Turns;
+use connection::watchdog::Watchdogs;
 use connection::{Connection, Connections, Context, Stage};
 use viewsync_proto::Time;
 use viewsync_replica::{Run, RunReplies};
@@ -27,6 +28,7 @@ pub struct Clients {
     connections: Connections,
     memory: Memory,
     texts: Texts,
+    watchdogs: Watchdogs,
     pub turns: Turns,
     pub stats: Stats,
     /// Connections that have requests for a group, and that its lane does not know of.
@@ -41,6 +43,8 @@ pub struct Clients {
     paused: BTreeSet<ClientId>,
     /// Those whose invalidations for other connections wait for their own replies to be written.
     redirecting: BTreeSet<ClientId>,
+    /// Those that have a renewal of locks in hand.
+    renewing: BTreeSet<ClientId>,
     /// Those that something has happened to since the last poll.
     touched: Vec<ClientId>,
     /// When a client that had much unread last took some.
@@ -99,6 +103,7 @@ impl Clients {
         self.waiting.remove(&id);
         self.paused.remove(&id);
         self.redirecting.remove(&id);
+        self.renewing.remove(&id);
         self.needs_poll = true;
     }
 
@@ -409,6 +414,9 @@ impl Clients {
         if is_tick {
             self.next_tick = net.clock.running + TICK;
             self.close_those_in_the_way(net);
+            for id in self.renewing.clone() {
+                self.renew_again(net, feeds, id);
+            }
             self.refuse_slow_senders(net, feeds);
             for id in self.turns.tick(net, &mut self.stats, &mut self.connections) {
                 self.connections.entry(id).and_modify(|it| wake(net, it));
@@ -423,6 +431,7 @@ impl Clients {
         self.turns.give(&mut self.connections, is_tick, |it| wake(net, it));
         if !self.blocked.is_empty()
             || !self.redirecting.is_empty()
+            || !self.renewing.is_empty()
             || self.turns.is_busy()
             || self.memory.holder_of_pass().is_some()
             || self.memory.timeout_for_readers().is_some()
@@ -447,9 +456,33 @@ impl Clients {
         self.connections.insert(id, connection);
     }
 
+    fn renew_again(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
+        let Some(mut connection) = self.connections.remove(&id) else { return };
+        let Clients { stats, texts, ready, connections: others, is_stopping, .. } = self;
+        let is_stopping = *is_stopping;
+        connection.renew_again(&mut Context {
+            net,
+            feeds,
+            stats,
+            texts,
+            is_stopping,
+            ready,
+            others,
+        });
+        self.connections.insert(id, connection);
+        self.touched.push(id);
+    }
+
     /// Does what follows from any change to a connection.
     fn settle(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if !connection.renewals.is_empty() {
+            connection.review_renewals(net, &mut self.watchdogs);
+            match connection.renewals.is_empty() {
+                true => self.renewing.remove(&id),
+                false => self.renewing.insert(id),
+            };
+        }
         connection.judge_reads(feeds);
         connection.close_if_stranded(net);
         if connection.outbox.is_misaligned() {

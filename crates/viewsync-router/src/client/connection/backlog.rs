@@ -289,7 +289,10 @@ impl Connection {
         }
         reply = self.handle_blocked_reply(request.slot, reply);
         stats.note_reply(reply);
-        self.outbox.fill(request.slot, request.part, stats.keep_reason(reply));
+        let told = stats.keep_reason(reply);
+        if !self.renewals.take_reply(&request, told) {
+            self.outbox.fill(request.slot, request.part, told);
+        }
         self.count_refusals(net, id, reply);
     }
 }

@@ -14,6 +14,7 @@ use viewsync_engine::{CROSS_SLOT, Command, slot};
 use viewsync_proto::Time;
 use viewsync_resp::Value;
 
+use super::renewal::Script;
 use super::{Connection, Context, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
 use crate::timing::{NEWS_LASTS, OWNER_IS_STEADY_AFTER, STRANDED_AFTER};
@@ -71,6 +72,10 @@ impl Connection {
         words: &Words,
     ) -> Outcome {
         let Some(redirects) = &self.redirects else { return Ok(()) };
+        // Redisson renews no more locks after a redirection that fails.
+        if Script::of(words).is_some() && !self.transaction.is_open() {
+            return Ok(());
+        }
         let mut keys = command.keys(words);
         let Some(key) = keys.next() else { return Ok(()) };
         let (slot, slots) = (slot(key), cx.net.groups.slots());
@@ -113,8 +118,7 @@ impl Connection {
         let Some(since) = net.groups[id].referrals.ownerless_since else { return false };
         let sent_away = self.redirects.as_ref().and_then(|it| it.sent_away.as_ref());
         let last = sent_away.map_or(self.opened_at, |it| it.0);
-        (net.clock.now - since).min(net.clock.running - last) >= STRANDED_AFTER
-            && !net.other_masters(id).is_empty()
+        net.clock.now - since.max(last) >= STRANDED_AFTER && !net.other_masters(id).is_empty()
     }
 
     fn send_away(&mut self, cx: &mut Context, id: GroupId) -> Outcome<Option<Node>> {
@@ -122,7 +126,7 @@ impl Connection {
         let others = cx.net.other_masters(id);
         let other = cx.net.random.choice(others).and_then(|it| Node::of(cx.net, &it));
         if let Some(redirects) = &mut self.redirects {
-            redirects.sent_away = other.clone().map(|it| Box::new((cx.net.clock.running, id, it)));
+            redirects.sent_away = other.clone().map(|it| Box::new((cx.net.clock.now, id, it)));
         }
         Ok(other)
     }
@@ -174,7 +178,7 @@ impl Connection {
         let sent_away = self.redirects.as_ref().and_then(|it| it.sent_away.as_deref());
         let master_of = |id| match sent_away {
             Some((at, of, to))
-                if *of == id && cx.net.is_down(id) && cx.net.clock.running - *at < NEWS_LASTS =>
+                if *of == id && cx.net.is_down(id) && cx.net.clock.now - *at < NEWS_LASTS =>
             {
                 Some(to.clone())
             }

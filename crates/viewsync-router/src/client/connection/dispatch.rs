@@ -153,9 +153,7 @@ impl Connection {
         match (span, command.route) {
             (Span::Several, Route::EachKey) => self.send_to_each_key(cx, command, words),
             (Span::Several, Route::EveryGroup) => self.send_to_every_group(cx, command, words),
-            (Span::Several, _) if matches!(command.name, "eval" | "evalsha") => {
-                self.send_renewal(cx, command, words)
-            }
+            _ if self.start_renewal(cx, command, words)? => Ok(()),
             _ => {
                 let (id, kind) = (span.group(cx)?, Kind::Command(command));
                 let wait = Wait::of(command, words);

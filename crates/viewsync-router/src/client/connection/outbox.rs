@@ -86,8 +86,9 @@ impl Outbox {
         self.slots.is_empty()
     }
 
+    /// Or has left already, as a [renewal's](super::watchdog) may.
     pub fn is_next(&self, slot: u64) -> bool {
-        slot == self.first
+        slot <= self.first
     }
 
     pub fn slot_bytes(&self) -> usize {

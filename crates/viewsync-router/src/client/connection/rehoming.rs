@@ -151,7 +151,9 @@ impl Connection {
 
     /// `order` has, for each of the request's keys, the part that it is now in.
     fn split(&mut self, whole: Request, parts: Vec<(GroupId, BytesMut)>, order: &[usize]) -> Parts {
+        let groups = Vec::from_iter(parts.iter().map(|it| it.0));
         let numbers = match whole.kind {
+            _ if let Some(numbers) = self.renewals.split(&whole, &groups, order) => numbers,
             Kind::Command(command) if parts.len() > 1 => self
                 .outbox
                 .gather_at(whole.slot, command, order.len())

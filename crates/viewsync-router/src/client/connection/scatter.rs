@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use viewsync_engine::{CROSS_SLOT, CURSOR_BITS, Command, MAX_REPLY_BYTES, order_of_name};
+use viewsync_engine::{CURSOR_BITS, Command, MAX_REPLY_BYTES, order_of_name};
 
 use super::backlog::{Kind, Request};
 use super::dispatch::{NO_GROUP, encode_for};
-use super::renewal::{Division, divide};
 use super::{Connection, Context, Halt, Outcome, Words, fail, number};
 use crate::limits::{SHARED_BYTES, SPARE_BYTES};
 use crate::net::{GroupId, Net, Scanned};
@@ -31,7 +30,7 @@ pub struct Gather {
 }
 
 enum Join {
-    /// `MGET` or a [renewal](super::renewal), with the part that has each item.
+    /// `MGET`, with the part that has each item.
     Values(Vec<u16>),
     Count,
     Deleted,
@@ -67,37 +66,6 @@ impl Connection {
         Ok(())
     }
 
-    /// For a script whose keys are in several groups.
-    pub(super) fn send_renewal(
-        &mut self,
-        cx: &mut Context,
-        command: &'static Command,
-        words: &Words,
-    ) -> Outcome {
-        let homes =
-            command.keys(words).map(|key| self.group_of(cx, key)).collect::<Outcome<Vec<_>>>()?;
-        let Some(Division { parts, order }) = divide(words, &homes) else {
-            return fail(CROSS_SLOT.text());
-        };
-        let spell =
-            |it: &(GroupId, _)| Ok(self.spell_scripts(cx, it.0, [words].into_iter())?.pop());
-        let spellings = parts.iter().map(spell).collect::<Outcome<Vec<_>>>()?;
-        let parts = Vec::from_iter(parts.iter().zip(&spellings).map(|((id, words), spelling)| {
-            let words = Vec::from_iter(words.iter().map(Vec::as_slice));
-            (*id, spelling.as_ref().map(|it| it.1.in_place_of(&words)).unwrap_or(words))
-        }));
-        let gather =
-            Gather::of_keys(command, order.iter().map(|it| *it as u16).collect(), parts.len());
-        self.scatter(
-            cx,
-            command,
-            words,
-            gather,
-            parts.iter().map(|(id, words)| ((*id, None), &words[..])),
-        );
-        Ok(())
-    }
-
     pub(super) fn send_to_every_group(
         &mut self,
         cx: &mut Context,
@@ -110,6 +78,11 @@ impl Connection {
             true => cx.net.groups.shares().concat(),
             false => cx.net.groups.holders().iter().map(|id| (*id, None)).collect(),
         };
+        // Its client needs the script for one group, and would time out waiting for another that is down.
+        if is_script(b"load") && groups.iter().any(|it| !cx.net.is_down(it.0)) {
+            let down = Vec::from_iter(groups.extract_if(.., |it| cx.net.is_down(it.0)));
+            down.into_iter().for_each(|(id, _)| cx.net.seek_owner(id));
+        }
         if groups.is_empty() {
             return fail(NO_GROUP);
         }
@@ -234,7 +207,7 @@ impl Gather {
     /// `order` has the part of each key.
     pub fn of_keys(command: &Command, order: Vec<u16>, parts: usize) -> Gather {
         let join = match command.name {
-            "mget" | "eval" | "evalsha" => Join::Values(order),
+            "mget" => Join::Values(order),
             _ if command.writes => Join::Deleted,
             _ => Join::Count,
         };
@@ -342,11 +315,8 @@ fn take_number(reply: &mut &[u8]) -> Option<u64> {
     number::<u32>(take_line(reply)?[1..].trim_ascii_end()).ok().map(u64::from)
 }
 
-/// A string, an integer or a null, as it goes on the wire.
+/// A string or a null, as it goes on the wire.
 fn take_item<'a>(reply: &mut &'a [u8]) -> Option<&'a [u8]> {
-    if reply.starts_with(b":") {
-        return take_line(reply);
-    }
     let mut rest = *reply;
     let body = take_number(&mut rest).map_or(0, |length| length as usize + 2);
     reply.split_off(..reply.len() - rest.len() + body)

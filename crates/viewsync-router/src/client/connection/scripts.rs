@@ -57,6 +57,10 @@ impl Spelling {
 }
 
 impl Texts {
+    pub fn of_any_connection(&self, digest: &[u8]) -> Option<Bytes> {
+        self.all.get(&parse_digest(digest)?)?.source.clone()
+    }
+
     fn keep(&mut self, digest: Digest, source: &[u8], is_new_to_connection: bool) -> u64 {
         let text = self.all.entry(digest).or_default();
         text.connections += usize::from(is_new_to_connection);

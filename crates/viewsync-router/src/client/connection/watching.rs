@@ -174,7 +174,7 @@ impl Connection {
 
     /// One line, with those of Redis's fields that mean something here.
     pub(super) fn describe(&self, cx: &Context, out: &mut String) {
-        let (now, usage) = (cx.net.clock.running, self.usage());
+        let (now, usage) = (cx.net.clock.now, self.usage());
         let flags = [
             (self.listening.has_subscriptions(), 'P'),
             (self.transaction.is_open(), 'x'),

@@ -1,0 +1,74 @@
+//! Sending clients away from a server that has no owner for their group.
+
+use viewsync_proto::Name;
+use viewsync_router::{FiledServer, FiledServers};
+
+use super::*;
+
+/// Each server's host is its name.
+#[derive(Debug)]
+struct Hosts(Vec<(Name, String)>);
+
+impl FiledServers for Hosts {
+    fn names(&self) -> Vec<&Name> {
+        self.0.iter().map(|it| &it.0).collect()
+    }
+
+    fn get(&self, server: &Name) -> Option<FiledServer<'_>> {
+        let address = &self.0.iter().find(|it| it.0 == *server)?.1;
+        Some(FiledServer { address, client: Some(address), cluster: Some(address) })
+    }
+}
+
+fn with_addresses(is_cluster: bool) -> Outsider {
+    let (mut it, name) = (Outsider::new(), |name: &str| name.parse::<Name>().unwrap());
+    let servers = Box::new(Hosts(["a", "x"].map(|it| (name(it), format!("{it}:1"))).into()));
+    let group = FiledGroup { roster: vec![name("a")], ..FiledGroup::default() };
+    it.router.set_layout(Layout { servers, groups: [(name("g"), group)].into() });
+    let mut handshake = Handshake::unguarded(1, Router::commands());
+    handshake.is_cluster = is_cluster;
+    it.router.open(it.now, handshake);
+    it
+}
+
+#[test]
+fn a_cluster_client_is_sent_to_another_server_once_in_five_seconds() {
+    let mut it = with_addresses(true);
+    it.router.handle_replica(&"g".parse().unwrap(), Output::Route(Route::Minority));
+    let is_moved = |_: &u32| {
+        it.wait(1000);
+        it.say("SET seat ann\n");
+        let heard = it.heard();
+        assert!(heard == "-CLUSTERDOWN\r\n" || heard.ends_with(" a:1\r\n"), "{heard}");
+        heard.starts_with("-MOVED")
+    };
+    assert_eq!(Vec::from_iter((1..13).filter(is_moved)), [5, 10]);
+}
+
+#[test]
+fn a_sentinel_that_has_lost_the_owner_says_so_again_and_again() {
+    let mut it = with_addresses(false);
+    it.say("SENTINEL MASTER g\nPSUBSCRIBE [-+]sdown\n");
+    it.wait(5000);
+    assert!(!it.heard().contains("pmessage"));
+    it.placement = None;
+    it.wait(5000);
+    it.heard();
+    it.wait(6000);
+    assert_eq!(it.heard().matches("master g a 1").count(), 3);
+}
+
+#[test]
+fn a_tracking_connection_is_closed_only_if_its_library_will_track_again() {
+    for (library, is_closed) in [("Lettuce", false), ("redis-py", true), ("", false)] {
+        let mut it = deposed_owner();
+        it.say(&format!("HELLO 3\nCLIENT SETINFO LIB-NAME '{library}'\nCLIENT TRACKING ON\n"));
+        let closes = |_| {
+            it.say("SET seat ann\n");
+            it.wait(1000);
+            assert!(it.heard().ends_with("-CLUSTERDOWN\r\n"));
+            it.router.flow(1) == Flow::Finish
+        };
+        assert_eq!((0..20).any(closes), is_closed, "{library}");
+    }
+}
