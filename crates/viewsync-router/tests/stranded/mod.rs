@@ -16,7 +16,12 @@ impl FiledServers for Hosts {
 
     fn get(&self, server: &Name) -> Option<FiledServer<'_>> {
         let address = &self.0.iter().find(|it| it.0 == *server)?.1;
-        Some(FiledServer { address, client: Some(address), cluster: Some(address) })
+        Some(FiledServer {
+            address,
+            client: Some(address),
+            cluster: Some(address),
+            ..FiledServer::default()
+        })
     }
 }
 
