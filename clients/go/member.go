@@ -89,6 +89,11 @@ func (r *Replica[State, Command, Result]) takePart() error {
 	if err := m.giving.Ping(ctx).Err(); err != nil {
 		return err
 	}
+	// Or a proxy would close it while apply stalls. A sidecar of 0.4.0 refuses this.
+	var refusal redis.Error
+	if err := m.joined.Do(ctx, "CLIENT", "HEARTBEAT", "ON").Err(); err != nil && !errors.As(err, &refusal) {
+		return err
+	}
 	err := cmp.Or(m.asking.Ping(ctx).Err(), m.warning.Ping(ctx).Err(), m.joined.Do(ctx, "JOIN", r.group, "QUICKRETURN", "WITHORDER").Err())
 	if err == nil {
 		r.change(func() { r.problem = errors.New("it is in no view yet: see `viewsync status`") })

@@ -61,7 +61,7 @@ class Member:
     def _run(self) -> None:
         logged = ""
         while not self.closing.is_set():
-            connection = self._sidecar.connection()
+            connection = self._sidecar.connection(protocol=3)
             try:
                 self._take_part(connection)
                 problem = "it has left the group"
@@ -83,6 +83,8 @@ class Member:
     def _take_part(self, connection: Any) -> None:
         for sidecar in self._sidecar, self._asking, self._warning:
             sidecar.call("PING")
+        with suppress(redis.ResponseError):  # from a sidecar of 0.4.0
+            call(connection, "CLIENT", "HEARTBEAT", "ON")  # or a proxy would close it while `apply` stalls
         call(connection, "JOIN", self._group, "QUICKRETURN", "WITHORDER")
         self.problem = "it is in no view yet: see `viewsync status`"
         is_leaving, reported = False, ["SERVING"]

@@ -49,8 +49,8 @@ class Sidecar:
         # In place of redis-py's pool, which connects without regard to a call's time.
         self._idle: deque[tuple[Any, float]] = deque()  # and since when, the longest idle first
 
-    def connection(self) -> Any:
-        connection = self._settings.connection_class(**self._settings.connection_kwargs)
+    def connection(self, **settings: object) -> Any:
+        connection = self._settings.connection_class(**self._settings.connection_kwargs | settings)
         _connections.add(connection)
         return connection
 

@@ -111,6 +111,8 @@ pub struct Handshake {
     pub is_cluster: bool,
     /// It has sent `CLIENT NO-EVICT ON`, so it is not taken for dead while its commands wait behind a full socket.
     pub(crate) is_patient: Arc<AtomicBool>,
+    /// It has sent `CLIENT HEARTBEAT ON`, so a [`Session`] is never silent for long.
+    pub(crate) wants_heartbeats: Arc<AtomicBool>,
     /// Which library it says that it is.
     pub library: Library,
     /// For a [`Conversation`](crate::Conversation) over TCP: the client's end.
@@ -147,6 +149,7 @@ impl Handshake {
             connected_at: None,
             is_cluster: false,
             is_patient: Arc::default(),
+            wants_heartbeats: Arc::default(),
             library: Library::MaybeRedisson,
             address: None,
         };
@@ -387,6 +390,13 @@ impl Handshake {
             (b"setname", [name]) => self.set_name(name).err().unwrap_or(Value::OK),
             (b"no-evict", [switch]) => {
                 self.is_patient.store(switch.eq_ignore_ascii_case(b"on"), Ordering::Relaxed);
+                Value::OK
+            }
+            (b"heartbeat", [_]) if self.protocol == Protocol::Resp2 => {
+                Value::error("ERR a heartbeat is a push: send HELLO 3 first")
+            }
+            (b"heartbeat", [switch]) if self.server != "redis" => {
+                self.wants_heartbeats.store(switch.eq_ignore_ascii_case(b"on"), Ordering::Relaxed);
                 Value::OK
             }
             (b"setinfo", [what, name]) => {

@@ -2,7 +2,9 @@
 
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::AsyncWrite;
@@ -15,6 +17,11 @@ use crate::session::Reply;
 use crate::spool::Spool;
 use crate::value::{Protocol, Value};
 use crate::wire::put_line;
+
+/// A proxy closes a connection that is silent, and a stalled client can be silent on all of its own: the one that it
+/// has stopped reading, and the one that is full of commands. So only this end can keep them open.
+const HEARTBEAT: &[u8] = b">1\r\n$9\r\nheartbeat\r\n";
+const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 
 /// A reply waiting its turn. The queue needs no bound, since all but the last hold a lease.
 type Queued = (Outgoing, Option<Lease>);
@@ -35,14 +42,16 @@ pub(crate) struct Queue {
 struct Outlet<'a, W> {
     spool: Spool<'a, W>,
     buffer: BytesMut,
+    wants_heartbeats: Arc<AtomicBool>,
 }
 
 /// The future writes what is put in the queue, and closes the output once that has been dropped.
 pub(crate) fn open<W: AsyncWrite + Unpin>(
     spool: Spool<'_, W>,
+    wants_heartbeats: Arc<AtomicBool>,
 ) -> (Queue, impl Future<Output = io::Result<()>>) {
     let (sender, queued) = mpsc::unbounded_channel();
-    let outlet = Outlet { spool, buffer: BytesMut::new() };
+    let outlet = Outlet { spool, buffer: BytesMut::new(), wants_heartbeats };
     (Queue { sender, run: Weak::new() }, outlet.run(queued))
 }
 
@@ -110,11 +119,23 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
         if let Some(ready) = if_ready(wait.as_mut()).await {
             return Ok(ready);
         }
-        self.flush().await?;
-        tokio::select! {
-            biased;
-            Err(error) = self.spool.catch_up() => Err(error),
-            ready = wait => Ok(ready),
+        loop {
+            self.flush().await?;
+            let wants_heartbeats = self.wants_heartbeats.load(Ordering::Relaxed);
+            let silence = async {
+                self.spool.catch_up().await?;
+                match wants_heartbeats {
+                    true => tokio::time::sleep(HEARTBEAT_EVERY).await,
+                    false => std::future::pending().await,
+                }
+                io::Result::Ok(())
+            };
+            tokio::select! {
+                biased;
+                ended = silence => ended?,
+                ready = &mut wait => return Ok(ready),
+            }
+            self.buffer.extend_from_slice(HEARTBEAT);
         }
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.exceptions.JedisConnectionException;
@@ -62,11 +63,20 @@ final class Connection {
 
   Object read() throws IOException {
     try {
-      return Protocol.read(input);
+      Object reply;
+      do {
+        reply = Protocol.read(input);
+      } while (isHeartbeat(reply));
+      return reply;
     } catch (JedisDataException error) {
       throw new ErrorReply(error.getMessage());
     } catch (JedisConnectionException broken) {
       throw new IOException(broken.getMessage(), broken);
     }
+  }
+
+  /** Jedis gives a push as it does an array, but no reply is an array of one string. */
+  private static boolean isHeartbeat(Object reply) {
+    return reply instanceof List<?> items && items.size() == 1 && items.get(0) instanceof byte[];
   }
 }

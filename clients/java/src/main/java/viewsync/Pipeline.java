@@ -11,7 +11,7 @@ import redis.clients.jedis.CommandArguments;
 final class Pipeline {
   private static final int MAX_UNANSWERED_BYTES = 8 << 20;
   private static final int BYTES_PER_CALL = 256;
-  // A proxy may close an idle connection, and the member would go with it.
+  // A sidecar of 0.4.0 sends no heartbeats, and a proxy may close an idle connection.
   private static final long PING_EVERY_MS = 1000;
 
   private record Call(CommandArguments command, int bytes, CompletableFuture<Void> answer) {}

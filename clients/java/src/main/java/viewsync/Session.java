@@ -32,18 +32,20 @@ final class Session {
   }
 
   Connection connect() throws IOException {
-    return sidecar.connect(tls, this::own);
-  }
-
-  Pipeline openPipeline(String name, Function<String, Exception> unknown) throws IOException {
-    Connection connection = connect();
+    Connection connection = sidecar.connect(tls, this::own);
     try {
-      // Or the sidecar would close it while the group stalls, and the member would lose its state.
+      // Or the sidecar, or a proxy, would close it in a stall, and the member would lose its state.
       connection.call("CLIENT", "NO-EVICT", "ON");
+      connection.call("HELLO", 3);
+      connection.call("CLIENT", "HEARTBEAT", "ON");
     } catch (Connection.ErrorReply older) {
       JChannel.LOG.log(Level.DEBUG, "the sidecar is of release 0.4.0 or earlier", older);
     }
-    var pipeline = new Pipeline(connection, unknown);
+    return connection;
+  }
+
+  Pipeline openPipeline(String name, Function<String, Exception> unknown) throws IOException {
+    var pipeline = new Pipeline(connect(), unknown);
     own(pipeline::end);
     start(name, pipeline::writeCommands);
     start(name + " replies", pipeline::readReplies);
