@@ -36,6 +36,10 @@ type message struct {
 	Command     json.RawMessage `json:"command,omitempty"`
 	Resume      string          `json:"resume,omitempty"`
 	DespiteHalt bool            `json:"despite_halt,omitempty"`
+	// If Go wrote a command with fields, those that it leaves out when they are zero, or "*" for many.
+	Omits *string `json:"omits,omitempty"`
+	// The fields that Python has left out of the command, since they had a default that is not zero.
+	Defaults string `json:"defaults,omitempty"`
 	// Its sender could read the command.
 	Readable bool `json:"readable,omitempty"`
 	// Its sender's, if this may be the first command.

@@ -10,9 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"reflect"
-	"slices"
 	"strings"
 )
 
@@ -55,20 +53,17 @@ type machine[State, Command, Result any] struct {
 	initial snapshot
 	apply   func(*State, Command) (Result, error)
 	// The ledger's Repair, which this remembers for it through a loss.
-	repairSeen    string
-	isInView      bool
-	initialDigest string
-	// The JSON names of the state's fields, and of those that can be left out.
-	fields, omits []string
+	repairSeen               string
+	isInView                 bool
+	initialDigest            string
+	stateNames, commandNames fieldNames
 	// It is kept until the group goes on.
 	source *source
 }
 
 // The initial state is what its JSON says, so a row that it has in three places is three rows.
 func (m *machine[State, Command, Result]) start(initial State) (err error) {
-	isOmitted := namesIn(reflect.TypeFor[State](), map[reflect.Type]bool{}, map[string]bool{})
-	m.fields = slices.Sorted(maps.Keys(isOmitted))
-	m.omits = slices.DeleteFunc(append([]string{}, m.fields...), func(name string) bool { return !isOmitted[name] })
+	m.stateNames, m.commandNames = fieldNamesOf[State](), fieldNamesOf[Command]()
 	if m.initial, err = plainCopy(&initial); err != nil {
 		return err
 	} else if err = m.reset(); err != nil {
@@ -139,7 +134,7 @@ func (m *machine[State, Command, Result]) lastResort(why error) ([]byte, error) 
 	slog.Error("viewsync: a group that starts from this snapshot will be halted", "error", why)
 	m.Ledger.distrust(why)
 	m.State, plain.Ledger = state, new(*m.Ledger)
-	plain.Ledger.Format, plain.Omits = secondFormat, m.omits
+	plain.Ledger.Format, plain.Omits = secondFormat, m.stateNames.omits
 	return encode(plain)
 }
 
@@ -156,7 +151,7 @@ func (m *machine[State, Command, Result]) captureState() func() ([]byte, error) 
 			written.Format = secondFormat
 		}
 		if state, err = live.patch.encode(&m.State); err == nil {
-			data, err = encode(snapshot{Ledger: &written, State: state, Patch: live.patch, Omits: m.omits})
+			data, err = encode(snapshot{Ledger: &written, State: state, Patch: live.patch, Omits: m.stateNames.omits})
 		}
 		return err
 	})
@@ -178,10 +173,8 @@ func (m *machine[State, Command, Result]) restore(data []byte) error {
 	} else if read.Source != nil {
 		return m.replay(read.Source)
 	}
-	for _, name := range read.Defaults {
-		if slices.ContainsFunc(m.fields, func(own string) bool { return strings.EqualFold(own, name) }) {
-			return fmt.Errorf("a snapshot leaves out the field %q, which is not zero: take omit_defaults off its Python class", name)
-		}
+	if err := m.stateNames.checkDefaults("snapshot", read.Defaults); err != nil {
+		return err
 	}
 	state, err := decode[State](read.State, cmp.Or(read.Patch, &patch{}))
 	if err = cmp.Or(err, checkZone(&state, l.Zone)); err != nil {
@@ -270,6 +263,9 @@ func (m *machine[State, Command, Result]) deliver(payload []byte) (message, *ans
 func (m *machine[State, Command, Result]) execute(sent message) (told *answer) {
 	l := m.Ledger
 	command, failure := decode[Command](sent.Command, nil)
+	if sent.Defaults != "" {
+		failure = cmp.Or(failure, m.commandNames.checkDefaults("command", strings.Split(sent.Defaults, ",")))
+	}
 	if failure = cmp.Or(failure, checkZone(&command, sent.Zone)); failure != nil {
 		if l.Doubts[l.Commands] = unreadable + ": " + failure.Error(); sent.Readable {
 			l.Differs = cmp.Or(l.Differs, l.Doubts[l.Commands])

@@ -145,7 +145,7 @@ func (r *Replica[State, Command, Result]) Execute(ctx context.Context, command C
 	if err != nil {
 		return result, err
 	}
-	sent := message{Command: encoded, Readable: true, DespiteHalt: isDespiteHalt(ctx)}
+	sent := message{Command: encoded, Omits: r.machine.commandNames.omitsInMessage(), Readable: true, DespiteHalt: isDespiteHalt(ctx)}
 	if dependsOnZone(&read) {
 		sent.Zone = localZone()
 	}

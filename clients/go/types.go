@@ -5,8 +5,10 @@ import (
 	"encoding"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 )
 
@@ -107,6 +109,37 @@ func nameInJSON(field reflect.StructField) (name string, flattened reflect.Type)
 
 func omitsEmpty(field reflect.StructField) bool {
 	return strings.Contains(field.Tag.Get("json"), ",omitempty")
+}
+
+// A Python client that cannot parse a command finds its end only if no later text is longer than this.
+const mostOmitsBytes = 200
+
+// The JSON names of the fields within a type, and of those that are left out when they are zero.
+type fieldNames struct{ all, omits []string }
+
+func fieldNamesOf[T any]() fieldNames {
+	isOmitted := namesIn(reflect.TypeFor[T](), map[reflect.Type]bool{}, map[string]bool{})
+	all := slices.Sorted(maps.Keys(isOmitted))
+	return fieldNames{all, slices.DeleteFunc(append([]string{}, all...), func(name string) bool { return !isOmitted[name] })}
+}
+
+func (n fieldNames) omitsInMessage() *string {
+	if len(n.all) == 0 {
+		return nil
+	} else if list := strings.Join(n.omits, ","); len(list) <= mostOmitsBytes {
+		return &list
+	}
+	return new("*")
+}
+
+// checkDefaults refuses JSON from Python if a field that it has left out would become zero.
+func (n fieldNames) checkDefaults(what string, leftOut []string) error {
+	for _, name := range leftOut {
+		if slices.ContainsFunc(n.all, func(own string) bool { return strings.EqualFold(own, name) }) {
+			return fmt.Errorf("a %s leaves out the field %q, which is not zero: take omit_defaults off its Python class", what, name)
+		}
+	}
+	return nil
 }
 
 // namesIn gives the JSON name of every field within a type, and whether any such field is left out when it is zero.

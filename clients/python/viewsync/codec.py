@@ -19,6 +19,7 @@ from .sets import Orders, sets_in
 NOT_KEYS = *RECORDS, kinds.CollectionType, kinds.TupleType, kinds.BoolType, kinds.NoneType, kinds.UnionType
 NANOSECONDS = re.compile(rb":\d\d\.\d{6}0{0,2}[1-9]")
 UNTYPED = json.Decoder(float_hook=Raw)
+ANY_FIELD = "*"
 MOVE_ASSIGNMENTS = "move its assignments to a function that makes the object"
 SORTED = JSONEncoder(sort_keys=True)  # which tells infinity from null
 
@@ -31,7 +32,7 @@ class Codec:
             _check_part_of_state(part)
         self._has_times = any(isinstance(part, kinds.DateTimeType) for part in self._schema.parts)
         self._has_hooks = any(hasattr(get_origin(it.cls) or it.cls, name) for it in self._schema.parts if isinstance(it, RECORDS) for name in HOOKS)
-        self._defaulted = {id(it): {f.encode_name: _has_nonzero_default(f) for f in it.fields if not f.required} for it in self._schema.parts if is_state and isinstance(it, RECORDS)}
+        self._defaulted = {id(it): {f.encode_name: _has_nonzero_default(f) for f in it.fields if not f.required} for it in self._schema.parts if isinstance(it, RECORDS)}
         self._omits_defaults = any((get_origin(it.cls) or it.cls).__struct_config__.omit_defaults for it in self._schema.parts if isinstance(it, kinds.StructType))
         self.decode_own = json.Decoder(annotation).decode
 
@@ -69,11 +70,11 @@ class Codec:
         """The fields that Go would take for zero in this process's JSON, although they are not."""
         return sorted({name for name, is_nonzero, _ in self._missing(UNTYPED.decode(data), self._schema.whole) if is_nonzero}) if self._omits_defaults else []
 
-    def check_defaults(self, data: Raw, omits: list[str]) -> None:
-        """Refuses a state from Go if a default would replace a value. Go leaves out the fields in `omits` when they are zero."""
+    def check_defaults(self, data: Raw, omits: list[str], what: str = "snapshot") -> None:
+        """Refuses Go's JSON if a default would replace a value. Go leaves out the fields in `omits` when they are zero."""
         for name, is_nonzero, record in self._missing(UNTYPED.decode(data), self._schema.whole) if any(self._defaulted.values()) else ():
-            if _plain_name(name) in map(_plain_name, [*record, *omits * is_nonzero]):
-                raise ValidationError(f"a Go snapshot lacks the field {name!r}: give it that json tag, without omitempty or omitzero")
+            if {_plain_name(name), ANY_FIELD} & {*map(_plain_name, omits * is_nonzero)} or _plain_name(name) in map(_plain_name, record):
+                raise ValidationError(f"a Go {what} lacks the field {name!r}: give it that json tag, without omitempty or omitzero")
 
     def _missing(self, written: Any, kind: kinds.Type) -> Iterator[tuple[str, bool, dict[str, Any]]]:
         """Each field that would get a default, whether that is other than zero, and its record."""

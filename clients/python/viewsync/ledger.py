@@ -20,7 +20,7 @@ STATE_LEFT = ", which left the state "  # and then digests of its types and of i
 ADDRESS = re.compile("0x[0-9a-f]{6,}")
 NOTHING = Raw()
 UNPARSED = DecodeError, UnicodeError, RecursionError
-AROUND_COMMAND = re.compile(rb'(\{"client":.{0,200}?),"command":(.+?)((?:,"\w{1,20}":(?:true|"[^"]{0,200}")){0,5}\})', re.DOTALL)
+AROUND_COMMAND = re.compile(rb'(\{"client":.{0,200}?),"command":(.+?)((?:,"\w{1,20}":(?:true|"[^"]{0,200}")){0,6}\})', re.DOTALL)
 
 
 class Message(Struct, omit_defaults=True):
@@ -32,6 +32,8 @@ class Message(Struct, omit_defaults=True):
     command: Raw = NOTHING
     resume: str = ""
     despite_halt: bool = False
+    omits: str | None = None  # if Go wrote the command, the fields that it leaves out when they are zero, or `*` for many
+    defaults: str = ""  # the fields that Python has left out of it, since they had a default that is not zero
     readable: bool = False  # its sender could read the command
     initial: str = ""  # its sender's, if this may be the first command
     ordered: bytes = b""  # that state, compressed, for the order of its dicts

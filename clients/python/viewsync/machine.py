@@ -232,6 +232,8 @@ class Machine(Generic[State, Command, Result]):
         ledger = self.ledger
         try:
             command = self.commands.decode(message.command)
+            if message.omits is not None:
+                self.commands.check_defaults(message.command, message.omits.split(","), "command")
         except BaseException as error:
             why = ledger.doubts[ledger.commands] = f"{UNREADABLE}: {describe(error)}"
             if message.readable:

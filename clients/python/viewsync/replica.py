@@ -67,7 +67,8 @@ class Replica(Generic[State, Command, Result]):
         commands, results = self._machine.commands, self._machine.results
         commands.decode_own(encoded)  # A command of the wrong type fails here, and is not sent.
         commands.check_unchanged(encoded)
-        answer = self._submit(deadline, command=encoded, readable=True, despite_halt=despite_halt).answer
+        defaults = ",".join(commands.defaults_left_out(encoded))
+        answer = self._submit(deadline, command=encoded, defaults=defaults, readable=True, despite_halt=despite_halt).answer
         if answer.error:
             raise Rejected(answer.error)
         try:
