@@ -23,3 +23,18 @@
 | Drop `failoverDetector` | Its own owner's death still reconnects, and it then stays at a hung one |
 
 **Tests.** `ioredis-forgets-a-watch-and-sells-a-seat-twice` and `an-ioredis-worker-with-the-advised-timeout-loses-jobs` now use the new advice, with the same faults and verdicts. A program that keeps the old settings still has both bugs.
+
+## A server can prevent one case after all
+
+A model checker objected that after *another* group's change, ioredis comes back to the same server, which saw its watch end. So a server now remembers the address and the keys of each ioredis connection that hangs up in a watch (`lost_watches.rs`). If an ioredis connects from there within 10 s, its first `EXEC` gets `EXECABORT`, provided that it names one of those keys without watching it, or that it watches nothing and an owner has just changed.
+
+| Option | Why not |
+| --- | --- |
+| Announce to ioredis only the groups that its address has asked for | It asks one sentinel and listens to all. One host can use several groups |
+| Announce to it only an owner that has hung | Another group's hung owner would still do it |
+| Refuse whatever the keys | A program that makes a connection for each request, and drops it in a watch, would fail others with no fault |
+| Answer nil | A program that never watches does not look for that |
+
+**Cost.** Another ioredis behind that address can get one needless `EXECABORT`. **Left:** a client that comes back to another server, as after its own owner's death, or that sends no `CLIENT SETINFO`. So the advice stays.
+
+**Tests.** The script's new cases `shared` and `receipt` keep the old settings. The worker's script now has a control: a second worker with the old timeout must lose jobs. The router's `tests/lost_watches` has what is not refused.

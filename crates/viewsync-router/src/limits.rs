@@ -24,6 +24,8 @@ pub(crate) const SHARED_BYTES: usize = 64 << 20;
 
 /// A connection that has this much of renewals in hand keeps none for another try.
 pub(crate) const RENEWALS_BYTES: usize = SPARE_BYTES / 2;
+/// The most watched keys of ended connections that a server remembers.
+pub(crate) const LOST_WATCHES: usize = 20_000;
 /// The most passes of Redisson's watchdogs that a server remembers, and the most locks.
 pub(crate) const WATCHDOG_NOTES: usize = 100_000;
 

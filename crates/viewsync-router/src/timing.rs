@@ -73,6 +73,8 @@ pub const FEED_HEARTBEAT: Duration = ms(1000);
 pub const FEED_LOST: Duration = ms(3000);
 /// A library that has reconnected sends each of its subscriptions within this long of the last.
 pub const RESUBSCRIBING: Duration = ms(300);
+/// A library that has dropped its connection makes the next within this long.
+pub const RECONNECTING: Duration = ms(10_000);
 /// A client whose invalidation has waited this long is told to drop everything.
 pub const INVALIDATION_WAIT: Duration = ms(300);
 

@@ -562,6 +562,7 @@ mod blocking;
 mod feed;
 mod limits;
 mod local;
+mod lost_watches;
 mod pieces;
 mod scripts;
 mod stranded;

@@ -8,6 +8,7 @@ mod dispatch;
 mod habits;
 mod info;
 mod listening;
+pub mod lost_watches;
 pub mod memory;
 mod orders;
 mod outbox;
@@ -40,6 +41,7 @@ use self::by_group::ByGroup;
 use self::cluster::Redirects;
 use self::habits::Habits;
 use self::listening::Listening;
+use self::lost_watches::LostWatches;
 use self::memory::Usage;
 use self::orders::Orders;
 use self::outbox::Outbox;
@@ -63,6 +65,7 @@ pub struct Context<'a> {
     pub feeds: &'a mut Feeds,
     pub stats: &'a mut Stats,
     pub texts: &'a mut Texts,
+    pub lost_watches: &'a LostWatches,
     /// The server is about to stop, so the reply to a new pop might find it gone.
     pub is_stopping: bool,
     /// Connections that have begun to have requests for a group.
@@ -140,6 +143,7 @@ pub struct Connection {
     pub written_groups: ByGroup<()>,
 
     pub transaction: Transaction,
+    has_ended_a_transaction: bool,
     pub scripts: Scripts,
     pub renewals: Renewals,
     /// The present command or transaction must take its user's rules to the owner.
@@ -200,6 +204,7 @@ impl Connection {
             moves: 0,
             written_groups: ByGroup::default(),
             transaction,
+            has_ended_a_transaction: false,
             scripts: Scripts::default(),
             renewals: Renewals::default(),
             sends_rules: false,

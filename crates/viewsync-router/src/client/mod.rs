@@ -5,6 +5,7 @@ mod connection;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
+use connection::lost_watches::LostWatches;
 use connection::memory::{Memory, Usage};
 pub use connection::own::specs;
 use connection::scripts::Texts;
@@ -29,6 +30,7 @@ pub struct Clients {
     memory: Memory,
     texts: Texts,
     watchdogs: Watchdogs,
+    lost_watches: LostWatches,
     pub turns: Turns,
     pub stats: Stats,
     /// Connections that have requests for a group, and that its lane does not know of.
@@ -71,6 +73,7 @@ impl Clients {
     }
 
     pub fn close(&mut self, id: ClientId) {
+        self.connections.get(&id).inspect(|it| self.lost_watches.note(it));
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.outlast_client()
         {
@@ -152,6 +155,7 @@ impl Clients {
     pub fn end_input(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.get_mut(&id).filter(|it| it.stage == Stage::Open)
         {
+            self.lost_watches.note(connection);
             (connection.stage, self.needs_poll) = (Stage::InputEnded, true);
             self.blocked.insert(id);
             self.touched.push(id);
@@ -397,6 +401,7 @@ impl Clients {
     }
 
     pub fn poll(&mut self, net: &mut Net, feeds: &mut Feeds) {
+        self.lost_watches.date(net.clock.now);
         let is_tick = net.clock.running >= self.next_tick;
         if std::mem::take(&mut net.has_news) || is_tick {
             feeds.follow_masters(net, &mut self.sink());
@@ -443,8 +448,8 @@ impl Clients {
     fn advance(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         let is_stopping = self.is_stopping;
-        let Clients { stats, texts, ready, connections: others, .. } = self;
-        let mut cx = Context { net, feeds, stats, texts, is_stopping, ready, others };
+        let Clients { stats, texts, lost_watches, ready, connections: others, .. } = self;
+        let mut cx = Context { net, feeds, stats, texts, lost_watches, is_stopping, ready, others };
         match self.memory.may_start_commands(&connection) && connection.advance(&mut cx) {
             true => self.blocked.remove(&id),
             false => self.blocked.insert(id),
@@ -458,13 +463,15 @@ impl Clients {
 
     fn renew_again(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
-        let Clients { stats, texts, ready, connections: others, is_stopping, .. } = self;
+        let Clients { stats, texts, lost_watches, ready, connections: others, is_stopping, .. } =
+            self;
         let is_stopping = *is_stopping;
         connection.renew_again(&mut Context {
             net,
             feeds,
             stats,
             texts,
+            lost_watches,
             is_stopping,
             ready,
             others,

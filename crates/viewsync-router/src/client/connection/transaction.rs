@@ -49,7 +49,25 @@ impl Transaction {
 
     /// With `MULTI` or with `WATCH`.
     pub fn has_begun(&self) -> bool {
-        self.is_open() || self.watched_span != Span::Any
+        self.is_open() || self.is_watching()
+    }
+
+    pub fn is_watching(&self) -> bool {
+        self.watched_span != Span::Any
+    }
+
+    pub fn watched_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.watched.iter().map(|it| &it.0).chain(self.watching.iter().flatten()).map(|it| &it[..])
+    }
+
+    pub fn queued_keys(&self) -> Vec<Vec<u8>> {
+        let mut rest = self.queued.as_ref().map_or(&[][..], |it| &it.commands);
+        let (mut words, mut keys) = (Vec::new(), Vec::new());
+        while split_command(&mut rest, &mut words).is_some() {
+            let own = Command::resolve(&words).into_iter().flat_map(|it| it.keys(&words));
+            keys.extend(own.map(Vec::from));
+        }
+        keys
     }
 
     pub fn is_doomed(&self) -> bool {
@@ -79,12 +97,8 @@ impl Transaction {
             *span = now.filter(|_| *span != Span::Several).unwrap_or(*span);
         };
         follow(&mut self.watched_span, self.watched.iter().map(|it| &it.0[..]).collect());
-        let Some(Queued { commands, span, .. }) = &mut self.queued else { return };
-        let (mut rest, mut words, mut keys) = (&commands[..], Vec::new(), Vec::new());
-        while split_command(&mut rest, &mut words).is_some() {
-            let own = Command::resolve(&words).into_iter().flat_map(|it| it.keys(&words));
-            keys.extend(own.map(Vec::from));
-        }
+        let keys = self.queued_keys();
+        let Some(Queued { span, .. }) = &mut self.queued else { return };
         follow(span, keys.iter().map(Vec::as_slice).collect());
     }
 
@@ -122,7 +136,7 @@ impl Connection {
             _ if !self.transaction.watching.is_empty() => return Err(Halt::Later),
             ("exec", true) => return self.exec(cx, command, words),
             _ => {
-                self.transaction = Transaction::default();
+                (self.transaction, self.has_ended_a_transaction) = (Transaction::default(), true);
                 Value::OK
             }
         };
@@ -184,6 +198,8 @@ impl Connection {
         let outcome = self.send_transaction(cx, &transaction, exec, words);
         if let Err(Halt::Later) = outcome {
             self.transaction = transaction;
+        } else {
+            self.has_ended_a_transaction = true;
         }
         outcome
     }
@@ -203,6 +219,7 @@ impl Connection {
             self.outbox.answer(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
             return Ok(());
         }
+        self.check_no_watch_is_lost(cx, transaction)?;
         let id = queued.span.and(transaction.watched_span).group(cx)?;
         let (mut rest, mut next) = (&queued.commands[..], Vec::new());
         let (mut sent, mut ends) = (words.to_vec(), vec![words.len()]);
