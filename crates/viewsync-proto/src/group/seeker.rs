@@ -1,6 +1,7 @@
 //! A server that is neither a member nor a learner, and looks for a donor to catch up from.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tracing::warn;
 
@@ -14,6 +15,9 @@ use crate::time::Time;
 use crate::view::{Member, View};
 use crate::wire::{PathFault, Stage, Standing};
 
+/// The longest that a seeker waits for a donor in its own zone.
+const GIVES_WAY_FOR: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(super) struct Seeker {
     /// The donors of the attempts that have failed since it was last a member, the latest last.
@@ -22,6 +26,8 @@ pub(super) struct Seeker {
     /// Whether the group's traffic has outrun any of those attempts.
     was_outrun: bool,
     has_warned_of_loss: bool,
+    /// Since when it has let another server of its zone go first.
+    gave_way_at: Option<Time>,
 }
 
 impl Seeker {
@@ -51,6 +57,22 @@ impl Seeker {
         let wait =
             |rank: usize| Wait { server: view.members[rank].server.clone(), why: Why::Silent };
         bridged.iter().filter(|_| 2 * bridged.len() > view.members.len()).map(wait).collect()
+    }
+
+    /// Every feed is a copy of all the traffic. So a zone that has no member sends one server ahead, and the rest
+    /// learn from that one.
+    fn gives_way(&mut self, cx: &mut Context, survey: &Survey, view: &View) -> bool {
+        let is_ahead = |Standing { server, has_joined, .. }: &Standing| {
+            *has_joined
+                && !cx.zones().are_apart(cx.server(), server)
+                && view.configuration.lists(server)
+                && (server < cx.server() || view.rank_of_server(server).is_some())
+        };
+        if !survey.answers().any(is_ahead) {
+            return false;
+        }
+        let since = *self.gave_way_at.get_or_insert(cx.now);
+        !cx.has_come(since + GIVES_WAY_FOR)
     }
 
     /// Chooses a member of `view`, a live primary, to learn from.
@@ -91,10 +113,14 @@ impl Seeker {
         let willing = survey
             .answers()
             .filter(|it| it.place.primary && !it.is_at(Stage::Resumed) && welcomes(it));
-        let ranks = willing.filter_map(|it| view.rank_of(it.place.me.as_ref()?));
+        let ranks = Vec::from_iter(willing.filter_map(|it| view.rank_of(it.place.me.as_ref()?)));
+        let is_far = |rank: &usize| cx.zones().are_apart(cx.server(), &view.members[*rank].server);
+        if !ranks.is_empty() && ranks.iter().all(is_far) && self.gives_way(cx, survey, view) {
+            return None;
+        }
         // Each donor gets a turn before any gets a second. A slow machine has no time to spare, the younger half has the
         // least other work, and a snapshot from the same zone comes sooner and costs less.
-        let donor = ranks.min_by_key(|&rank| {
+        let donor = ranks.into_iter().min_by_key(|&rank| {
             let tried = self.tried.iter().position(|tried| *tried == view.members[rank].server);
             let lacks_retained_log =
                 returns_from.is_some_and(|it| !it.members.contains(&view.members[rank]));

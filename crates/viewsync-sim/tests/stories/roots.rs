@@ -166,7 +166,7 @@ fn slowest_after(fault: fn(&mut Stage, usize, u64)) -> Micros {
         unstable.retain(|&(_, message)| !stage.is_stable(message));
         slowest = slowest.max(unstable.first().map_or(0, |it| stage.now() - it.0));
     }
-    assert_eq!(stage.view().members.len(), all.len());
+    assert_eq!(stage.view().members.len(), all.len(), "a member is still out");
     slowest
 }
 
@@ -197,9 +197,9 @@ fn uplinks_that_are_half_full_recover_from_a_short_cut() {
     assert!(slowest < 50 * MS, "{slowest} µs");
 }
 
-/// Each of the six that are evicted is fed from another zone, which is more than the uplinks carry.
+/// The flush that admits the first of the six copies a backlog to each member, which is more than the uplinks carry.
 #[test]
-#[should_panic(expected = "a sender is still out")]
+#[should_panic(expected = "a member is still out")]
 // known issue: A returning zone fills the links between zones
 fn known_issue_uplinks_that_are_half_full_recover_from_the_eviction_of_a_zone() {
     let slowest = slowest_after(cut::<500>);

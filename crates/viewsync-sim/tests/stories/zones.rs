@@ -1,7 +1,7 @@
 //! Broadcasts and snapshots keep to zones, and go on at their own pace beside distance and slow disks.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{Disk, Layout, MS, Micros, SECOND};
+use viewsync_sim::{Disk, Layout, MS, Micros, Path, SECOND};
 
 use crate::detours::repairs;
 use crate::stage::Stage;
@@ -57,6 +57,32 @@ fn a_joiner_takes_its_snapshot_from_its_own_zone() {
         let bytes = (crossings(&stage, &all) - before) as f64 * SEGMENT_BYTES;
         assert!(bytes < f64::from(4 << 20), "{bytes} bytes crossed");
     }
+}
+
+/// A donor feeds four, so the sixth server takes a second copy from afar.
+#[test]
+fn a_zone_that_returns_takes_two_snapshots_from_other_zones() {
+    let layout = Layout { snapshot_ballast: 4 << 20, ..Layout::plain(18, Delivery::OnReceipt) };
+    let (mut stage, all) = in_zones::<18>(layout);
+    let zone = Vec::from_iter(all.into_iter().filter(|it| it % ZONES == 0));
+    zone.iter().for_each(|&it| stage.crash(it));
+    stage.until(|it| it.view().members.len() == 12);
+    zone.iter().for_each(|&it| stage.start(it, Disk::Empty));
+    let before = crossings(&stage, &all);
+    stage.until(|it| it.view().members.len() == all.len());
+    let copies = (crossings(&stage, &all) - before) as f64 * SEGMENT_BYTES / f64::from(4 << 20);
+    assert!((1.0..4.0).contains(&copies), "{copies:.1} copies crossed");
+}
+
+#[test]
+fn a_zone_returns_without_its_first_server_if_that_cannot_join() {
+    let (mut stage, all) = in_zones::<9>(Layout::plain(9, Delivery::OnReceipt));
+    [0, 3, 6].into_iter().for_each(|it| stage.crash(it));
+    stage.until(|it| it.view().members.len() == 6);
+    stage.set_paths(&[0], &Vec::from_iter(all.into_iter().filter(|it| it % ZONES > 0)), Path::Cut);
+    [0, 3, 6].into_iter().for_each(|it| stage.start(it, Disk::Empty));
+    stage.wait(6 * SECOND);
+    assert!(stage.view().members.len() >= 8);
 }
 
 fn busy_and_durable<const N: usize>() -> (Stage, [usize; N]) {
