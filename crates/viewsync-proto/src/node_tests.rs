@@ -80,7 +80,7 @@ fn a_decision_whose_cut_omits_a_stable_chunk_is_not_acted_on() {
             cut: vec![last],
             base: vec![last],
             holders: vec![0],
-            all_took_old_view: true,
+            all_have_room: true,
             delivered: None,
             changes: Vec::new(),
         };

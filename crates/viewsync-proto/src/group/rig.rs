@@ -176,7 +176,7 @@ impl Rig {
             base: vec![Streams::VIEW_CHUNK; cut.len()],
             holders: vec![holder; cut.len()],
             changes: Vec::new(),
-            all_took_old_view: true,
+            all_have_room: true,
             delivered: None,
         }
     }

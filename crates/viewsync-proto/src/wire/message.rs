@@ -287,9 +287,18 @@ pub(crate) struct Promise {
     /// If the promise is not on disk: for each sender, the last chunk that is. From format 8.
     #[n(10)]
     pub synced: Option<Vec<u64>>,
+    /// Whether at most half a window waits for the author's application. Release 0.4.0 does not say.
+    #[n(11)]
+    pub has_short_queue: Option<bool>,
 }
 
 impl Promise {
+    /// Whether its author will hold at most a window for its application when the next view begins. A view that it has
+    /// not taken adds only half of one, since no sender gets more than an equal share before all have.
+    pub fn has_room(&self) -> bool {
+        self.has_taken_view || self.has_short_queue == Some(true)
+    }
+
     /// Whether it has the shape of a promise made in this view.
     pub fn fits(&self, view: &View) -> bool {
         let size = view.members.len();
@@ -333,9 +342,9 @@ pub(crate) struct Proposal {
     pub holders: Vec<Rank>,
     #[n(4)]
     pub changes: Vec<(Name, Change)>,
-    /// Whether every kept member's application had taken the old view, and so has nothing earlier queued.
+    /// Whether every kept member [has room](Promise::has_room) for the next view's equal shares.
     #[n(5)]
-    pub all_took_old_view: bool,
+    pub all_have_room: bool,
     #[n(6)]
     pub delivered: Option<Delivered>,
 }

@@ -122,21 +122,23 @@ fn a_joiner_commits_at_once_although_a_member_pauses_before_it_takes_the_view() 
     assert_eq!(stage.view().members.len(), 5);
 }
 
+/// Each joiner fills its share and crashes, and the stuck applications keep all that was sent. They are too many to evict.
 #[test]
-fn a_stuck_application_holds_the_sends_of_only_one_views_joiners() {
-    let (mut stage, [stuck, .., first, second]) = patient::<5>(BUDGET_BYTES);
-    [first, second].into_iter().for_each(|server| stage.crash(server));
-    stage.until(|stage| stage.view().members.len() == 3);
-    stage.wait(100 * MS);
-    stage.set_pace(stuck, 0, NEVER);
-    let committed = [first, second].map(|joiner| {
+fn joiners_have_a_share_for_just_as_long_as_stuck_applications_have_room() {
+    let (mut stage, [stuck @ .., _, joiner]) = patient::<4>(BUDGET_BYTES);
+    stuck.into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
+    let committed = [(); 6].map(|()| {
+        stage.crash(joiner);
+        stage.until(|stage| stage.view().members.len() == 3);
+        stage.wait(100 * SECOND);
         stage.start(joiner, Disk::Kept);
         stage.until(|stage| stage.number_at(joiner).is_some());
         offer(&mut stage, &[joiner], 200 * MS)
     });
-    assert!(committed[0] > 0 && committed[1] == 0, "{committed:?}");
+    let share = WINDOW_BYTES / 8;
+    assert_eq!(committed, [share, share, share, share, 0, 0]);
 
-    stage.set_pace(stuck, 0, 0);
+    stuck.into_iter().for_each(|server| stage.set_pace(server, 0, 0));
     stage.wait(100 * MS);
-    stage.send_until_stable(second);
+    stage.send_until_stable(joiner);
 }

@@ -153,6 +153,7 @@ impl Membership {
             window_bytes: donor.window_bytes(cx),
             resumed_as: self.resumed.as_ref().map(|it| it.name.clone()),
             delivered_before: self.delivered_before,
+            has_short_queue: Some(self.has_short_queue),
             synced: goes_unsynced.then(|| senders.map(|it| self.streams.synced(it)).collect()),
         }
     }

@@ -26,6 +26,7 @@ fn promise(held: &[u64]) -> Promise {
         has_taken_view: true,
         delivered_before: None,
         synced: None,
+        has_short_queue: None,
         desired: None,
         window_bytes: 1 << 20,
     }

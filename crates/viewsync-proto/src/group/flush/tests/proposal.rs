@@ -53,7 +53,7 @@ fn shares_apply_at_once_only_if_every_kept_members_application_has_taken_the_old
     for (accused, all_took_it) in [(&[][..], false), (&[C], true)] {
         let mut made = vec![promise(&[1; 3]); 3];
         made[C].has_taken_view = false;
-        assert_eq!(propose(&rig::view(3), made, silent(accused)).all_took_old_view, all_took_it);
+        assert_eq!(propose(&rig::view(3), made, silent(accused)).all_have_room, all_took_it);
     }
 }
 
@@ -178,6 +178,15 @@ fn no_more_servers_enter_a_roster_than_it_has_room_for() {
 }
 
 #[test]
+fn a_member_that_is_views_behind_has_room_only_if_it_says_that_its_queue_is_short() {
+    for (has_short_queue, has_room) in [(None, false), (Some(false), false), (Some(true), true)] {
+        let mut made = vec![promise(&[1; 3]); 3];
+        made[C] = Promise { has_taken_view: false, has_short_queue, ..promise(&[1; 3]) };
+        assert_eq!(propose(&rig::view(3), made, Verdict::default()).all_have_room, has_room);
+    }
+}
+
+#[test]
 fn a_decision_promises_room_only_if_every_kept_members_application_has_taken_the_view() {
     for (behind, has_room) in [(None, true), (Some(B), false), (Some(C), true)] {
         let report = |rank| Promise {
@@ -187,6 +196,6 @@ fn a_decision_promises_room_only_if_every_kept_members_application_has_taken_the
         };
         let made = [A, B, C].map(report).into();
         let proposal = propose(&view_of("abc", "abc"), made, Verdict::default());
-        assert_eq!(proposal.all_took_old_view, has_room);
+        assert_eq!(proposal.all_have_room, has_room);
     }
 }
