@@ -11,6 +11,7 @@ A model tester recorded what the cache's clients saw, on managed fleets of seven
 | 26 restricted users against every command, plain, in scripts and in transactions | 76,000 requests | No foreign key was read or written |
 | Workers that hang up during a pop | 10,000 rounds | No element twice. None lost with no fault. Nine rounds lost some beside moves and restarts, and servers logged 13 such losses |
 | `FLUSHDB` in pipelines during moves; splits, merges and reused names beside an absent server; rolling a drained, full group back to 0.4.0 | 4,300 flushes, 200 commands, three runs | Held |
+| Near caches, subscribers, watches, waiters and a loaded script across a `force` that lost data, also at a paused server | One run that halts, and one that carries on | Held |
 
 The finds: [a new group lacks the loaded scripts](2027-01-10-a-new-group-lacks-the-loaded-scripts.md), [a publisher forges an expiry](2027-01-10-a-publisher-forges-an-expiry-in-another-database.md), and [`BUSYGROUP` counts as overload](2027-01-10-busygroup-counts-as-overload.md).
 
@@ -20,4 +21,4 @@ The finds: [a new group lacks the loaded scripts](2027-01-10-a-new-group-lacks-t
 - A user with `write` on any keys may send `VOIDSTAMPS`, which voids everybody's stamps. By the code it also ends every loan, so it could fail an `import` or lose another user's pop.
 - A script from `SCRIPT LOAD` is lost to its own connection by another's `SCRIPT FLUSH`. The manual's two paragraphs can be read either way.
 - Only read: a read that is under way at a move or a gap is not named to libraries that ignore a null invalidation. A pop that is put back can restore a deadline that `PERSIST` has since removed.
-- Not tried: stock libraries, Sentinel, the cluster port beyond the earlier recorder, and clients across a `force` that loses data.
+- Not tried: stock libraries, Sentinel under load, and the cluster port or power cuts beyond the earlier recorder.
