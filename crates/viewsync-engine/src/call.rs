@@ -2,6 +2,7 @@
 
 mod eviction;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -46,7 +47,7 @@ pub struct Call {
     pub needs_owner: bool,
     pub copy: Option<PieceCopy>,
     /// See [`Engine::voidings`](crate::Engine::voidings).
-    pub voidings: u64,
+    pub voidings: BTreeMap<Vec<u8>, u64>,
     pub loans: Loans,
     /// The encoded [`Rules`](crate::Rules) of the present requests' user, if it has any.
     pub rules: Option<Vec<u8>>,
@@ -77,7 +78,7 @@ impl Call {
             scripting: Scripting::default(),
             needs_owner: false,
             copy: None,
-            voidings: 0,
+            voidings: BTreeMap::new(),
             loans: Loans::default(),
             rules: None,
             context: Context::at(0),

@@ -86,9 +86,9 @@ impl Engine {
         &self.call.reply.bytes
     }
 
-    /// How often this copy has been asked to flush, or sent `VOIDSTAMPS`, as the owner. That need make no edit.
-    pub fn voidings(&self) -> u64 {
-        self.call.voidings
+    /// How often this copy has been asked to flush, or sent `VOIDSTAMPS` for this key, as the owner. That need make no edit.
+    pub fn voidings(&self, key: &[u8]) -> u64 {
+        self.call.voidings.iter().filter(|it| key.starts_with(it.0)).map(|it| it.1).sum()
     }
 
     /// Until the next call, scripts can do only what these rules allow, and listings leave out other keys. What a

@@ -38,7 +38,9 @@ pub use piece::{Piece, SlottedKey};
 pub use rdb::dumped::{DumpPages, Dumped};
 pub use rdb::{DISPUTED_WORD_BYTES, Packing};
 pub use reply::Protocol;
-pub use rules::{CHANNEL_OF_EVENT, CHANNEL_OF_KEY, Category, NO_CHANNEL, Pay, Rules, key_of_event};
+pub use rules::{
+    CHANNEL_OF_EVENT, CHANNEL_OF_KEY, Category, NO_CHANNEL, Pay, Rules, is_for_events, key_of_event,
+};
 pub use script::MAX_SCRIPT_BYTES;
 pub use slot::{SLOTS, hash_tag, slot};
 pub use text::glob::matches_pattern;

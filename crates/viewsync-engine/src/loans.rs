@@ -217,7 +217,7 @@ impl Loans {
         }
     }
 
-    pub fn end_where(&mut self, has_ended: impl Fn(&[u8]) -> bool) {
+    pub fn end_where(&mut self, mut has_ended: impl FnMut(&[u8]) -> bool) {
         let ended = self.own().table.iter().filter(|it| has_ended(&it.1.key));
         Vec::from_iter(ended.map(|it| it.0)).into_iter().for_each(|name| self.end(name));
     }

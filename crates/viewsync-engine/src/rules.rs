@@ -5,7 +5,7 @@
 
 use crate::commands::{Command, Route, Words};
 use crate::error::{Error, Result};
-use crate::text::glob::matches_paying;
+use crate::text::glob::{literal_prefix, matches_paying};
 
 const KEY_PATTERN: u8 = b'~';
 const CHANNEL_PATTERN: u8 = b'&';
@@ -15,6 +15,11 @@ const COMPARISONS_PER_PATTERN: usize = 2;
 pub const CHANNEL_OF_KEY: &[u8] = b"__keyspace@0__:";
 /// That of one kind of event begins so, and its messages are keys.
 pub const CHANNEL_OF_EVENT: &[u8] = b"__keyevent@0__:";
+
+/// Whether a channel or a pattern is for keyspace events. Patterns such as `__key*__:*` leave the rest of the name open.
+pub fn is_for_events(topic: &[u8]) -> bool {
+    topic.starts_with(b"__key")
+}
 
 /// The key that a message tells of, if its channel is one for keyspace events.
 pub fn key_of_event<'a>(channel: &'a [u8], message: &'a [u8]) -> Option<&'a [u8]> {
@@ -111,6 +116,11 @@ impl<'a> Rules<'a> {
         self.texts(KEY_PATTERN).any(|it| it == b"*")
     }
 
+    /// Each of its keys begins with one of these.
+    pub(crate) fn key_prefixes(self) -> impl Iterator<Item = Vec<u8>> {
+        self.texts(KEY_PATTERN).map(literal_prefix)
+    }
+
     /// Whether this is one of its channels.
     pub fn has_channel(self, channel: &[u8], pay: &mut impl Pay) -> Result<bool> {
         self.matches(CHANNEL_PATTERN, channel, pay)
@@ -160,7 +170,7 @@ impl<'a> Rules<'a> {
                 let is_allowed = self.has_channel(words[1], pay)?
                     && match key_of_event(words[1], words[2]) {
                         Some(key) => self.allows(Category::Write) && self.has_key(key, pay)?,
-                        None => true,
+                        None => !is_for_events(words[1]),
                     };
                 return if is_allowed { Ok(()) } else { Err(NO_CHANNEL) };
             }
@@ -169,10 +179,10 @@ impl<'a> Rules<'a> {
             _ if command.writes => self.require(Category::Write, name)?,
             _ => self.require(Category::Read, name)?,
         }
-        // A listing leaves out the keys of others. The rest of those for every group cannot.
+        // A listing and `VOIDSTAMPS` leave out the keys of others. The rest of those for every group cannot.
         if command.route == Route::EveryGroup
             && !command.reaches_unnamed_keys()
-            && !matches!(name, "script" | "voidstamps")
+            && name != "script"
             && !self.has_all_keys()
         {
             return Err(self.refusal(name));
@@ -187,7 +197,8 @@ pub const NO_CHANNEL: Error = Error::new("NOPERM No permissions to access a chan
 
 impl Command {
     fn reaches_unnamed_keys(&self) -> bool {
-        matches!(self.name, "keys" | "scan") || self.is_scripting && self.route != Route::EveryGroup
+        matches!(self.name, "keys" | "scan" | "voidstamps")
+            || self.is_scripting && self.route != Route::EveryGroup
     }
 
     /// Whether it removes all keys, or all scripts.

@@ -392,11 +392,11 @@ impl<'a> Execution<'a> {
     }
 
     /// Likewise for a stamp. Only this owner knows it, so to void stamps needs no edit: no other would take them.
-    fn nonce_of_stamps(&self) -> u64 {
+    fn nonce_of_stamps(&self, key: &[u8]) -> u64 {
         let owner = minicbor::to_vec((self.group, self.state.owned_term));
         xxh3_64_with_seed(
             &owner.expect("writing to a Vec cannot fail"),
-            self.state.engine.voidings(),
+            self.state.engine.voidings(key),
         )
     }
 
@@ -411,13 +411,16 @@ impl<'a> Execution<'a> {
     }
 
     fn carry_out(&mut self, caller: &Caller, request: &Request, command: Option<&Command>) {
-        let is_void = |watch: &Watch| {
+        let is_void = |(key, watch): &(&[u8], Watch)| {
             watch.epoch_nonce != self.nonce_of_watches()
-                && watch.epoch_nonce != self.nonce_of_stamps()
+                && watch.epoch_nonce != self.nonce_of_stamps(key)
         };
-        let has_void_watch = matches!(request, Request::Transaction { watched, .. } if watched.iter().any(|it| is_void(&it.1)));
+        let has_void_watch =
+            matches!(request, Request::Transaction { watched, .. } if watched.iter().any(is_void));
         let epoch_nonce = match request {
-            Request::Watch(_) if caller.wants_stamps == Some(true) => self.nonce_of_stamps(),
+            Request::Watch(keys) if caller.wants_stamps == Some(true) && keys.len() == 1 => {
+                self.nonce_of_stamps(keys[0])
+            }
             Request::Watch(_) => self.nonce_of_watches(),
             _ => 0,
         };

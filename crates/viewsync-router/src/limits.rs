@@ -80,6 +80,9 @@ pub(crate) const SCRIPTS: usize = 500;
 pub(crate) const SCRIPTS_BYTES: usize = 4 << 20;
 /// The texts of those, for all connections, each counted once.
 pub(crate) const ALL_SCRIPTS_BYTES: usize = 64 << 20;
+/// How many groups are asked for a script that one lacks, and how many pairs of group and script are not checked again.
+pub(crate) const SCRIPT_DONORS: usize = 16;
+pub(crate) const CHECKED_SCRIPTS: usize = 1 << 16;
 
 /// The longest channel, pattern or prefix that a client can subscribe to.
 pub(crate) const TOPIC_BYTES: usize = 1 << 10;

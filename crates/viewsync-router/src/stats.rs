@@ -115,7 +115,8 @@ impl Stats {
 
     pub(crate) fn note_reply(&mut self, reply: &[u8]) {
         if let [b'-', text @ ..] = reply {
-            let code = ERRORS.iter().position(|code| text.starts_with(code.as_bytes()));
+            let word = text.split(u8::is_ascii_whitespace).next();
+            let code = ERRORS.iter().position(|code| word == Some(code.as_bytes()));
             self.errors[code.unwrap_or(ERRORS.len() - 1)] += 1;
         }
     }

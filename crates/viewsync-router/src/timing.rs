@@ -58,6 +58,8 @@ pub const LONGEST_LEASE: Duration = ms(120_000);
 pub const OWNER_IS_STEADY_AFTER: Duration = ms(1000);
 /// The longest that a lookup holds up a connection.
 pub const LOOKUP_WAIT: Duration = ms(500);
+/// The same for each step in giving a group a script that it lacks.
+pub const SCRIPT_WAIT: Duration = ms(1000);
 /// How long a reply shows that its server is there, or a lookup that it need not be repeated.
 pub const NEWS_LASTS: Duration = ms(1000);
 /// How often a server whose clients listen to every group asks whether its file lacks one.

@@ -196,7 +196,7 @@ impl Store {
                 bail!("a server of the cache is of an older release: finish the upgrade")
             }
             // Such a user is refused later, with the name of a key.
-            Some(error) if error.starts_with("NOPERM") => Ok(()),
+            Some(error) if error.starts_with("NOPERM User") => Ok(()),
             Some(error) => bail!("cannot write to every group: {} says: {error}", self.name()),
             None => Ok(()),
         }

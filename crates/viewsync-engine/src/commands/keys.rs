@@ -6,6 +6,8 @@ use crate::call::Call;
 use crate::data::{Entry, Kind, Tree};
 use crate::error::{Error, NO_SUCH_KEY, Result, SYNTAX, fail, quoted};
 use crate::format::edit::{Edit, PieceChange};
+use crate::rules::Rules;
+use crate::text::glob;
 use crate::text::number::integer;
 
 /// Answers with the number of words for which `action` says yes.
@@ -72,10 +74,21 @@ pub fn dbsize(call: &mut Call, _: &Words) -> Result {
     Ok(())
 }
 
+/// A named user's spares the keys of others. A stamp is told apart only by the plain text that a pattern begins with,
+/// since a needless voiding costs no more than a write that is sent again.
 pub fn void_stamps(call: &mut Call, _: &Words) -> Result {
     call.require_owner()?;
-    call.voidings += 1;
-    call.loans.end_where(|_| true);
+    let rules = call.rules.as_deref().map(Rules).filter(|it| !it.has_all_keys());
+    let mut pay = glob::paying(&mut call.budget);
+    let mut outcome = Ok(());
+    call.loans.end_where(|key| {
+        let is_own = rules.map_or(Ok(true), |it| it.has_key(key, &mut pay));
+        is_own.map_err(|error| outcome = Err(error)).unwrap_or(false)
+    });
+    outcome?;
+    for prefix in rules.map_or(vec![Vec::new()], |it| it.key_prefixes().collect()) {
+        *call.voidings.entry(prefix).or_default() += 1;
+    }
     call.reply.ok();
     Ok(())
 }

@@ -95,6 +95,11 @@ pub fn script(call: &mut Call, words: &Words) -> Result {
                 .iter()
                 .for_each(|word| call.reply.flag(parse_digest(word).is_some_and(is_known)));
         }
+        // A server asks this on behalf of a group that lacks the script.
+        (b"show", [digest]) => match parse_digest(digest).and_then(|it| call.keys.script(&it)) {
+            Some(source) => call.reply.bulk(source),
+            None => call.reply.null(),
+        },
         (b"flush", options) if are_flush_options(options) => {
             call.reply.ok();
             call.edit(Edit::FlushScripts)?;

@@ -1,6 +1,6 @@
 //! A pop that is put back leaves the data as it was.
 
-use viewsync_engine::{Command, MAX_LOAN_BYTES, Protocol, Receipt, Wait};
+use viewsync_engine::{Category, Command, MAX_LOAN_BYTES, Protocol, Receipt, Rules, Wait};
 
 use crate::support::{Member, NOW_MS};
 
@@ -71,6 +71,18 @@ fn whatever_a_pop_takes_can_be_put_back_as_it_was() {
         follower.engine.apply(&owner.decide()).unwrap();
         assert_eq!(follower.contents(), before, "{pop}");
     }
+}
+
+#[test]
+fn a_named_users_import_ends_only_the_loans_of_its_own_keys() {
+    let mut owner = Member::with_jobs();
+    let (others, own) = (owner.take("BLPOP left 0"), owner.take("BZPOPMIN z 0"));
+    let rules = Rules::encode("cart", [Category::Write], &["*z".into()], &[]);
+    owner.engine.act_as(Some(Rules(&rules)));
+    owner.say("VOIDSTAMPS");
+    owner.engine.act_as(None);
+    assert_eq!(owner.put_back(&others), Ok(()));
+    assert!(owner.put_back(&own).is_err());
 }
 
 #[test]

@@ -418,7 +418,7 @@ impl Connection {
             needs_owner: match kind {
                 Kind::Command(command) => command.always_needs_owner(words),
                 Kind::Watch => false,
-                Kind::Stamp | Kind::Order => true,
+                Kind::Stamp | Kind::Order | Kind::Fetch => true,
             },
         }
     }

@@ -59,7 +59,9 @@ impl Origin {
         match kind {
             Kind::Channel if is_own() => Origin::ThisServer,
             Kind::Pattern if SENTINEL_PATTERNS.contains(&topic) => Origin::ThisServer,
-            Kind::Channel | Kind::Pattern if topic.starts_with(b"__key") => Origin::Keyspace,
+            Kind::Channel | Kind::Pattern if viewsync_engine::is_for_events(topic) => {
+                Origin::Keyspace
+            }
             _ => Origin::Publishers,
         }
     }

@@ -60,6 +60,8 @@ pub enum Kind {
     Stamp,
     /// `RESUME` or `HALT`.
     Order,
+    /// A step in giving a group a script. No client asked for it, so it has no slot.
+    Fetch,
 }
 
 impl Request {
@@ -263,11 +265,14 @@ impl Connection {
         request: Request,
         reply: &[u8],
     ) {
-        let seen = net.groups[id].answer_is_after.map(|it| (id, it));
-        let mut reply = self.listening.end_reads(id, request.slot, seen, reply);
         self.queued_bytes -= request.memory_bytes();
         self.unanswered_bytes -= request.sent_bytes as usize;
         self.unanswered_writes -= usize::from(request.writes);
+        if let Kind::Fetch = request.kind {
+            return self.scripts.fetching.note_reply(id, &request, reply);
+        }
+        let seen = net.groups[id].answer_is_after.map(|it| (id, it));
+        let mut reply = self.listening.end_reads(id, request.slot, seen, reply);
         if request.writes && matches!(request.kind, Kind::Command(_)) {
             self.orders.gaps.note_reply_to_write(&self.handshake, id, reply);
         }
@@ -279,7 +284,7 @@ impl Connection {
             Kind::Command(command) if request.part == 0 => {
                 stats.of(command).observe(net.clock.now - request.started)
             }
-            Kind::Command(_) => {}
+            Kind::Command(_) | Kind::Fetch => {}
             Kind::Watch => reply = self.transaction.handle_watch_reply(reply),
             Kind::Stamp => {
                 stamp = stamp_reply(reply);

@@ -70,6 +70,9 @@ impl Connection {
             self.scripts.note_command(cx.texts, command, words);
         }
         self.check_permitted(cx, command, words)?;
+        if command.name == "script" && words[1].eq_ignore_ascii_case(b"show") {
+            return fail("ERR SCRIPT SHOW is only for servers");
+        }
         self.orders.check_not_barred(&self.handshake)?;
         // A request that still waits for a piece's last group could run after this one, once the piece is back.
         if self.moves != cx.net.groups.moves() {

@@ -13,6 +13,8 @@ use super::scatter::Gather;
 use crate::ClientId;
 use crate::timing::INVALIDATION_WAIT;
 
+/// That of a request whose reply is not for the client. It waits for no other.
+pub const NO_SLOT: u64 = u64::MAX;
 /// Small replies are joined up to this size.
 const BLOCK_BYTES: usize = 32 << 10;
 
@@ -88,7 +90,7 @@ impl Outbox {
 
     /// Or has left already, as a [renewal's](super::watchdog) may.
     pub fn is_next(&self, slot: u64) -> bool {
-        slot <= self.first
+        slot <= self.first || slot == NO_SLOT
     }
 
     pub fn slot_bytes(&self) -> usize {

@@ -30,7 +30,7 @@ fn passes_on<T>(checked: Checked<T>) -> Outcome<T> {
 }
 
 /// An owner of release 0.3.0 cannot be given rules.
-fn takes_rules(net: &Net, id: GroupId) -> bool {
+pub(super) fn takes_rules(net: &Net, id: GroupId) -> bool {
     net.groups[id].agreed.as_ref().is_some_and(|it| it.0.format >= Format::V8)
 }
 

@@ -4,12 +4,16 @@
 //! owner of one group. So this server keeps the text, and sends an `EVALSHA` on as an `EVAL`, unless its group has
 //! confirmed a `SCRIPT LOAD`. Nothing then depends on what an owner remembers.
 
+mod fetching;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use viewsync_engine::{Category, Command, Digest, MAX_SCRIPT_BYTES, digest, parse_digest};
 use viewsync_proto::Epoch;
+use viewsync_replica::request::keys_per_renewed_lock;
 
+use self::fetching::{Checked, Fetching};
 use super::{Connection, Context, Halt, Outcome, Stage, Words, fail};
 use crate::limits::{ALL_SCRIPTS_BYTES, SCRIPTS, SCRIPTS_BYTES, SPARE_BYTES};
 use crate::net::{GroupId, Net};
@@ -23,6 +27,7 @@ pub struct Texts {
     all: BTreeMap<Digest, Text>,
     bytes: usize,
     uses: u64,
+    checked: Checked,
 }
 
 #[derive(Default)]
@@ -38,6 +43,7 @@ struct Text {
 pub struct Scripts {
     known: BTreeMap<Digest, Known>,
     bytes: usize,
+    pub(super) fetching: Fetching,
 }
 
 struct Known {
@@ -132,16 +138,20 @@ impl Scripts {
     }
 
     pub fn forget(&mut self, texts: &mut Texts) {
-        std::mem::take(self).known.keys().for_each(|it| texts.release(it));
+        std::mem::take(&mut self.known).keys().for_each(|it| texts.release(it));
+        self.bytes = 0;
     }
 }
 
 impl Connection {
+    /// A group that is short of room does not keep the script of a user who may not write.
+    fn may_keep_scripts(&self) -> bool {
+        self.rules().is_none_or(|it| it.allows(Category::Write))
+    }
+
     /// Takes a group's reply to `SCRIPT`. Only that to `LOAD` is a digest.
     pub(super) fn note_script_reply(&mut self, net: &Net, id: GroupId, reply: &[u8]) {
-        // A group that is short of room does not keep the script of a user who may not write.
-        let is_kept = self.rules().is_none_or(|it| it.allows(Category::Write));
-        let digest = reply.strip_prefix(b"$40\r\n").filter(|_| is_kept);
+        let digest = reply.strip_prefix(b"$40\r\n").filter(|_| self.may_keep_scripts());
         let digest = digest.and_then(|it| parse_digest(it.trim_ascii_end()));
         if let Some(known) = digest.and_then(|it| self.scripts.known.get_mut(&it)) {
             known.loaded_in.extend(epoch_of(net, id).map(|epoch| (id, epoch)));
@@ -163,6 +173,10 @@ impl Connection {
                 _ => continue,
             };
             let Some(digest) = parse_digest(words[1]) else { continue };
+            // Redisson loads its own, and a renewal of locks in other groups must not wait for this one.
+            if !self.scripts.known.contains_key(&digest) && keys_per_renewed_lock(words).is_none() {
+                self.await_script(cx, id, digest)?;
+            }
             // The owner compiles it for the first command that has it, and keeps as many as a connection does.
             let unspelled = |it: &&mut Known| it.last_use <= uses_before;
             let Some(known) = self.scripts.known.get_mut(&digest).filter(unspelled) else {
