@@ -25,7 +25,6 @@ const SMALL_READ_BYTES: usize = 2 << 10;
 const UNTAKEN_BYTES: usize = 16 << 20;
 /// A front is given about this much of a connection's output at once.
 const OUTPUT_BYTES: usize = 256 << 10;
-const VISITS_UNTIMED: usize = 8;
 /// A pass through so many mailboxes outlasts a front's nap.
 const LONG_PASS: usize = 128;
 
@@ -144,12 +143,12 @@ impl Desk {
             if due.is_empty() {
                 return Poll::Pending;
             }
-            let (began, mut is_over) = (Instant::now(), false);
-            while !due.is_empty() && !is_over {
-                for mailbox in due.drain(..due.len().min(VISITS_UNTIMED)) {
-                    seats.visit(mailbox, &begin, given_up);
+            let began = Instant::now();
+            while let Some(mailbox) = due.pop_front() {
+                seats.visit(mailbox, &begin, given_up);
+                if began.elapsed() >= SLICE {
+                    break;
                 }
-                is_over = began.elapsed() >= SLICE;
             }
             seats.to_wake.drain(..).for_each(Waker::wake);
             wake_after_others(cx);

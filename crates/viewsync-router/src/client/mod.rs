@@ -21,7 +21,7 @@ use crate::feed::{Feeds, Push};
 use crate::limits::{MODEST_BYTES, READ_BYTES};
 use crate::net::{GroupId, Net};
 use crate::timing::TICK;
-use crate::work::{MOST_STEPS, Ration, Work};
+use crate::work::{MOST_STEPS, Ration, STEPS_PER_ITEM, Work};
 use crate::{Action, ClientId, Stats};
 
 #[derive(Default)]
@@ -41,8 +41,11 @@ pub struct Clients {
     blocked: BTreeSet<ClientId>,
     /// Those that have a command such as `BLPOP` under way.
     waiting: BTreeSet<ClientId>,
-    /// Those that are not being read from, for want of memory or behind a command that could not start.
+    /// Those that are not being read from, and are looked at in each poll, since they may lack only memory.
     paused: BTreeSet<ClientId>,
+    /// The same, behind a command that could not start. They are looked at once it has been tried again.
+    paused_behind: BTreeSet<ClientId>,
+    retries: Retries,
     /// Those whose invalidations for other connections wait for their own replies to be written.
     redirecting: BTreeSet<ClientId>,
     /// Those that have a renewal of locks in hand.
@@ -56,6 +59,15 @@ pub struct Clients {
     is_stopping: bool,
     next_tick: Time,
     pub needs_poll: bool,
+}
+
+/// A pass through the blocked connections, each of which may have a long command to try again.
+#[derive(Default)]
+struct Retries {
+    are_due: bool,
+    /// Where the present pass has come to.
+    next: Option<ClientId>,
+    ration: Ration,
 }
 
 /// For the driver.
@@ -105,6 +117,7 @@ impl Clients {
         self.blocked.remove(&id);
         self.waiting.remove(&id);
         self.paused.remove(&id);
+        self.paused_behind.remove(&id);
         self.redirecting.remove(&id);
         self.renewing.remove(&id);
         self.needs_poll = true;
@@ -195,7 +208,10 @@ impl Clients {
                 if is_blocked(&self.blocked, connection) || !self.memory.may_read(connection) =>
             {
                 self.turns.leave(connection);
-                self.paused.insert(id);
+                match is_blocked(&self.blocked, connection) {
+                    true => self.paused_behind.insert(id),
+                    false => self.paused.insert(id),
+                };
                 Flow::Wait
             }
             Stage::Open if self.turns.read_bytes(net, connection) == 0 => {
@@ -405,7 +421,7 @@ impl Clients {
         let is_tick = net.clock.running >= self.next_tick;
         if std::mem::take(&mut net.has_news) || is_tick {
             feeds.follow_masters(net, &mut self.sink());
-            self.touched.extend(&self.blocked);
+            self.retries.are_due = true;
         }
         let mut touched = std::mem::take(&mut self.touched);
         touched.sort_unstable();
@@ -416,6 +432,7 @@ impl Clients {
             }
             self.settle(net, feeds, id);
         }
+        self.retry_blocked(net, feeds);
         if is_tick {
             self.next_tick = net.clock.running + TICK;
             self.close_those_in_the_way(net);
@@ -445,6 +462,28 @@ impl Clients {
         }
     }
 
+    /// Goes through them all for each piece of news, or once for all that came during the last pass.
+    fn retry_blocked(&mut self, net: &mut Net, feeds: &mut Feeds) {
+        if self.blocked.is_empty() {
+            (self.retries.are_due, self.retries.next) = (false, None);
+            return;
+        }
+        let mut slice = self.retries.ration.begin(&net.clock);
+        while slice.has_time()
+            && let Some(from) =
+                self.retries.next.or_else(|| std::mem::take(&mut self.retries.are_due).then_some(0))
+        {
+            let next = self.blocked.range(from..).next().copied();
+            self.retries.next = next.map(|id| id + 1);
+            if let Some(id) = next {
+                self.advance(net, feeds, id);
+                self.settle(net, feeds, id);
+                slice.steps += STEPS_PER_ITEM;
+            }
+        }
+        self.retries.ration.end(&mut net.clock, slice);
+    }
+
     fn advance(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         let is_stopping = self.is_stopping;
@@ -458,6 +497,9 @@ impl Clients {
             Some(_) => self.waiting.insert(id),
             None => self.waiting.remove(&id),
         };
+        if !is_blocked(&self.blocked, &connection) && self.paused_behind.remove(&id) {
+            self.paused.insert(id);
+        }
         self.connections.insert(id, connection);
     }
 

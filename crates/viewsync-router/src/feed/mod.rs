@@ -375,7 +375,9 @@ impl Feeds {
     /// Returns the steps that prefixes took.
     fn deliver_next_change(&mut self, now: Time, sink: Sink) -> usize {
         let Some(news) = self.undelivered.front_mut() else { return 0 };
-        let feed = self.feeds.get_mut(&news.id).expect("a feed stays while it has news");
+        // Its group may have been removed since.
+        let mut none = Feed::default();
+        let feed = self.feeds.get_mut(&news.id).unwrap_or(&mut none);
         match news.changes.next() {
             Some(Event::Decision(next)) => {
                 news.decision = next;
@@ -488,7 +490,8 @@ impl Feeds {
     /// Also says whether a new group would be of interest.
     fn interests(&self, net: &Net) -> (BTreeMap<GroupId, Interest>, bool) {
         let mut everywhere = Interest { prefixes: self.tracking.prefixes(), ..Interest::default() };
-        let mut at_home = Vec::new();
+        // They come in order, and a map is far quicker to build from all at once.
+        let mut at_home = BTreeMap::<_, Vec<_>>::new();
         for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
             for (topic, clients) in self.topics.all(kind) {
                 let count = clients.len() as u32;
@@ -505,9 +508,9 @@ impl Feeds {
                             everywhere.event_channels.insert(topic.clone(), count);
                         }
                         everywhere.foreign_channels |= kind == Kind::Channel;
-                        at_home.extend(
-                            net.groups.home_of_channel(topic).map(|id| (id, kind, topic, count)),
-                        );
+                        if let Some(id) = net.groups.home_of_channel(topic) {
+                            at_home.entry((id, kind)).or_default().push((topic.clone(), count));
+                        }
                     }
                 }
             }
@@ -515,16 +518,15 @@ impl Feeds {
         let needs_every_group = everywhere != Interest::default();
         let holders = net.groups.holders().iter().filter(|_| needs_every_group);
         let mut interests = BTreeMap::from_iter(holders.map(|id| (*id, everywhere.clone())));
-        let is_any_homeless =
-            at_home.iter().any(|(_, _, topic, _)| net.groups.place(topic).is_none());
-        for (id, kind, topic, count) in at_home {
+        let mut is_any_homeless = false;
+        for ((id, kind), topics) in at_home {
+            is_any_homeless |= !needs_every_group
+                && topics.iter().any(|(topic, _)| net.groups.place(topic).is_none());
             let interest = interests.entry(id).or_default();
-            let named = if kind == Kind::Shard {
-                &mut interest.shard_channels
-            } else {
-                &mut interest.channels
-            };
-            named.insert(topic.clone(), count);
+            match kind {
+                Kind::Shard => interest.shard_channels = topics.into_iter().collect(),
+                _ => interest.channels = topics.into_iter().collect(),
+            }
         }
         for key in self.waiters.keys() {
             if let Some(place) = net.groups.place(key) {

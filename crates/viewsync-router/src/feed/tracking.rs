@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Bound;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use viewsync_replica::Position;
 
 use super::read_order::ReadOrder;
@@ -34,7 +35,7 @@ pub struct Tracking {
     gone: BTreeSet<ClientId>,
     /// The mark on each client's own changes, if it is not to be told of them.
     pub authors: BTreeMap<ClientId, u64>,
-    readers: BTreeMap<Bytes, BTreeMap<ClientId, Box<Reader>>>,
+    readers: BTreeMap<Bytes, Readers>,
     order: ReadOrder,
     /// The keys that the present decision has changed, if there are broadcasts. Each has its author, if it had only one.
     changed: BTreeMap<Bytes, Option<u64>>,
@@ -88,6 +89,13 @@ struct Reader {
     change: Option<Point>,
     /// What its earliest and its latest read had seen, if it may hold a copy.
     copies: Option<(Seen, Seen)>,
+}
+
+/// In the order of their clients. Most keys have one, for which a map would double the memory.
+type Readers = SmallVec<[(ClientId, Box<Reader>); 1]>;
+
+fn place_of(readers: &Readers, client: ClientId) -> Result<usize, usize> {
+    readers.binary_search_by_key(&client, |it| it.0)
 }
 
 /// The changes that a read is known to have seen.
@@ -216,10 +224,12 @@ impl Tracking {
     fn note_read(&mut self, client: ClientId, key: Bytes) {
         let bytes = key.len() + OVERHEAD_BYTES;
         let readers = self.readers.entry(key.clone()).or_default();
-        let reader = readers.entry(client).or_insert_with(|| {
+        let at = place_of(readers, client).unwrap_or_else(|at| {
             self.bytes += bytes;
-            Box::default()
+            readers.insert(at, (client, Box::default()));
+            at
         });
+        let reader = &mut readers[at].1;
         self.order.remove(client, reader.number);
         reader.number = self.order.add(client, key);
         reader.unanswered += 1;
@@ -230,17 +240,25 @@ impl Tracking {
 
     fn forget_read(&mut self, client: ClientId, key: &[u8]) {
         let Some(readers) = self.readers.get_mut(key) else { return };
-        self.bytes -= readers.remove(&client).map_or(0, |_| key.len() + OVERHEAD_BYTES);
-        if readers.is_empty() {
-            self.readers.remove(key);
+        let Ok(at) = place_of(readers, client) else { return };
+        readers.remove(at);
+        self.bytes -= key.len() + OVERHEAD_BYTES;
+        self.tidy(key);
+    }
+
+    fn tidy(&mut self, key: &[u8]) {
+        match self.readers.get_mut(key) {
+            Some(readers) if readers.is_empty() => _ = self.readers.remove(key),
+            Some(readers) if readers.capacity() > 4 * readers.len() => readers.shrink_to_fit(),
+            _ => {}
         }
     }
 
     /// Returns whether the reply is out of date already, or the key is no longer tracked.
     pub fn note_reply(&mut self, client: ClientId, key: &[u8], seen: Seen) -> bool {
-        let Some(reader) = self.readers.get_mut(key).and_then(|it| it.get_mut(&client)) else {
-            return true;
-        };
+        let Some(readers) = self.readers.get_mut(key) else { return true };
+        let Ok(at) = place_of(readers, client) else { return true };
+        let reader = &mut readers[at].1;
         reader.unanswered = reader.unanswered.saturating_sub(1);
         reader.copies = Some((reader.copies.map_or(seen, |it| it.0), seen));
         reader.change.is_some_and(|change| !includes(seen, change))
@@ -278,7 +296,7 @@ impl Tracking {
         }
         let Some(readers) = self.readers.get_mut(key) else { return 0 };
         let before = readers.len();
-        readers.retain(|&client, reader| {
+        readers.retain(|&mut (client, ref mut reader)| {
             if !is_own(&self.authors, client, author) && reader.note_change((id, change)) {
                 sink(client, Push::Invalidate(std::slice::from_ref(key)));
             }
@@ -289,9 +307,7 @@ impl Tracking {
             stays
         });
         self.bytes -= (before - readers.len()) * (key.len() + OVERHEAD_BYTES);
-        if readers.is_empty() {
-            self.readers.remove(key);
-        }
+        self.tidy(key);
         before
     }
 
@@ -378,8 +394,8 @@ impl Tracking {
         let Some((key, readers)) = self.readers.range((from, Bound::Unbounded)).next() else {
             return (Some(Cursor::BroadcastReads(Bound::Unbounded)), 0);
         };
-        let holders = readers.iter().filter(|it| it.1.copies.is_some() && clients.contains(it.0));
-        holders.for_each(|it| _ = sink(*it.0, Push::Invalidate(std::slice::from_ref(key))));
+        let holders = readers.iter().filter(|it| it.1.copies.is_some() && clients.contains(&it.0));
+        holders.for_each(|it| _ = sink(it.0, Push::Invalidate(std::slice::from_ref(key))));
         (Some(Cursor::Readers(Bound::Excluded(key.clone()))), readers.len() * steps_to_recall(key))
     }
 

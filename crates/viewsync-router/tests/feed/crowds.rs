@@ -41,6 +41,13 @@ impl Outsider {
         self
     }
 
+    /// Each step of work for a crowd takes half a millisecond.
+    fn on_a_slow_machine(self) -> Outsider {
+        thread_local!(static MICROS: Cell<u64> = const { Cell::new(0) });
+        let read = || Time::from_micros(MICROS.replace(MICROS.get() + 500));
+        Outsider { router: self.router.with_stopwatch(read), ..self }
+    }
+
     fn answer_follow(&mut self, news: News) {
         let ticket = self.follows.pop_back().expect("news has been asked for");
         self.follows.clear();
@@ -79,10 +86,7 @@ fn an_invalidation_does_not_wait_for_other_clients_messages() {
 
 #[test]
 fn messages_that_take_longer_than_a_feed_may_be_silent_all_arrive_in_order() {
-    let mut it = Outsider::new().with(CROWD, "SUBSCRIBE news\n");
-    // As if the machine were fifty times slower.
-    thread_local!(static MICROS: Cell<u64> = const { Cell::new(0) });
-    it.router = it.router.with_stopwatch(|| Time::from_micros(MICROS.replace(MICROS.get() + 500)));
+    let mut it = Outsider::new().with(CROWD, "SUBSCRIBE news\n").on_a_slow_machine();
     it.tell(numbered(0..300));
     it.tell(numbered(300..600));
     it.idle(4000);
@@ -212,4 +216,19 @@ fn a_pattern_subscriber_is_closed_before_it_hears_from_a_group_that_has_gained_k
     assert!(it.read(1).contains("pmessage"));
     it.answer_follow(News { pieces: gained(2), events: numbered(9..10), ..news() });
     assert_eq!((it.read(1), it.router.flow(1)), (String::new(), Flow::Finish));
+}
+
+#[test]
+fn blocked_commands_are_tried_again_in_slices_of_real_time() {
+    let mut it = Outsider::new();
+    for client in CROWD {
+        it.router.open(it.now, Handshake::unguarded(client, Router::commands()));
+        it.router.handle_input(it.now, client, b"SUBSCRIBE news\n", false);
+    }
+    it.wait(50);
+    let mut it = it.on_a_slow_machine();
+    it.tell(Vec::new());
+    assert!(!it.read(CROWD.start).is_empty() && it.read(CROWD.end - 1).is_empty());
+    it.idle(3000);
+    assert!(CROWD.skip(1).all(|client| it.read(client).contains("subscribe")));
 }

@@ -1,7 +1,6 @@
 //! The commands for subscriptions and tracking, and what their clients are sent unasked.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 
 use bytes::{Bytes, BytesMut};
 use viewsync_engine::Command;
@@ -46,6 +45,8 @@ pub struct Listening {
     is_excepted: bool,
     /// The keys to track: for the next request, for those that are under way by their slots, and for those answered.
     next_reads: Vec<Bytes>,
+    /// The first of those by their groups, once a command for several has begun to be sent.
+    next_parts: BTreeMap<GroupId, Vec<Bytes>>,
     next_has_script: bool,
     reads: BTreeMap<(u64, GroupId), Reads>,
     answered_reads: Vec<(GroupId, Reads, Seen)>,
@@ -101,7 +102,7 @@ impl Listening {
     }
 
     pub fn begin_request(&mut self) {
-        (self.next_reads, self.next_has_script) = Default::default();
+        (self.next_reads, self.next_parts, self.next_has_script) = Default::default();
     }
 
     /// The next request is being sent to this group, which may not have had its keys when they were noted. If it
@@ -113,9 +114,14 @@ impl Listening {
         (slot, id): (u64, GroupId),
         is_part: bool,
     ) {
-        let is_sent =
-            |key: &mut Bytes| !is_part || cx.net.groups.place(key).is_none_or(|it| it.group == id);
-        let named = Vec::from_iter(self.next_reads.extract_if(.., is_sent));
+        let mut named = std::mem::take(&mut self.next_reads);
+        if is_part {
+            for key in named {
+                let group = cx.net.groups.place(&key).map_or(id, |it| it.group);
+                self.next_parts.entry(group).or_default().push(key);
+            }
+            named = self.next_parts.remove(&id).unwrap_or_default();
+        }
         let touched = std::mem::take(&mut self.next_has_script).then(Touched::default);
         if !named.is_empty() || touched.is_some() {
             cx.feeds.tracking.note_reads(client, &named);
@@ -512,7 +518,7 @@ impl Connection {
         if !self.transaction.is_open() || self.transaction.is_doomed() {
             self.listening.begin_request();
         }
-        let mut reads = Vec::new();
+        let (mut reads, mut are_covered) = (Vec::new(), true);
         let is_script = command.name.starts_with("eval");
         let is_broadcast = self.listening.is_broadcast();
         self.listening.next_has_script |= is_tracked && is_script;
@@ -523,9 +529,12 @@ impl Connection {
                     continue;
                 }
                 let id = self.group_of(cx, key)?;
-                reads.push(cx.feeds.covers(self.id(), id).then_some(key).ok_or(Halt::Later)?);
+                // It goes on, so that all its groups are asked side by side.
+                are_covered &= cx.feeds.covers(self.id(), id);
+                reads.push(key);
             }
         }
+        are_covered.then_some(()).ok_or(Halt::Later)?;
         self.listening.next_reads.extend(reads.into_iter().map(Bytes::copy_from_slice));
         Ok(())
     }
@@ -631,16 +640,25 @@ impl Connection {
     }
 
     fn push_values(&mut self, values: impl IntoIterator<Item = Value>) {
-        self.push_array(|protocol, out| Value::array(values).encode(protocol, out));
+        let mut encoded = BytesMut::new();
+        Value::array(values).encode(self.handshake.protocol, &mut encoded);
+        // In RESP3 a push is an array with another first byte.
+        if self.handshake.protocol == Protocol::Resp3 {
+            encoded[0] = b'>';
+        }
+        self.outbox.push(&encoded);
     }
 
     fn push_message(&mut self, words: &Words, last: &Bytes) {
         let is_shared = last.len() > MODEST_BYTES;
-        self.push_array(|protocol, out| {
-            let _ = write!(out, "*{}\r\n", words.len() + 1);
-            words.iter().for_each(|word| bulk(word).encode(protocol, out));
-            let _ = write!(out, "${}\r\n", last.len());
-        });
+        let is_push = self.handshake.protocol == Protocol::Resp3;
+        self.push_length(if is_push { b'>' } else { b'*' }, words.len() + 1);
+        for word in words {
+            self.push_length(b'$', word.len());
+            self.outbox.push(word);
+            self.outbox.push(b"\r\n");
+        }
+        self.push_length(b'$', last.len());
         if is_shared {
             self.outbox.push_shared(last.clone())
         } else {
@@ -649,13 +667,14 @@ impl Connection {
         self.outbox.push(b"\r\n");
     }
 
-    /// In RESP3 a push is an array with another first byte.
-    fn push_array(&mut self, encode: impl FnOnce(Protocol, &mut BytesMut)) {
-        let mut encoded = BytesMut::new();
-        encode(self.handshake.protocol, &mut encoded);
-        if self.handshake.protocol == Protocol::Resp3 {
-            encoded[0] = b'>';
+    /// With `write!`, formatting and allocation were most of a message's cost.
+    fn push_length(&mut self, kind: u8, mut length: usize) {
+        let (mut line, mut start) = (*b"00000000000000000000000\r\n", 23);
+        while start == 23 || length > 0 {
+            start -= 1;
+            (line[start], length) = (b'0' + (length % 10) as u8, length / 10);
         }
-        self.outbox.push(&encoded);
+        line[start - 1] = kind;
+        self.outbox.push(&line[start - 1..]);
     }
 }
