@@ -4,7 +4,7 @@ use viewsync_replica::{Claim, Piece, Serial, request};
 
 use super::*;
 
-fn pieces() -> [Piece; 2] {
+pub fn pieces() -> [Piece; 2] {
     [0..100, 100..16384].map(|slots| Share::default().piece("g").in_slots(slots))
 }
 
@@ -34,7 +34,7 @@ fn claims(group: &str, count: u64, pieces: &[Piece]) -> Vec<Claim> {
     vec![Claim { group: group.parse().unwrap(), serial, pieces: pieces.into() }]
 }
 
-fn claim(it: &mut Outsider, group: &str, count: u64, pieces: &[Piece]) {
+pub fn claim(it: &mut Outsider, group: &str, count: u64, pieces: &[Piece]) {
     let output = Output::Pieces(claims(group, count, pieces).remove(0));
     it.router.handle_replica(&group.parse().unwrap(), output);
     it.poll();
@@ -50,7 +50,7 @@ pub fn replies(all: &[&str], has_turned_back: bool) -> Answer {
     Answer::Replies(minicbor::decode(out.writer()).unwrap(), EraAge::default())
 }
 
-fn with_two_owners() -> Outsider {
+pub fn with_two_owners() -> Outsider {
     let mut it = managed();
     it.router
         .handle_replica(&"h".parse().unwrap(), Output::Route(Route::Primary(PLACEMENT.clone())));

@@ -51,6 +51,25 @@ fn a_cluster_client_is_sent_to_another_server_once_in_five_seconds() {
 }
 
 #[test]
+fn redisson_is_shown_a_move_only_once_its_subscribers_have_had_time_to_return() {
+    for (greeting, waits) in [("", true), ("CLIENT SETINFO LIB-NAME Lettuce\n", false)] {
+        let mut it = super::pieces::with_two_owners();
+        let mut handshake = Handshake::unguarded(1, Router::commands());
+        handshake.is_cluster = true;
+        it.router.open(it.now, handshake);
+        it.say(&format!("{greeting}CLUSTER SLOTS\n"));
+        it.wait(2000);
+        it.heard();
+        super::pieces::claim(&mut it, "h", 2, &super::pieces::pieces()[1..]);
+        it.say("CLUSTER NODES\n");
+        it.wait(800);
+        assert_eq!(it.heard().is_empty(), waits);
+        it.wait(900);
+        assert_eq!(it.heard().is_empty(), !waits);
+    }
+}
+
+#[test]
 fn a_sentinel_that_has_lost_the_owner_says_so_again_and_again() {
     let mut it = with_addresses(false);
     it.say("SENTINEL MASTER g\nPSUBSCRIBE [-+]sdown\n");

@@ -12,10 +12,10 @@ use std::ops::Range;
 
 use viewsync_engine::{CROSS_SLOT, Command, slot};
 use viewsync_proto::Time;
-use viewsync_resp::Value;
+use viewsync_resp::{Library, Value};
 
 use super::renewal::Script;
-use super::{Connection, Context, Outcome, Words, fail};
+use super::{Connection, Context, Halt, Outcome, Words, fail};
 use crate::net::{GroupId, Net};
 use crate::timing::{NEWS_LASTS, OWNER_IS_STEADY_AFTER, STRANDED_AFTER};
 use crate::topology::{Node, Topology, UNMOVED_SLOTS, node_id};
@@ -164,12 +164,22 @@ impl Connection {
         Ok(match (&verb.to_ascii_lowercase()[..], args) {
             (b"slots", []) => self.topology(cx)?.slots(),
             (b"shards", []) => self.topology(cx)?.shards(),
+            (b"nodes", []) if self.must_resubscribe_first(cx.net) => return Err(Halt::Later),
             (b"nodes", []) => self.topology(cx)?.nodes(&cx.net.config.server),
             (b"info", []) => self.topology(cx)?.info(),
             (b"myid", []) => Value::bulk(node_id(&cx.net.config.server)),
             (b"keyslot", [key]) => Value::Integer(slot(key).into()),
             _ => return fail("ERR CLUSTER takes SLOTS, SHARDS, NODES, INFO, MYID or KEYSLOT key"),
         })
+    }
+
+    /// A move disconnects subscribers, and Redisson drops their listeners if it sees the new map before they are back.
+    fn must_resubscribe_first(&self, net: &Net) -> bool {
+        let is_new = |(_, id)| net.clock.now - net.groups[id].owner_since < OWNER_IS_STEADY_AFTER;
+        self.handshake.library == Library::MaybeRedisson
+            && net.groups.moves() > 0
+            && self.held_since.is_none_or(|at| net.clock.running - at < OWNER_IS_STEADY_AFTER)
+            && net.groups.slots().ranges().any(is_new)
     }
 
     fn topology(&self, cx: &mut Context) -> Outcome<Topology> {
