@@ -12,13 +12,13 @@ An owner of 0.4.0 ends no loan, and leaves no trace of that. So each owner that 
 
 Two more ways turned up on the way:
 
-- A member could answer a `DEL` that found nothing by a mark, with no word to the owner, and the pop then undid it. It now leaves a key that has a loan to the owner. This was read in the code, and has only a unit test.
+- A member could answer a `DEL` that found nothing by a mark, with no word to the owner, and the pop then undid it. It now leaves a key that has a loan to the owner. One of 0.4.0 [is given no marks](2027-01-10-an-old-member-hides-a-delete.md).
 - A router that was paused across a move was told `INDOUBT`, and so never learnt what the pop took. The owner now repeats the replies, marked as void. The client still gets `INDOUBT`, but the element goes back. That is safe because the loan does not survive a loss.
 
 | Option | Why not |
 | --- | --- |
 | New kinds of edit, in format 9 | The least code, but no fleet has the cure until it can no longer roll back |
-| Keep loans only in views whose members have all consented | It also covers the limit below, but puts nothing back during a roll |
+| Keep loans only in views whose members have all consented | It puts nothing back during a roll |
 | Send only what has changed, even at first | An owner that was filled by 0.4.0 lacks loans that the others have. It would not end them, and its successor would use them |
 | An entry for each pop | A busy queue would push its own loans out within a pause |
 
@@ -33,6 +33,6 @@ Two more ways turned up on the way:
 
 **Cost.** A group that has had a blocking pop makes one more decision in each term. It has the table, which is usually a few hundred bytes, and at most 4 MiB. Each member keeps that, and the owner two. A list adds about 50 bytes to its first pop of a term, and a sorted set to every pop. None of this was timed.
 
-**What is left.** The element is lost, and that is logged, if an owner since has run 0.4.0, or was replaced before its first decision. While a member runs 0.4.0, it can still answer a `DEL` that finds nothing, for a connection most of whose writes make no edit. The element then comes back.
+**What is left.** The element is lost, and that is logged, if an owner since has run 0.4.0, or was replaced before its first decision.
 
 **Tests.** The script of this name in six cases, the replica's `tests/loans.rs`, and the planted mistakes `loans-*`.

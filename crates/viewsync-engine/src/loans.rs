@@ -109,6 +109,10 @@ impl Loans {
         self.own.as_ref().map_or(&self.settled, |it| &it.table)
     }
 
+    pub fn are_any(&self) -> bool {
+        !self.table().is_empty()
+    }
+
     pub fn has_unsealed(&self) -> bool {
         self.own.as_ref().is_some_and(|it| it.has_unsealed)
     }

@@ -221,8 +221,8 @@ impl Replica {
         let tickets_at = self.tickets.poll(turn, giver_of_marks.as_ref());
         if let Some(owner) = self.owner.as_mut().filter(|_| !self.is_in_minority) {
             // Marks wait for no work, but the work may be what they were waiting for.
-            self.asks.serve(turn, owner);
-            let work_at = owner.work(turn).min(self.asks.serve(turn, owner));
+            self.asks.serve(turn, owner, &self.consents);
+            let work_at = owner.work(turn).min(self.asks.serve(turn, owner, &self.consents));
             again_at = self.settle(network, steady).min(work_at);
             if self.answer(steady) || self.asks.are_checked() {
                 again_at = steady;

@@ -3,6 +3,7 @@
 //!
 //! A member of release 0.4.0 halts at that, and goes on acknowledging. It has the same format, so an owner passes the
 //! limit only in a view whose other members have all said that they take it. No two processes of a server are in one view.
+//! That also shows that a member keeps [loans](crate::lending).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::route::Placement;
 use crate::state::State;
 
 const TAG: u8 = NOTICE_TAG + 3;
-/// A notice may be lost, so the owner of a group that is nearly full asks this often.
+/// A notice may be lost, so the owner of a group that is nearly full, or has loans, asks this often.
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Encode, Decode)]
@@ -47,6 +48,11 @@ impl Consents {
         true
     }
 
+    /// At the owner, whether this member has given its consent.
+    pub fn include(&self, member: &Name, view: ViewId) -> bool {
+        self.heard.get(member) == Some(&view)
+    }
+
     /// Call it before the owner's work.
     pub fn poll(
         &mut self,
@@ -72,7 +78,7 @@ impl Consents {
         state.has_reserve = silent.peek().is_none();
         let is_nearly_full =
             state.max_memory_bytes < Some(state.engine.memory_bytes() + MAX_WRITE_BYTES);
-        if is_nearly_full && now >= self.ask_at {
+        if (is_nearly_full || state.engine.has_loans()) && now >= self.ask_at {
             self.ask_at = now + ASK_EVERY;
             silent.for_each(|it| tell(network, it, Notice::Question));
         }

@@ -15,6 +15,11 @@ impl Engine {
         self.call.loans.is_taken_over()
     }
 
+    /// If so, only a member that keeps them may answer a write, even one that makes no edit.
+    pub fn has_loans(&self) -> bool {
+        self.call.loans.are_any()
+    }
+
     /// Whether the next round must be a decision, even if it has no edits.
     pub fn has_unsealed_loans(&self) -> bool {
         self.call.loans.has_unsealed()

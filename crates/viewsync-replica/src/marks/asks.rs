@@ -9,6 +9,7 @@ use viewsync_proto::{Name, Time};
 use super::{Mark, Notice, Ticket};
 use crate::deadlines::MarkTime;
 use crate::owner::{Owner, Turn};
+use crate::reserve::Consents;
 
 /// A round costs the owner about three messages for each member, so in a view of so many, rounds are apart.
 const LARGE_VIEW: usize = 10;
@@ -48,15 +49,20 @@ impl Asks {
     }
 
     /// Returns when it has more to do, if nothing else happens.
-    pub fn serve(&mut self, turn: &mut Turn, owner: &mut Owner) -> Time {
+    pub fn serve(&mut self, turn: &mut Turn, owner: &mut Owner, consents: &Consents) -> Time {
         let now = turn.now.steady();
         // It may be halted alone, and its members must then not answer what it would refuse.
         if turn.state.is_halted {
             self.refuse_all(turn.network);
         }
-        if let Some(round) = self.round.take_if(|it| it.checks.peek().is_some()) {
+        if let Some(mut round) = self.round.take_if(|it| it.checks.peek().is_some()) {
             let has_passed = round.checks.peek() == Some(Ok(()));
             let index = turn.ownership.mark(round.term).filter(|_| has_passed);
+            // A member of release 0.4.0 would answer a delete that finds nothing, and so leave its key's loan.
+            if turn.state.engine.has_loans() {
+                let is_old = |it: &Name, _: &mut Ticket| !consents.include(it, round.term.view);
+                reply(turn.network, round.askers.extract_if(.., is_old), None);
+            }
             reply(turn.network, round.askers, index.map(|index| Mark { index, time: round.time }));
         }
         let term = owner.term;

@@ -74,6 +74,21 @@ fn nor_is_it_answered_by_another_member() {
 }
 
 #[test]
+fn a_member_that_has_not_said_that_it_keeps_loans_answers_nothing_while_there_are_any() {
+    let (mut group, member) = super::marks::group();
+    group.wire.is_mute[member] = true;
+    group.change_view();
+    group.ask(run("RPUSH b job"));
+    group.wire.is_mute[member] = false;
+    assert_eq!(group.ask_at(member, run("DEL c")), ":0");
+    group.pop();
+    assert_eq!(group.ask_at(member, run("DEL c")), FOR_OWNER);
+    group.wait_ms(200);
+    group.run(ALL);
+    assert_eq!(group.ask_at(member, run("DEL c")), ":0");
+}
+
+#[test]
 fn nothing_goes_back_after_a_loss_or_a_term_whose_owner_has_not_signed() {
     // So it would look with an owner of release 0.4.0.
     let unsigned = |group: &mut Group| (0..2).for_each(|_| group.change_view());
