@@ -215,6 +215,14 @@ pub fn is_declined(reply: &[u8]) -> bool {
     matches!(minicbor::decode(reply), Ok(Reply::Declined))
 }
 
+/// The group of a [`Question::Execute`] that begins with these bytes.
+pub fn group_to_execute(start: &[u8]) -> Option<&str> {
+    let mut decoder = Decoder::new(start);
+    decoder.array().ok()?;
+    (decoder.u32().ok()? == 0).then(|| decoder.array().ok())??;
+    decoder.str().ok()
+}
+
 /// It is measured first, so that a large batch is copied once.
 pub fn encode(message: &impl Encode<()>) -> Bytes {
     let mut size = Size(0);

@@ -388,6 +388,15 @@ fn a_confirmation_that_has_waited_out_a_pause_is_not_passed_on_after_a_loss() {
 }
 
 #[test]
+fn the_start_of_a_batch_names_its_group() {
+    let batch = Batch::new(1, 1, PLACEMENT.term(), Vec::new());
+    let execute = encode(&Question::Execute("g".parse().unwrap(), batch, None));
+    let relay = encode(&Question::Relay("a".parse().unwrap(), execute.clone()));
+    let groups = [&execute, &relay].map(|it| viewsync_router::wire::group_to_execute(&it[..8]));
+    assert_eq!(groups, [Some("g"), None]);
+}
+
+#[test]
 fn nor_does_a_relay_or_an_owner_pass_one_on() {
     let (group, name) = ("g".parse().unwrap(), |name: &str| name.parse().unwrap());
     let batch = Batch::new(1, 1, PLACEMENT.term(), Vec::new());

@@ -212,6 +212,7 @@ impl Clients {
                     true => self.paused_behind.insert(id),
                     false => self.paused.insert(id),
                 };
+                self.needs_poll |= self.memory.has_free_pass() && connection.outbox.is_settled();
                 Flow::Wait
             }
             Stage::Open if self.turns.read_bytes(net, connection) == 0 => {
@@ -576,6 +577,10 @@ impl Clients {
     /// Lets those go on that were waiting for memory.
     fn release(&mut self, net: &mut Net) {
         let Clients { connections, memory, blocked, paused, parked, ready, .. } = self;
+        if memory.has_free_pass() {
+            let paused = paused.iter().filter_map(|id| connections.get(id));
+            memory.give_pass(paused.map(|it| &**it).filter(|it| !is_blocked(blocked, it)));
+        }
         paused.retain(|id| {
             let Some(connection) = connections.get_mut(id) else { return false };
             let may_read = !is_blocked(blocked, connection) && memory.may_read(connection);

@@ -282,3 +282,32 @@ fn any_number_of_slow_senders_hold_up_a_large_command_only_for_seconds() {
         }
     }
 }
+
+#[test]
+fn while_memory_is_short_large_commands_are_read_in_the_order_in_which_they_began() {
+    let (mut it, command) = (Outsider::new(), large_set(500_000));
+    let mut unsent = Vec::from_iter((2..302).rev().map(|client| (client, command.as_bytes())));
+    let mut finished = Vec::new();
+    let mut send = |it: &mut Outsider, (client, rest): &mut (ClientId, &[u8]), least: usize| {
+        while rest.len() > least && it.router.flow(*client) == Flow::Read {
+            let read = rest.split_off(..READ_BYTES.min(rest.len())).unwrap();
+            it.router.handle_input(it.now, *client, read, false);
+            it.poll();
+            finished.extend(rest.is_empty().then_some(*client));
+        }
+    };
+    for each in &mut unsent {
+        it.router.open(it.now, Handshake::unguarded(each.0, Router::commands()));
+        send(&mut it, each, 200_000);
+        it.wait(10);
+    }
+    for _ in 0..20 {
+        unsent.iter_mut().rev().for_each(|each| send(&mut it, each, 0));
+        it.poll();
+        if !it.batches.is_empty() {
+            it.serve();
+        }
+    }
+    assert!(finished.len() > 5 && finished.is_sorted_by(|one, next| one > next), "{finished:?}");
+    assert_eq!(finished[0], 301);
+}

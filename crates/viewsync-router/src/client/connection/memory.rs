@@ -171,7 +171,24 @@ impl Memory {
         self.unread() < UNREAD_BYTES || connection.outbox.unread_bytes() < MODEST_BYTES
     }
 
-    pub fn may_read(&mut self, connection: &Connection) -> bool {
+    /// Whether a connection that is not being read from could be given the pass.
+    pub fn has_free_pass(&self) -> bool {
+        self.pass.is_none() && !self.has_room()
+    }
+
+    /// Gives it to whichever of these began its command first, and needs only that.
+    pub fn give_pass<'a>(&mut self, paused: impl Iterator<Item = &'a Connection>) {
+        let needs_it = |it: &&Connection| {
+            self.may_start_commands(it)
+                && it.outbox.is_settled()
+                && it.counted.requests >= self.spare_bytes()
+        };
+        let since = |id: &ClientId| self.unfinished.get(id).map_or(Time::NEVER, |it| it.since);
+        let first = paused.filter(needs_it).map(Connection::id).min_by_key(since);
+        self.pass = first.map(|holder| Pass { holder, since: None });
+    }
+
+    pub fn may_read(&self, connection: &Connection) -> bool {
         let (own, has_room) = (connection.counted.requests, self.has_room());
         let holder = connection.id();
         self.may_start_commands(connection)
@@ -181,7 +198,7 @@ impl Memory {
                     own < self.spare_bytes()
                         || has_room
                         || self.unfinished.get(&holder).and_then(Unfinished::probed_since).is_some()
-                        || self.pass.get_or_insert(Pass { holder, since: None }).holder == holder
+                        || self.holder_of_pass() == Some(holder)
                 }
             }
     }
