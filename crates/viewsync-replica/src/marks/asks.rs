@@ -55,15 +55,15 @@ impl Asks {
         if turn.state.is_halted {
             self.refuse_all(turn.network);
         }
-        if let Some(mut round) = self.round.take_if(|it| it.checks.peek().is_some()) {
+        if let Some(round) = self.round.take_if(|it| it.checks.peek().is_some()) {
             let has_passed = round.checks.peek() == Some(Ok(()));
             let index = turn.ownership.mark(round.term).filter(|_| has_passed);
             // A member of release 0.4.0 would answer a delete that finds nothing, and so leave its key's loan.
-            if turn.state.engine.has_loans() {
-                let is_old = |it: &Name, _: &mut Ticket| !consents.include(it, round.term.view);
-                reply(turn.network, round.askers.extract_if(.., is_old), None);
-            }
-            reply(turn.network, round.askers, index.map(|index| Mark { index, time: round.time }));
+            let has_loans = turn.state.engine.has_loans();
+            let is_old = |it: &(Name, _)| has_loans && !consents.include(&it.0, round.term.view);
+            let (old, others): (Askers, _) = round.askers.into_iter().partition(is_old);
+            reply(turn.network, old, None);
+            reply(turn.network, others, index.map(|index| Mark { index, time: round.time }));
         }
         let term = owner.term;
         self.waiting.retain(|to, ticket| {
