@@ -6,6 +6,6 @@
 
 **Cause.** With no `# for recover` line, the group has an entry and no life. `enrolment_to_force` knows a cache only by the share in its life, and so passes over it. `check_loss` refuses any group that would not wait.
 
-**What to try.** Give such a group a life from the file as the record is rebuilt, or enrol every group of a cache's fleet.
+**Fix.** As the record is rebuilt, such a cache group gets a life, with the share that a creation beside the saved groups would have given it. Merely to enrol it would not do, since a movable group with no life begins with no keys. To let it start unenrolled would open it before the roll call has ended.
 
 **Test.** `tests/bugs/managed/a-group-that-the-record-never-saw-cannot-be-forced`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
-use viewsync_proto::{MAX_MEMBERS, MAX_MESSAGE_BYTES, Name};
+use viewsync_proto::{Identity, MAX_MEMBERS, MAX_MESSAGE_BYTES, Name};
 
 use crate::codec::encode;
 use crate::description::{Description, Item, Key};
@@ -89,13 +89,15 @@ pub enum Refusal {
 }
 
 impl Record {
-    /// The entry that makes this edit, or `None` if it changes nothing.
+    /// The entry that makes this edit, or `None` if it changes nothing. An edit of a group that has not been seen to start
+    /// ends that order, unless it `may_yet_start`. The group may have run, so it is from then on one that has stopped.
     pub(crate) fn prepare(
         &self,
         edit: &Edit,
+        may_yet_start: impl Fn(&Name) -> bool,
         check: impl FnOnce(&Description) -> Result<(), String>,
     ) -> Result<Option<Entry>, Refusal> {
-        let changes =
+        let mut changes =
             Vec::from_iter(edit.changes_to(self.description()).into_iter().map(Change::Set));
         if changes.is_empty() {
             return Ok(None);
@@ -104,6 +106,12 @@ impl Record {
             return Err(Refusal::UnknownVersion);
         }
         let result = self.result_of(&changes)?;
+        let edited = changes.iter().filter_map(|it| match it.item()? {
+            Item::Group(group, _) => Some(group.clone()).filter(|it| self.is_starting(it)),
+            _ => None,
+        });
+        let run = |group| Change::Run { group, identity: Identity::UNSEEN, app: None };
+        changes.extend(Vec::from_iter(edited.map(run)));
         let entry = self.bounded_entry(changes)?;
         let seen = edit.based_on.map_or(FIRST_COUNT, |it| it.count);
         for key in entry.items().map(Item::key) {
@@ -118,7 +126,7 @@ impl Record {
                 Key::Group(it) if !self.description().groups.contains_key(it) => {
                     "there is no such group: take it out of the file, or use `create`"
                 }
-                Key::Group(it) if self.is_starting(it) => {
+                Key::Group(it) if may_yet_start(it) => {
                     "it has not started, so it can only be removed"
                 }
                 _ => continue,

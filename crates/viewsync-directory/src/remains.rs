@@ -28,6 +28,18 @@ pub struct Remains {
     custody: Option<Custody>,
 }
 
+impl Remains {
+    /// For a group that a file lists, and that was created later if at all. It would have begun with this `app` table.
+    pub fn unseen(app: Vec<u8>) -> Remains {
+        Remains { identity: Identity::UNSEEN, app: Some(app.into()), custody: None }
+    }
+
+    /// The `app` table that it began with.
+    pub fn app(&self) -> Option<&[u8]> {
+        self.app.as_ref().map(|it| &it[..])
+    }
+}
+
 impl Record {
     /// Those of a group that has been seen running. The directory needs none.
     pub fn remains_of(&self, group: &Name) -> Option<Remains> {

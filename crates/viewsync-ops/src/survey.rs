@@ -173,8 +173,12 @@ impl Survey {
         let is_empty = |it: &ServerStatus| {
             it.notes.is_empty() && it.groups.iter().all(|it| it.identity.is_none())
         };
-        let is_managed = fleet.is_managed() || self.has_noted_a_record;
-        self.found_no_record && (is_managed || self.answers.values().all(is_empty))
+        self.lacks_its_record(fleet) || self.found_no_record && self.answers.values().all(is_empty)
+    }
+
+    /// Whether the operator's files show that the fleet is managed, and no server has shown a record.
+    pub fn lacks_its_record(&self, fleet: &Fleet) -> bool {
+        self.found_no_record && (fleet.is_managed() || self.has_noted_a_record)
     }
 
     /// False proves nothing: a server that has restarted has not yet applied the end of its log.

@@ -125,10 +125,12 @@ pub fn enrolment_to_force<'a>(
     record: &Record,
     groups: impl IntoIterator<Item = &'a Name>,
 ) -> Option<Edit> {
-    // Only a cache's servers fill in a share.
     let is_cache = |it: &&Name| {
-        let app = record.lives().get(*it).and_then(|it| app_table(it.app.as_ref()?).ok());
-        app.is_some_and(|it| it.contains_key("share"))
+        record
+            .lives()
+            .get(*it)
+            .and_then(|it| it.app.as_ref())
+            .is_some_and(|it| settings::is_a_caches(it))
     };
     enrolment(record, groups.into_iter().filter(|it| record.is_in_doubt() && is_cache(it)))
 }

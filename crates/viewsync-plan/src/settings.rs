@@ -44,7 +44,12 @@ pub fn agreed(configuration: &Configuration) -> anyhow::Result<GroupSettings> {
     from_agreed(&configuration.app).context("the agreed `app` table")
 }
 
-/// The same, from the `app` table alone.
+/// Whether an agreed `app` table is a cache's. Only its servers fill in a share.
+pub fn is_a_caches(app: &[u8]) -> bool {
+    viewsync::app_table(app).is_ok_and(|it| it.contains_key("share"))
+}
+
+/// What [`agreed`] gives, from the `app` table alone.
 pub fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
     Ok(viewsync::app_table(app)?.try_into()?)
 }

@@ -119,6 +119,11 @@ impl Configuration {
 #[cbor(transparent)]
 pub struct Identity(#[n(0)] pub(crate) u64);
 
+impl Identity {
+    /// Stands for that of a group which may have run, although nobody has seen it.
+    pub const UNSEEN: Identity = Identity(0);
+}
+
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)

@@ -19,6 +19,7 @@ use crate::description::Description;
 use crate::directory::Directory;
 use crate::edit::{Edit, Refusal, Trouble};
 use crate::entry::Entry;
+use crate::life::Stage;
 use crate::message::{Offer, Report};
 use crate::record::Record;
 use crate::version::Version;
@@ -227,7 +228,17 @@ impl Controller {
         check: impl FnOnce(&Description) -> Result<(), String>,
     ) -> Result<Option<Entry>, Refusal> {
         let record = self.editable(now, directory)?;
-        let entry = record.prepare(edit, check)?;
+        let is_there = |(server, process): (&Name, &u64)| {
+            self.fresh(now, server)
+                .map_or(self.may_yet_report(now, server), |it| it.process == *process)
+        };
+        let may_yet_start = |group: &Name| match record.lives().get(group).map(|it| &it.stage) {
+            Some(Stage::Starting(processes)) => {
+                !record.is_in_doubt() && processes.iter().all(is_there)
+            }
+            _ => false,
+        };
+        let entry = record.prepare(edit, may_yet_start, check)?;
         edit.items
             .servers
             .iter()

@@ -66,7 +66,7 @@ impl Controller {
             let words = members.get(group).into_iter().flatten();
             let why = match BTreeSet::from_iter(words.map(|it| it.2.identity)).len() {
                 _ if record.is_starting(group) => {
-                    format!("it was never seen to start: `viewsync remove {group}`")
+                    format!("it may have run unseen: `viewsync force {group}`, or remove it")
                 }
                 0 => format!("start its servers, or `viewsync force {group}`, or remove it"),
                 1 if record.lives().contains_key(group) => continue,

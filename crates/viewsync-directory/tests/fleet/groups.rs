@@ -157,6 +157,7 @@ fn a_group_starts_only_once_its_creation_is_published() {
 fn a_group_that_loses_every_disk_before_it_is_recorded_is_not_started_again() {
     let mut world = World::new(3, &[0]);
     world.create("gala", &[1, 2]).unwrap();
+    assert_refused(world.apply([Item::Group(name("gala"), group(&[0]))]), "can only be removed");
     while world.holders("gala").is_empty() {
         (0..3).for_each(|it| world.exchange(0, it));
         world.poll(0);
@@ -168,7 +169,10 @@ fn a_group_that_loses_every_disk_before_it_is_recorded_is_not_started_again() {
     }
     world.settle();
     assert_eq!((world.holders("gala").len(), world.summary().failed.len()), (0, 1));
-    assert_refused(world.apply([Item::Group(name("gala"), group(&[0]))]), "can only be removed");
+    // It may be given other servers, for a `force`. They do not start it either.
+    world.apply([Item::Group(name("gala"), group(&[0]))]).unwrap();
+    world.settle();
+    assert_eq!((world.holders("gala"), world.summary().stopped), (vec![], vec![name("gala")]));
     world.remove("gala");
     world.settle();
     world.create("gala", &[1, 2]).unwrap();

@@ -205,11 +205,7 @@ impl Keeper {
     ) -> Result<(), String> {
         self.check_order(group, matches!(plan.order, Some(Order::Force { .. })))?;
         self.check_basis(group, based_on)?;
-        self.record().map_or(Ok(()), |it| self.reloader.check_loss(&it, group, plan))?;
-        match self.record().is_some_and(|it| it.is_starting(group)) && plan.identity.is_none() {
-            true => Err("it was never seen to start: remove it, and create it again".into()),
-            false => Ok(()),
-        }
+        self.record().map_or(Ok(()), |it| self.reloader.check_loss(&it, group, plan))
     }
 
     /// Likewise, only a tombstone destroys one of its groups (D5).

@@ -415,7 +415,8 @@ impl ManagedFleet {
         if let Some(server) = summary.failed.get(group) {
             return format!(
                 "{group} has not been seen to start, and {server} has restarted since its creation. \
-                 Unless it comes back by itself, remove it, and create it again"
+                 It may have run unseen, so force it, which reports a possible loss. Only if it can have served \
+                 nobody, remove it, and create it again"
             );
         }
         let mut reasons = summary

@@ -403,11 +403,14 @@ impl Args {
                 let own = survey.missing(name, fleet).into_iter().map(|it| it.server);
                 order = Order::Force { gone: own.filter(|it| self.gone.contains(it)).collect() };
             }
-            let plan = match plan(group, fleet, survey, &order)? {
+            let mut plan = match plan(group, fleet, survey, &order)? {
                 // Files cannot show that the group was not forced onto the rest of the gone.
                 narrow if narrow.rests_on_files => plan(group, fleet, survey, &self.order())?,
                 proved => proved,
             };
+            // The record may have had stronger settings than the files, or given its data to a group that has.
+            plan.doubt_is_ordered =
+                plan.origin == Origin::MayHaveLost && survey.lacks_its_record(fleet);
             match veto_for_silence(survey, name, &plan, &self.silent()) {
                 Some(why) => bail!("{name} cannot be forced: {why}"),
                 None => Ok((name.clone(), plan)),

@@ -89,7 +89,11 @@ pub fn say_plan(group: &Name, plan: &Plan, survey: &Survey) {
     if !disks.is_empty() {
         say(format_args!("  Disks:        {disks}"));
     }
-    if plan.app_settings_in_doubt {
+    if plan.doubt_is_ordered {
+        say(
+            "  Settings:     The fleet's record is lost, so they may be out of date. Applications are told so, and a cache halts.",
+        );
+    } else if plan.app_settings_in_doubt {
         say(
             "  Settings:     A file's `app` table differs from the note's. Applications are told so.",
         );

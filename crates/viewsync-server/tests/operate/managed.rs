@@ -75,7 +75,9 @@ fn a_group_waits_to_be_joined_and_is_not_started_by_a_later_process() {
     call(&mut member, &["JOIN", "never"]).unwrap();
     eventually("it has failed", || cluster.run("status never").text.find("c has restarted since"));
     cluster.run("init never").expect(1, &["viewsync create"]);
-    cluster.run("force never --yes").expect(1, &["never seen to start"]);
+    // Only an operator starts it, and never as a group that is known to be new.
+    cluster.run("status never").expect(3, &["may have run unseen", "viewsync force never"]);
+    cluster.run("force never --yes").expect(0, &["data may have been lost"]);
     cluster.run("remove never --yes").expect(0, &["removed never"]);
 }
 

@@ -162,8 +162,6 @@ impl Fleet {
             }
             Step::Remove => may_edit && is_live && !search.running,
             Step::Force(at) => {
-                let is_remembered = self.epoch_at(at).is_some_and(|it| it.1.life == newest.life);
-                let has_run = newest.stage == Stage::Started || is_live && is_remembered;
                 // Only sites answer or are named, and the operator tells the truth about those.
                 let none_runs = search.makes(Mistake::ForceBySilence)
                     || self
@@ -171,8 +169,9 @@ impl Fleet {
                         .iter()
                         .all(|it| !it.has_primary() || it.members & self.sites == 0);
                 let forces = self.epochs.iter().filter(|it| !it.is_first).count();
+                // One that was never seen to start may have run all the same.
                 may_edit
-                    && has_run
+                    && is_live
                     && none_runs
                     && forces < usize::from(search.forces)
                     && (newest.wanted & !self.dead) >> at & 1 == 1

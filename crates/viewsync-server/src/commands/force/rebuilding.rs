@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Error, ensure};
-use viewsync::directory::{Adoption, is_directory_group};
-use viewsync::{Fleet, Name};
-use viewsync_ops::Client;
+use viewsync::directory::{Adoption, Remains, is_directory_group};
+use viewsync::{Configuration, Fleet, Name};
 use viewsync_ops::managed::{ManagedFleet, PATIENCE, Proposal, remains_in};
-use viewsync_plan::settings;
+use viewsync_ops::{Application, Census, Client};
+use viewsync_plan::{Planner, settings};
 
 use super::Args;
 use crate::commands::adopt;
@@ -48,6 +48,7 @@ pub async fn rebuild_if_lost(
     let remains = remains_in(&std::fs::read_to_string(&file.fleet)?).map_err(Error::msg);
     let mut remains = remains.with_context(|| file.fleet.display().to_string())?;
     remains.retain(|group, _| client.fleet().group(group).is_some());
+    remains.extend(caches_added_by_hand(client.fleet(), &remains)?);
     let is_known =
         |it: &&Name| client.fleet().server(it).is_some() || seen.noted.servers.contains_key(*it);
     let gone = args.gone.iter().filter(is_known).cloned().collect();
@@ -65,6 +66,29 @@ pub async fn rebuild_if_lost(
     let version = fleet.record().version();
     fleet.wait_until(PATIENCE, |_, it| it.have_followed(version)).await;
     Ok(true)
+}
+
+/// The record must have a cache group's first share, before the group can wait to be told its keys.
+fn caches_added_by_hand(
+    fleet: &Fleet,
+    remains: &BTreeMap<Name, Remains>,
+) -> anyhow::Result<Vec<(Name, Remains)>> {
+    let apps = remains.iter().filter_map(|(group, it)| Some((group, it.app()?)));
+    let began = |(group, app): (&Name, &[u8])| {
+        let configuration = Configuration { app: app.to_vec().into(), ..Configuration::new([]) };
+        (group.clone(), configuration.into())
+    };
+    let added = fleet.groups().iter().map(|it| &it.name).filter(|it| !remains.contains_key(*it));
+    let census = Census { started: apps.map(began).collect(), ..Census::default() };
+    if added.clone().next().is_none()
+        || !census.started.iter().any(|it| settings::is_a_caches(&it.1.app))
+    {
+        return Ok(Vec::new());
+    }
+    let fleet = Planner.prepare(fleet, &census).map_err(Error::msg)?;
+    let unseen =
+        |it: &Name| Some((it.clone(), Remains::unseen(fleet.configuration(it)?.app.to_vec())));
+    Ok(added.filter_map(unseen).collect())
 }
 
 /// Release 0.4.0 saved no pieces, and gave a move's target no prefix. From such a file, the target would share the keys

@@ -21,9 +21,7 @@ use crate::commands::text::say;
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 
 fn cache_settings(group: &GroupOverview) -> Option<GroupSettings> {
-    let agreed = group.agreed.as_ref()?;
-    // Only a cache's servers fill in a share.
-    viewsync::app_table(&agreed.app).ok()?.get("share")?;
+    let agreed = group.agreed.as_ref().filter(|it| settings::is_a_caches(&it.app))?;
     settings::agreed(agreed).ok()
 }
 
@@ -43,7 +41,8 @@ pub async fn settled(
     let is_settled = |group: &GroupOverview| {
         let Some(plan) = forced.get(&group.group) else { return true };
         let will_halt = plan.origin == Origin::MayHaveLost
-            && cache_settings(group).is_some_and(|it| it.on_loss == OnLoss::Halt);
+            && cache_settings(group)
+                .is_some_and(|it| it.on_loss == OnLoss::Halt || plan.doubt_is_ordered);
         halt_of(group).is_some() || group.has_primary && !will_halt
     };
     let deadline = Instant::now() + SETTLES_WITHIN;

@@ -25,13 +25,17 @@ pub struct Standing<'a> {
 }
 
 impl<'a> Standing<'a> {
-    /// It also takes back any offer to force a group that has never started.
+    /// It also takes back any offer to force a group that may yet start.
     pub fn of(fleet: &'a ManagedFleet, overview: &mut Overview) -> Standing<'a> {
         let record = fleet.record();
         for group in &mut overview.groups {
             if record.is_starting(&group.group) && group.agreed.is_none() {
                 let advice = format!("{}.", fleet.why_not_started(&group.group));
-                group.remedy = Some(Remedy { advice, command: None, risk: None });
+                let has_failed =
+                    fleet.summary().is_some_and(|it| it.failed.contains_key(&group.group));
+                let offer = group.remedy.take().filter(|_| has_failed);
+                let (command, risk) = offer.map(|it| (it.command, it.risk)).unwrap_or_default();
+                group.remedy = Some(Remedy { advice, command, risk });
             }
             let is_silent = |it: &Name| overview.unreachable.contains_key(it);
             if let Some(roster) = silent_roster(record, group, is_silent) {
@@ -199,8 +203,8 @@ pub fn silent_roster<'a>(
 ) -> Option<&'a [Name]> {
     let name = &group.group;
     let roster = &record.description().groups.get(name)?.roster;
-    let has_run = !is_directory_group(name) && !record.is_starting(name);
-    let is_stranded = has_run && !group.has_primary && !super::asks_for_force(group);
+    let is_stranded =
+        !is_directory_group(name) && !group.has_primary && !super::asks_for_force(group);
     (is_stranded && roster.iter().all(is_silent)).then_some(roster)
 }
 
