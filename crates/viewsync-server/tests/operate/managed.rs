@@ -77,6 +77,7 @@ fn a_group_waits_to_be_joined_and_is_not_started_by_a_later_process() {
     cluster.run("init never").expect(1, &["viewsync create"]);
     // Only an operator starts it, and never as a group that is known to be new.
     cluster.run("status never").expect(3, &["may have run unseen", "viewsync force never"]);
+    std::thread::spawn(move || while call(&mut member, &["NEXT", "never"]).is_ok() {});
     cluster.run("force never --yes").expect(0, &["data may have been lost"]);
     cluster.run("remove never --yes").expect(0, &["removed never"]);
 }
