@@ -76,6 +76,14 @@ class Fleet:
         hosts = ", ".join(self.hosts[it] for it in names)
         sh(f"nft 'add element ip bench dark {{ {hosts} }}; {verb} element ip bench dark {{ {hosts} }}'")
 
+    def cut_between(self, one: str, other: str) -> None:
+        these, those = ("{ %s }" % ", ".join(host for it, host in self.hosts.items() if self.racks[it] == rack) for rack in (one, other))
+        rules = f"ip saddr {these} ip daddr {those} drop; ip saddr {those} ip daddr {these} drop;"
+        sh(f"nft 'table ip cut {{ chain arriving {{ type filter hook prerouting priority 0; {rules} }}; }}'")
+
+    def mend(self) -> None:
+        sh("nft delete table ip cut")
+
     async def start(self, names: list[str]) -> None:
         def launch(name: str) -> Life:
             command = ["nsenter", f"--net=/run/netns/{name}", f"{self.binaries}/viewsync-cache", "serve", "--name", name, "--data-dir", name]

@@ -482,7 +482,7 @@ impl Router {
             | Purpose::Inquiry(_)
             | Purpose::Notice
             | Purpose::Referral(_)
-            | Purpose::Trial => {}
+            | Purpose::Trial(_) => {}
         }
     }
 }

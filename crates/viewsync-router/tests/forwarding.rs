@@ -475,9 +475,22 @@ fn a_relay_that_withholds_a_confirmation_is_not_used_for_the_next_attempt() {
     assert_ne!(first_hops[0], first_hops[1]);
 }
 
-/// Of 600 servers only the owner answers. A call to any other fails when its dial times out.
 #[test]
 fn silent_relays_delay_the_first_write_and_no_other() {
+    let waits = waits_of_writes(false, |first_hop| first_hop == "a");
+    assert!(waits[0] < 7000 && waits[1..].iter().all(|it| *it < 100), "{waits:?}");
+}
+
+#[test]
+fn a_relay_that_cannot_reach_the_owner_delays_the_first_write_and_no_other() {
+    let usual = std::cell::OnceCell::new();
+    let waits =
+        waits_of_writes(true, |first_hop| usual.get_or_init(|| first_hop.to_owned()) != first_hop);
+    assert!(waits[0] < 7000 && waits[1..].iter().all(|it| *it < 100), "{waits:?}");
+}
+
+/// Ten writes, 12 s apart, in a fleet of 600. A question that does not get through fails when a dial times out.
+fn waits_of_writes(is_relay_up: bool, gets_through: impl Fn(&str) -> bool) -> Vec<u128> {
     let mut it = Outsider::new();
     let servers = (0..600).map(|number| format!("s{number:03}").parse().unwrap());
     let group = FiledGroup { roster: vec!["a".parse().unwrap()], ..FiledGroup::default() };
@@ -493,13 +506,18 @@ fn silent_relays_delay_the_first_write_and_no_other() {
         while it.now - began < Duration::from_secs(12) {
             it.now = it.now + Duration::from_millis(10);
             while let Some((_, ticket)) = dials.pop_front_if(|(at, _)| *at <= it.now) {
-                it.router.handle_reply(it.now, ticket, Err(AskFailure::NotDelivered));
+                let failure = AskFailure::NotDelivered;
+                let reply = is_relay_up.then(|| encode(&Reply::Failed(failure))).ok_or(failure);
+                it.router.handle_reply(it.now, ticket, reply);
             }
             it.router.poll(it.now);
             while let Some(action) = it.router.poll_action() {
-                let Action::Ask(ticket, to, question) = action else { continue };
+                let Action::Ask(ticket, to, mut question) = action else { continue };
+                if let Ok(Question::Relay(_, inner)) = minicbor::decode(&question) {
+                    question = inner;
+                }
                 let reply = match minicbor::decode(&question).unwrap() {
-                    _ if &*to != "a" => {
+                    _ if !gets_through(&to) => {
                         dials.push_back((it.now + Duration::from_secs(2), ticket));
                         continue;
                     }
@@ -517,7 +535,7 @@ fn silent_relays_delay_the_first_write_and_no_other() {
         }
         assert_eq!(it.heard(), "+OK\r\n");
     }
-    assert!(waits[0] < 7000 && waits[1..].iter().all(|it| *it < 100), "{waits:?}");
+    waits
 }
 
 #[test]

@@ -62,7 +62,7 @@ pub struct Group {
 /// How the present owner is being tried.
 #[derive(Default)]
 pub(super) struct Approach {
-    /// The way to take instead of the usual, and until when.
+    /// The way to take instead of the usual, and when that is next due for a trial. It is kept until that passes one.
     pub detour: Option<(Way, Time)>,
     pub pause: Duration,
     pub not_before: Time,

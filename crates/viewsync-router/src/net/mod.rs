@@ -51,8 +51,8 @@ pub enum Purpose {
     /// Only to tell.
     Notice,
     Referral(GroupId),
-    /// To see whether a relay that has failed is back.
-    Trial,
+    /// To see whether what has failed is back: the usual way to this group's owner, or else a relay.
+    Trial(Option<GroupId>),
 }
 
 /// A question that is under way.
@@ -255,13 +255,29 @@ impl Net {
     }
 
     fn way_to(&self, id: GroupId) -> Way {
-        let detour = self.groups[id].approach.detour.as_ref();
-        detour.filter(|(_, until)| self.clock.now < *until).map_or(Way::Usual, |it| it.0.clone())
+        self.groups[id].approach.detour.as_ref().map_or(Way::Usual, |it| it.0.clone())
+    }
+
+    fn end_trial(&mut self, group: Option<GroupId>, asked: &Asked, has_passed: bool) {
+        let detour = group.map(|id| &mut self.groups[id].approach.detour);
+        match (detour, has_passed) {
+            (None, true) => self.paths.note_passed_trial(&asked.to),
+            (Some(detour), true) => *detour = None,
+            (Some(Some((_, due))), false) => *due = self.clock.now + DETOUR_LASTS,
+            (_, false) => {}
+        }
     }
 
     /// Call it only with an [open term](Net::open_term). Returns the ticket.
     pub fn ask_owner(&mut self, id: GroupId, question: Question, purpose: Purpose) -> u64 {
         let owner = self.groups[id].placement().expect("a term is open").owner().clone();
+        let group = &mut self.groups[id];
+        if let Some((_, due)) = group.approach.detour.as_mut().filter(|it| it.1 <= self.clock.now) {
+            *due = Time::NEVER;
+            let (group, known) = (group.name.clone(), group.term());
+            let trial = Question::Locate { group, known, is_overdue: false };
+            self.ask(owner.clone(), Way::Usual, trial, Purpose::Trial(Some(id)));
+        }
         self.ask(owner, self.way_to(id), question, purpose)
     }
 
@@ -280,7 +296,7 @@ impl Net {
 
     fn ask(&mut self, to: Name, way: Way, question: Question, purpose: Purpose) -> u64 {
         if let Some(relay) = self.paths.begin_trial(&to, self.clock.now) {
-            self.ask(relay, Way::Direct, Question::Groups(None), Purpose::Trial);
+            self.ask(relay, Way::Direct, Question::Groups(None), Purpose::Trial(None));
         }
         let (ticket, mut first_hop) = (self.new_ticket(), to.clone());
         if to == self.config.server {
@@ -338,10 +354,8 @@ impl Net {
             | Purpose::Feed(id)
             | Purpose::Test(id) => id,
             Purpose::Notice => return None,
-            Purpose::Trial => {
-                if !matches!(reply, Reply::Failed(_)) {
-                    self.paths.note_passed_trial(&asked.to);
-                }
+            Purpose::Trial(group) => {
+                self.end_trial(group, &asked, !matches!(reply, Reply::Failed(_)));
                 return None;
             }
             Purpose::Census(extent) => {

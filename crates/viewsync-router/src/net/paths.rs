@@ -141,7 +141,8 @@ fn share_of(server: &Name) -> usize {
     usize::from(slot(server.as_bytes())) % ROW_RELAYS
 }
 
-/// For each share: its own row's relay and then those of the next rows, with any in its own rack first.
+/// For each share: its own row's relay and then those of the next rows, taken from each rack in turn, and its own first.
+/// So if its rack cannot reach an owner's, the way aside leads through another.
 fn relays_of(me: &Name, servers: &dyn FiledServers) -> [Vec<Name>; ROW_RELAYS] {
     let placed = |it| (servers.get(it).and_then(|it| it.rack), it);
     let mut all = Vec::from_iter(servers.names().into_iter().map(placed));
@@ -155,8 +156,13 @@ fn relays_of(me: &Name, servers: &dyn FiledServers) -> [Vec<Name>; ROW_RELAYS] {
         // The places shift, or racks that are dealt out in turn could have one share's relays in every row.
         let relays = rows.clone().cycle().skip(own_row).take(rows.len());
         let relays = relays.filter_map(|(number, row)| row.get((share + number / 2) % ROW_RELAYS));
-        let mut relays = Vec::from_iter(relays.take_while(|it| **it != own));
-        relays.sort_by_key(|it| it.0 != own.0);
+        let mut turns = BTreeMap::new();
+        let mut relays =
+            Vec::from_iter(relays.take_while(|it| **it != own).map(|(rack, relay)| {
+                let turn = turns.entry(rack).and_modify(|it| *it += 1).or_insert(0);
+                ((*turn, *rack != own.0), *relay)
+            }));
+        relays.sort_by_key(|it| it.0);
         relays.into_iter().take(RELAYS_TRIED).map(|it| it.1.clone()).collect()
     })
 }
@@ -227,13 +233,14 @@ mod tests {
     }
 
     #[test]
-    fn a_server_uses_the_relays_of_its_own_rack() {
+    fn a_server_uses_the_relays_of_its_own_rack_and_then_those_of_others() {
         for (servers, racks) in [(600, 3), (600, 5), (192, 4), (200, 2)] {
             let fleet = Dealt((0..servers).map(name).collect(), racks);
             let rack = |it: &Name| fleet.get(it).unwrap().rack;
             for server in &fleet.0 {
                 let relays = relays_of(server, &fleet);
                 assert!(relays.iter().flat_map(|it| it.first()).all(|it| rack(it) == rack(server)));
+                assert!(relays.iter().flat_map(|it| it.get(1)).all(|it| rack(it) != rack(server)));
             }
         }
     }
