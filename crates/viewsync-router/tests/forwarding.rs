@@ -505,7 +505,8 @@ fn waits_of_writes(is_relay_up: bool, gets_through: impl Fn(&str) -> bool) -> Ve
         let began = it.now;
         while it.now - began < Duration::from_secs(12) {
             it.now = it.now + Duration::from_millis(10);
-            while let Some((_, ticket)) = dials.pop_front_if(|(at, _)| *at <= it.now) {
+            while let Some(&(_, ticket)) = dials.front().filter(|(at, _)| *at <= it.now) {
+                dials.pop_front();
                 let failure = AskFailure::NotDelivered;
                 let reply = is_relay_up.then(|| encode(&Reply::Failed(failure))).ok_or(failure);
                 it.router.handle_reply(it.now, ticket, reply);
