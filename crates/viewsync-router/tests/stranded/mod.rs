@@ -83,6 +83,19 @@ fn a_sentinel_that_has_lost_the_owner_says_so_again_and_again() {
 }
 
 #[test]
+fn a_client_that_was_sent_here_for_one_group_is_closed_while_it_uses_another() {
+    let mut it = deposed_owner();
+    it.router.handle_replica(&"h".parse().unwrap(), Output::Route(Route::Minority));
+    let closes = |_: &u32| {
+        it.wait(1000);
+        it.say("GET h:seat\n");
+        assert_eq!(it.heard(), "-CLUSTERDOWN\r\n");
+        it.router.flow(1) == Flow::Finish
+    };
+    assert_eq!((1..10).find(closes), Some(6));
+}
+
+#[test]
 fn a_tracking_connection_is_closed_only_if_its_library_will_track_again() {
     for (library, is_closed) in [("Lettuce", false), ("redis-py", true), ("", false)] {
         let mut it = deposed_owner();

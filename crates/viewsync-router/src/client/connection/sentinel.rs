@@ -36,7 +36,7 @@ impl Connection {
     pub fn close_if_stranded(&mut self, net: &Net) {
         if let Some(Refusals { last_group, lasted, .. }) = self.refusals
             && lasted >= STRANDED_AFTER
-            && net.groups[last_group].referrals.are_received
+            && may_have_been_referred(net, last_group)
             && self.is_at_rest()
         {
             self.stage = Stage::Finishing;
@@ -130,6 +130,12 @@ impl Connection {
         let waited = cx.net.clock.running - self.held_since.unwrap_or(cx.net.clock.running);
         if is_known || waited >= LOOKUP_WAIT { Ok(()) } else { Err(Halt::Later) }
     }
+}
+
+/// A client that was sent here for one group uses the keys of any, as it must once its own have moved.
+fn may_have_been_referred(net: &Net, refused: GroupId) -> bool {
+    let mut groups = net.groups.holders().iter().filter(|id| net.is_down(**id)).chain([&refused]);
+    groups.any(|id| net.groups[*id].referrals.are_received)
 }
 
 /// A host and a port.
