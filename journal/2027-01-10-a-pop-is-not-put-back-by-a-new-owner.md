@@ -33,6 +33,8 @@ Two more ways turned up on the way:
 
 **Cost.** A group that has had a blocking pop makes one more decision in each term. It has the table, which is usually a few hundred bytes, and at most 4 MiB. Each member keeps that, and the owner two. A list adds about 50 bytes to its first pop of a term, and a sorted set to every pop. None of this was timed.
 
+**A mistake.** The first version signed again at once if that was refused, as it is during a change of view, and so spun until the next view. The simulator's `--workers` seeds caught it in CI, since I had run only `--cache` and `--moves`. It now waits 10 ms.
+
 **What is left.** The element is lost, and that is logged, if an owner since has run 0.4.0, or was replaced before its first decision.
 
 **Tests.** The script of this name in six cases, the replica's `tests/loans.rs`, and the planted mistakes `loans-*`.

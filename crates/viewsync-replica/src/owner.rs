@@ -38,6 +38,8 @@ const SWEEP_EVERY: Duration = Duration::from_millis(50);
 const PAUSED_BATCH_WAITS: Duration = Duration::from_millis(1);
 /// A write is tried again this long after the disk had no room for one.
 const DISK_FULL_FOR: Duration = Duration::from_millis(250);
+/// Likewise for loans, after any refusal.
+const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(10);
 /// No real fleet has this many in a term. To forget one would let in an attempt that its router has given up on.
 const MOST_SESSIONS: usize = 1 << 20;
 /// Covers a decision's own fields, and each record's.
@@ -119,6 +121,8 @@ pub struct Owner {
     disk_full_until: Time,
     batching: Batching,
     next_sweep_at: Time,
+    /// No round is begun before this only for the sake of loans. One that is refused would begin again at once.
+    signs_at: Time,
     deadlines: Deadlines,
     /// Where the last round that it has settled ends.
     settled: Version,
@@ -154,6 +158,7 @@ impl Owner {
             disk_full_until,
             batching: Batching::new(members),
             next_sweep_at,
+            signs_at: Time::default(),
             deadlines: Deadlines::default(),
             settled: Version(0),
             sender: Sender::default(),
@@ -226,6 +231,7 @@ impl Owner {
             if failure == Uncommitted::Refused(Refusal::DiskFull) {
                 self.disk_full_until = now + DISK_FULL_FOR;
             }
+            self.signs_at = now + SIGN_AGAIN_AFTER;
             self.stand_down(state, outputs);
         }
         self.rounds.len() < before
@@ -512,11 +518,15 @@ impl Owner {
         let now = turn.now.steady();
         let is_empty = self.open.held.is_empty()
             && !self.open.needs_stamp
-            && !turn.state.engine.has_unsealed_loans()
             && turn.state.engine.unsealed_bytes() == 0;
         let is_full = self.is_full(turn);
-        if !self.send_last(turn) || is_empty || self.rounds.len() >= MOST_ROUNDS {
+        if !self.send_last(turn)
+            || is_empty && !turn.state.engine.has_unsealed_loans()
+            || self.rounds.len() >= MOST_ROUNDS
+        {
             return Time::NEVER;
+        } else if is_empty && now < self.signs_at {
+            return self.signs_at;
         }
         if !is_full {
             let under_way = self.rounds.iter().filter(|it| it.paced_at.is_some()).count();
