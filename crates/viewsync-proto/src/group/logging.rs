@@ -4,12 +4,15 @@
 //! follow on, as when a learner takes a snapshot or an epoch begins, it is broken off and a new checkpoint starts
 //! it afresh. Until that is written, a restart finds the old state with no place.
 
+mod head_start;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tracing::{debug, warn};
 
+use self::head_start::HeadStart;
 use super::saved::Saver;
 use super::store::{Head, Kind, Position, Record};
 use super::stream::Logged;
@@ -32,6 +35,7 @@ const USUAL_WAITS_ALLOWED: u32 = 3;
 pub(super) struct Logging {
     /// False for a group that has never had to do with a log, which then pays nothing.
     is_on: bool,
+    head_start: HeadStart,
     /// `None` while the log does not follow on to this server's state.
     logged_view: Option<LoggedView>,
     checkpoint: Option<Box<Saver>>,
@@ -57,7 +61,15 @@ struct LoggedView {
 
 impl Logging {
     pub fn is_on(&self) -> bool {
-        self.is_on
+        self.is_on || self.has_head_start()
+    }
+
+    pub fn has_head_start(&self) -> bool {
+        self.head_start == HeadStart::Running
+    }
+
+    fn is_held_unfinished(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|it| it.is_held_unfinished())
     }
 
     pub fn is_asking_for(&self, id: SnapshotId) -> bool {
@@ -149,16 +161,22 @@ impl Group {
     /// Call as a view has been installed.
     pub(super) fn log_view(&mut self, cx: &mut Context) {
         let is_durable = self.membership().is_some_and(|it| it.view().configuration.durable);
-        if !is_durable {
+        if !is_durable && !self.logging.has_head_start() {
             return self.end_log(cx);
         }
         self.log_news(cx);
-        let Role::Member(member) = &mut self.role else { return };
-        member.await_disk(cx.now);
-        self.logging.is_on = true;
-        self.logging.unsynced.clear();
-        let (Some(logged_view), Some(closed)) =
-            (&mut self.logging.logged_view, self.history.closed())
+        self.log_entry(cx);
+        if is_durable && let Role::Member(member) = &mut self.role {
+            member.await_disk(cx.now);
+            self.logging.is_on = true;
+            self.logging.unsynced.clear();
+            self.end_head_start(cx);
+        }
+    }
+
+    fn log_entry(&mut self, cx: &mut Context) {
+        let (Role::Member(member), Some(logged_view), Some(closed)) =
+            (&self.role, &mut self.logging.logged_view, self.history.closed())
         else {
             return;
         };
@@ -201,6 +219,9 @@ impl Group {
 
     /// Returns whether the role has anything new to act on.
     pub(super) fn step_log(&mut self, cx: &mut Context) -> bool {
+        if self.step_head_start(cx) {
+            return true;
+        }
         let learns_durably =
             matches!(&self.role, Role::Learner(it, _) if it.view().configuration.durable);
         self.logging.is_on |= learns_durably;

@@ -4,7 +4,7 @@
 //! the approval of a member of the old roster, and that one then still names the servers that it went to.
 //!
 //! Likewise it asks to be durable only while its disk has room for a log. Without one it would have no vote in
-//! the next view, not even to undo the change.
+//! the next view, not even to undo the change. And it first writes that log, if it can.
 
 use std::collections::BTreeSet;
 
@@ -20,19 +20,36 @@ use crate::view::View;
 pub(crate) struct Recorded {
     /// The servers that it has, or `None` if the driver keeps no such record.
     servers: Option<BTreeSet<Name>>,
-    refuses_first_log: bool,
+    pub refuses_first_log: bool,
+    first_log: FirstLog,
     pub measure: Measure,
 }
 
+/// The log of a group that is to become durable.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum FirstLog {
+    #[default]
+    Awaited,
+    /// It has taken its room, too.
+    Written,
+    /// It will be written in the durable view.
+    Later,
+}
+
 impl Recorded {
-    /// Whether a member of this view may ask for that.
-    pub fn allows(&self, wanted: &Configuration, view: &View) -> bool {
+    /// Whether a member of this view may ask for that. One that `has_resumed` has no sends to hold up.
+    pub fn allows(&self, wanted: &Configuration, view: &View, has_resumed: bool) -> bool {
         let is_known = |server: &Name| {
             view.configuration.lists(server)
                 || self.servers.as_ref().is_none_or(|it| it.contains(server))
         };
         let needs_first_log = wanted.durable && !view.configuration.durable;
-        wanted.roster.iter().all(is_known) && !(needs_first_log && self.refuses_first_log)
+        let is_ready_for_log = match self.first_log {
+            FirstLog::Awaited if !has_resumed => false,
+            FirstLog::Written => true,
+            FirstLog::Awaited | FirstLog::Later => !self.refuses_first_log,
+        };
+        wanted.roster.iter().all(is_known) && (is_ready_for_log || !needs_first_log)
     }
 }
 
@@ -46,6 +63,15 @@ impl Group {
         if std::mem::replace(&mut self.newcomers.refuses_first_log, !is_allowed) == is_allowed {
             self.ask_again(cx);
         }
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn set_first_log(&mut self, cx: &mut Context, first_log: FirstLog) -> bool {
+        let is_news = std::mem::replace(&mut self.newcomers.first_log, first_log) != first_log;
+        if is_news {
+            self.ask_again(cx);
+        }
+        is_news
     }
 
     pub fn measure_state(&mut self) {

@@ -1,7 +1,7 @@
 //! Durable groups: nothing is said before it is on disk, and a power cut needs no operator.
 
 use viewsync_proto::{Delivery, Origin, Phase, Refusal, SendError, Why};
-use viewsync_sim::{Disk, Health, Layout, MS, MessageId, NEVER, Path, SECOND};
+use viewsync_sim::{Disk, Health, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -301,6 +301,69 @@ fn a_group_that_is_made_durable_confirms_nothing_more_until_its_state_is_on_disk
     stage.send_until_stable(a);
     set_durable(&mut stage, true);
     stage.until_it(a, "wedged");
+    let sale = stage.send_until_stable(a);
+    cut_power(&mut stage, &everyone);
+    stage.start_all(&everyone);
+    assert_returns_whole(&mut stage, &everyone, sale);
+    assert!(stage.has(a, old_sale));
+}
+
+/// Each write of a checkpoint then takes this long.
+fn in_memory_on_slow_disks(write_takes: Micros) -> (Stage, [usize; 3], MessageId) {
+    let (mut stage, everyone @ [a, ..], _) = after_a_sale::<3>();
+    set_durable(&mut stage, false);
+    stage.until(|stage| everyone.iter().all(|&server| !stage.has_log(server, 0)));
+    let sale = stage.send_until_stable(a);
+    everyone.into_iter().for_each(|server| stage.set_write_time(server, write_takes));
+    (stage, everyone, sale)
+}
+
+#[test]
+fn a_group_becomes_durable_only_once_its_members_have_written_their_states() {
+    let (mut stage, everyone @ [a, ..], _) = in_memory_on_slow_disks(16 * SECOND);
+    set_durable(&mut stage, true);
+    stage.wait(SECOND);
+    // The writes that are under way stay slow.
+    everyone.into_iter().for_each(|server| stage.set_write_time(server, 0));
+    let mut sales = Vec::new();
+    while !everyone.iter().all(|&server| stage.has_log(server, 0)) {
+        sales.push(stage.send(a));
+        stage.wait(500 * MS);
+        assert!(stage.is_stable(sales[sales.len() - 1]) && sales.len() < 20);
+    }
+    assert!(sales.len() > 10);
+    cut_power(&mut stage, &everyone);
+    stage.start_all(&everyone);
+    assert_returns_whole(&mut stage, &everyone, sales[0]);
+    assert!(sales.iter().all(|&sale| stage.has(a, sale)));
+}
+
+/// That log lacks the votes and the sends of a view that never waited for it.
+#[test]
+fn a_log_that_is_written_ahead_is_no_log_until_it_has_the_durable_view() {
+    let (mut stage, [a, b, c], _) = in_memory_on_slow_disks(0);
+    stage.set_write_time(c, SECOND);
+    set_durable(&mut stage, true);
+    stage.wait(500 * MS);
+    assert!(!stage.has_log(a, 0) && !stage.has_log(b, 0));
+    stage.set_sync_time(a, 300 * MS);
+    stage.until_it(a, "installed a view");
+    stage.wait(200 * MS);
+    assert!(!stage.has_log(a, 0) && stage.has_log(b, 0));
+    stage.until(|stage| stage.has_log(a, 0));
+}
+
+#[test]
+fn a_log_that_is_written_ahead_follows_the_views_before_the_durable_one() {
+    let (mut stage, everyone @ [a, b, c], old_sale) = in_memory_on_slow_disks(0);
+    stage.set_write_time(c, 3 * SECOND);
+    set_durable(&mut stage, true);
+    stage.wait(500 * MS);
+    stage.set_write_time(c, 0);
+    stage.send_until_stable(a);
+    stage.restart(b, Disk::Kept);
+    stage.until(|stage| everyone.iter().all(|&server| stage.has_log(server, 0)));
+    assert_eq!(stage.count("began its log before the group is durable"), 4);
     let sale = stage.send_until_stable(a);
     cut_power(&mut stage, &everyone);
     stage.start_all(&everyone);

@@ -192,6 +192,11 @@ impl Stores {
         lock(&self.logs).get(group).is_some_and(|it| lock(&it.meter).totals.checkpoints > 0)
     }
 
+    /// What the group's log took of the disk when it was last tended.
+    pub fn used_bytes(&self, group: &Name) -> u64 {
+        lock(&self.logs).get(group).map_or(0, |it| lock(&it.meter).totals.used_bytes)
+    }
+
     /// About what a checkpoint of the group would take.
     pub fn state_bytes(&self, group: &Name) -> Option<u64> {
         lock(&self.logs).get(group).map(|it| it.state_bytes())

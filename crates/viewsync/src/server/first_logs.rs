@@ -91,7 +91,7 @@ impl FirstLogs {
 
     async fn review(&self, sizes: &mut BTreeMap<Name, Size>) -> Option<()> {
         let (known, dir) = (self.measure(sizes)?, self.dir.clone());
-        let all_bytes = Vec::from_iter(known.values().copied());
+        let all_bytes = known.clone();
         let lacks_room = !known.is_empty()
             && tokio::task::spawn_blocking(move || dir.lacks_room_for_logs(&all_bytes))
                 .await

@@ -105,7 +105,7 @@ impl Server {
             return Ok(());
         };
         let state = self.0.hold.lock().ok_or(Error::Stopped)?;
-        let sizes = Vec::from_iter(groups.iter().map(|it| state.snapshot_bytes(it)));
+        let sizes = groups.iter().map(|it| (it.clone(), state.snapshot_bytes(it))).collect();
         drop(state);
         if dir.lacks_room_for_logs(&sizes) {
             Err(Error::NoRoomForLog(first.clone()))

@@ -19,6 +19,8 @@ pub(crate) struct Saver {
     kind: Kind,
     /// The log must be synced this far before anything is written.
     mark: Position,
+    /// Whether all but the last write is to be done.
+    is_held: bool,
     head: Head,
     /// What follows the snapshot's parts.
     rest: Vec<Record>,
@@ -44,6 +46,7 @@ struct Attempt {
     batched: usize,
     writes: u64,
     is_writing: bool,
+    is_finishing: bool,
 }
 
 impl Attempt {
@@ -61,8 +64,9 @@ impl Attempt {
 impl Saver {
     pub fn new(now: Time, head: Head, held: Vec<Record>) -> Saver {
         let rest = [Record::SnapshotEnd].into_iter().chain(held).collect();
-        let (kind, (mark, attempt, failures, progress)) = (Kind::Saved, Default::default());
-        Saver { kind, mark, head, rest, attempt, failures, progressed_at: now, progress }
+        let (kind, (mark, is_held, attempt, failures, progress)) =
+            (Kind::Saved, Default::default());
+        Saver { kind, mark, is_held, head, rest, attempt, failures, progressed_at: now, progress }
     }
 
     /// Its snapshot is of the state that the application has now, so the request goes before all other
@@ -80,6 +84,22 @@ impl Saver {
         inbox.checkpoint_request = Some(id);
         saver.begin_attempt(cx, id);
         saver
+    }
+
+    /// It writes everything, but leaves the file unfinished.
+    pub fn hold(&mut self) {
+        self.is_held = true;
+    }
+
+    pub fn is_held_unfinished(&self) -> bool {
+        let is_written =
+            |it: &Attempt| it.batched == self.rest.len() && it.batch.is_empty() && !it.is_writing;
+        self.is_held && self.attempt.as_ref().is_some_and(is_written)
+    }
+
+    /// Ends the hold, once the log is synced up to `mark`.
+    pub fn finish_after(&mut self, mark: Position) {
+        (self.is_held, self.mark) = (false, mark);
     }
 
     pub fn is_asking_for(&self, id: SnapshotId) -> bool {
@@ -136,7 +156,8 @@ impl Saver {
         }
         let acknowledged = if self.kind == Kind::Saved { inbox.acknowledged() } else { 0 };
         let progress = (acknowledged, self.attempt.as_ref().map_or(0, |it| it.parts));
-        if std::mem::replace(&mut self.progress, progress) != progress {
+        if std::mem::replace(&mut self.progress, progress) != progress || self.is_held_unfinished()
+        {
             self.progressed_at = cx.now;
         }
         if let Some(why) = self.reason_to_end(cx, inbox, has_application, is_superseded) {
@@ -159,7 +180,7 @@ impl Saver {
         let Some(reply) = cx.file().take_reply() else { return false };
         (attempt.is_writing, self.progressed_at) = (false, cx.now);
         if reply.is_ok() {
-            return attempt.batched == self.rest.len();
+            return attempt.is_finishing;
         }
         cx.file().cancel_write(self.kind);
         cx.offer_room();
@@ -207,6 +228,7 @@ impl Saver {
             batched: 0,
             writes: 0,
             is_writing: false,
+            is_finishing: false,
         });
         attempt.push(&Record::Head(Box::new(self.head.clone())));
     }
@@ -221,11 +243,12 @@ impl Saver {
             attempt.push(record);
             attempt.batched += 1;
         }
-        let is_last = attempt.batched == self.rest.len();
-        if attempt.is_full() || is_last {
+        let has_all = attempt.batched == self.rest.len();
+        let is_last = has_all && !self.is_held;
+        if attempt.is_full() || is_last || has_all && !attempt.batch.is_empty() {
             let records = std::mem::take(&mut attempt.batch);
             cx.file().write(self.kind, attempt.writes == 0, records, is_last.then_some(&self.head));
-            (attempt.batch_bytes, attempt.is_writing) = (0, true);
+            (attempt.batch_bytes, attempt.is_writing, attempt.is_finishing) = (0, true, is_last);
             attempt.writes += 1;
             cx.offer_room();
         }
