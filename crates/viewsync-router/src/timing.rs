@@ -77,6 +77,8 @@ pub const FEED_LOST: Duration = ms(3000);
 pub const RESUBSCRIBING: Duration = ms(300);
 /// A library that has dropped its connection makes the next within this long.
 pub const RECONNECTING: Duration = ms(10_000);
+/// How long messages wait for clients to read, once too much is unread. Prompt ones need no more.
+pub const CATCHING_UP: Duration = ms(500);
 /// A client whose invalidation has waited this long is told to drop everything.
 pub const INVALIDATION_WAIT: Duration = ms(300);
 

@@ -20,7 +20,7 @@ use viewsync_resp::{Flow, Handshake};
 use crate::feed::{Feeds, Push};
 use crate::limits::{MODEST_BYTES, READ_BYTES};
 use crate::net::{GroupId, Net};
-use crate::timing::TICK;
+use crate::timing::{CATCHING_UP, TICK};
 use crate::work::{MOST_STEPS, Ration, STEPS_PER_ITEM, Work};
 use crate::{Action, ClientId, Stats};
 
@@ -52,8 +52,8 @@ pub struct Clients {
     renewing: BTreeSet<ClientId>,
     /// Those that something has happened to since the last poll.
     touched: Vec<ClientId>,
-    /// When a client that had much unread last took some.
-    caught_up_at: Time,
+    /// Since when too much has been unread.
+    behind_since: Option<Time>,
     /// For closing those that do not read.
     closing: Ration,
     is_stopping: bool,
@@ -182,9 +182,6 @@ impl Clients {
     pub fn handle_written(&mut self, id: ClientId, bytes: usize, now: Time) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         self.needs_poll |= self.memory.timeout_for_readers().is_some();
-        if connection.outbox.unread_bytes() >= MODEST_BYTES {
-            self.caught_up_at = now;
-        }
         connection.outbox.note_written(bytes);
         (connection.has_unread, connection.written_at) = (connection.outbox.awaits_client(), now);
         let usage = connection.usage();
@@ -408,9 +405,10 @@ impl Clients {
         }
     }
 
-    /// Whether too much is unread, and is being read. More messages would get prompt subscribers closed.
-    pub fn are_catching_up(&self, now: Time) -> bool {
-        self.memory.timeout_for_readers().is_some() && now - self.caught_up_at < 2 * TICK
+    /// Whether too much is unread, but only since a moment ago. More messages could get prompt subscribers closed.
+    pub fn are_catching_up(&mut self, now: Time) -> bool {
+        self.behind_since = self.memory.timeout_for_readers().and(self.behind_since.or(Some(now)));
+        self.behind_since.is_some_and(|it| now - it < CATCHING_UP)
     }
 
     pub fn has_work(&self) -> bool {

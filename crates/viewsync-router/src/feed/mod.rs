@@ -284,7 +284,7 @@ impl Feeds {
         });
     }
 
-    /// `are_catching_up` says that clients have too much unread, and are reading it.
+    /// `are_catching_up` says that clients have too much unread, and may be about to read it.
     pub fn poll(&mut self, net: &mut Net, are_catching_up: bool, sink: Sink) {
         if self.revision != net.groups.revision() {
             self.revise(net, sink);
@@ -617,4 +617,28 @@ impl Feed {
             self.asked = Some(Asking { ticket, version: self.version, term, is_held });
         }
     }
+}
+
+#[test]
+fn news_is_passed_on_although_its_group_has_been_removed() {
+    let id = crate::net::Directory::default().add(&"removed".parse().unwrap());
+    let (mut feeds, mut told) = (Feeds::default(), 0);
+    feeds.track(1, Some(Tracker::Broadcast(vec![Bytes::new()])));
+    let (decision, number, messages, rest_since) = Default::default();
+    let changes = vec![Event::Decision(decision), Event::Changed("seat".into(), None)].into_iter();
+    feeds.undelivered.push_back(Undelivered {
+        id,
+        decision,
+        changes,
+        number,
+        messages,
+        rest_since,
+    });
+    while !feeds.undelivered.is_empty() {
+        feeds.deliver_next_change(Time::default(), &mut |_, _| {
+            told += 1;
+            0
+        });
+    }
+    assert_eq!(told, 1);
 }
