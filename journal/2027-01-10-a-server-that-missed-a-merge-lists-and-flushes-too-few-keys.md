@@ -12,8 +12,10 @@ with `CLUSTERDOWN`, or `INDOUBT` for a flush. A member now tells its router of i
 **Options.** The design had each listing name all its pieces, for the owner to compare. Owners already turn back a batch from a router that has not heard of their
 latest gain, so the router can judge, with no new request that older owners could not read. To plan the listing again would spare the error, but a flush is half done by then.
 
-**What is left, by reading.** If the keys were merged into a second new group, of which the router has heard the name but no piece, that group is not asked until the record arrives. It was not staged.
+**A second way.** If the keys were merged into a group that was split off meanwhile, the router knew that group's name but no piece, and did not ask it. That was first only reasoned. Staged, it showed in two runs of three: `DBSIZE` said 200 of 300, and `FLUSHDB` said `OK` and left 100.
+
+Every listing already waits for a census. Its question now has the asker's version of the record, and a server with a later one adds all that it knows of pieces. To ask every group, even one with no pieces, would also do, but an empty group that is down would then stop every listing. A server of 0.4.0 adds nothing, so a census that only those answer still has the bug.
 
 **Cost.** Such a listing must be repeated.
 
-**Tests.** The script of this name, and the router's `a_listing_fails_if_its_group_turns_out_to_have_keys_that_began_in_an_unknown_one`.
+**Tests.** The script of this name, also with `CASE=second`, `a_census_brings_word_of_the_pieces…`, and the router's `a_listing_fails_if_its_group_turns_out_to_have_keys_that_began_in_an_unknown_one`.

@@ -144,6 +144,11 @@ enum Heard {
 }
 
 impl Peer {
+    fn is_silent(&self, now: Moment) -> bool {
+        matches!(self.heard, Heard::Failure(_))
+            || self.asked.is_some_and(|at| now.steady_us - at.steady_us > TOLERANCE_US)
+    }
+
     fn lead_at(&self, now: Moment, oldest_us: i64) -> Option<Lead> {
         let Heard::Reading(reading) = self.heard else { return None };
         reading.lead_at(now).filter(|_| now.steady_us - reading.at.steady_us < oldest_us)
@@ -255,13 +260,14 @@ impl GroupTime {
     }
 
     fn work_out(&mut self, since_us: i64, now: Moment) -> Option<Lead> {
-        let (mut leads, mut is_complete) = (vec![Lead::default()], true);
+        let (mut leads, mut is_complete, mut is_awaited) = (vec![Lead::default()], true, false);
         for peer in &self.peers {
             let lead =
                 peer.lead_at(now, READING_LASTS_US).filter(|_| peer.heard_since_us >= since_us);
             // A member that never answers is evicted.
             let is_given_up = !peer.is_member && matches!(peer.heard, Heard::Failure(_));
             is_complete &= lead.is_some() || is_given_up;
+            is_awaited |= lead.is_none() && !peer.is_silent(now);
             leads.extend(lead.or(peer.is_member.then_some(Lead::UNKNOWN)));
         }
         if leads.len() == 1 {
@@ -269,7 +275,10 @@ impl GroupTime {
             return is_complete.then(|| self.carry_known(now));
         }
         let lead = Lead::median(leads);
-        (is_complete || lead.most_us - lead.least_us <= TOLERANCE_US).then(|| {
+        // Operators are told of a wider disagreement. With this one, keys are as late as in a view without the silent.
+        let most_doubt_us =
+            if is_awaited { TOLERANCE_US } else { (REPORTED_SKEW_SECONDS * 1e6) as i64 };
+        (is_complete || lead.most_us - lead.least_us <= most_doubt_us).then(|| {
             self.adopt(lead, now);
             lead
         })

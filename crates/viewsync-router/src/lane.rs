@@ -156,6 +156,9 @@ impl Lane {
         if self.waiting.is_empty() && self.sessions.iter().all(|it| it.trip.is_none()) {
             return false;
         }
+        if !net.groups[self.id].may_hold_keys() {
+            self.evacuate(net, clients);
+        }
         // A pause between two failures is no sign of life, so errors do not fall further and further behind.
         let now = net.clock.running;
         let since = self.stall.filter(|(_, last)| now - *last < NEWS_LASTS).map_or(now, |it| it.0);
@@ -168,6 +171,23 @@ impl Lane {
         (0..SESSIONS).for_each(|session| self.try_again(session, net, clients));
         while self.free_session(net).is_some_and(|session| self.begin(session, net, clients)) {}
         true
+    }
+
+    /// Its group has been removed, so no batch will be answered again, and what waits belongs elsewhere.
+    fn evacuate(&mut self, net: &mut Net, clients: &mut Clients) {
+        while let Some(at) = (0..SESSIONS).find(|at| self.is_stranded(*at)) {
+            let session = &mut self.sessions[at];
+            let Some(trip) = session.trip.take() else { break };
+            session.needs_fence |= trip.has_writes;
+            trip.clients.iter().for_each(|client| clients.abandon(net, *client, self.id));
+            self.take_apart(clients, trip.clients);
+        }
+        self.waiting.retain(|client| clients.rehome(net, *client, self.id));
+    }
+
+    fn is_stranded(&self, session: usize) -> bool {
+        self.sessions[session].trip.as_ref().is_some_and(|it| it.ticket.is_none())
+            && !self.is_behind(session)
     }
 
     /// The one to begin next, if any may.
@@ -347,8 +367,11 @@ impl Lane {
         // The group may since have lost these writes, been resumed, and sold the same seats. So it is asked again.
         if is_stale {
             trip.batch.doubt();
-            (trip.stale_confirmations, self.stall) = (trip.stale_confirmations + 1, None);
-            if trip.stale_confirmations < STALE_CONFIRMATIONS {
+            (trip.stale_confirmations, self.stall) =
+                (trip.stale_confirmations.saturating_add(1), None);
+            if trip.stale_confirmations < STALE_CONFIRMATIONS
+                || net.clock.now - trip.made_at < TIMEOUT
+            {
                 session.trip = Some(Trip { ticket: None, ..trip });
                 return;
             }

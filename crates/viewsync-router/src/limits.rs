@@ -58,7 +58,8 @@ pub(crate) const LEAST_SHARE_BYTES: usize = 512;
 pub(crate) const TOLERATED_BACKLOGS: usize = 16;
 /// The same for a group that needs over a second for the work that has been taken in.
 pub(crate) const TOLERATED_WHEN_SLOW: usize = 4;
-/// A batch's writes are in doubt once so many confirmations of them have each waited out a pause of this server.
+/// A batch's writes are in doubt once so many confirmations of them have each waited out a pause of this server,
+/// and it is as old as any request may become.
 pub(crate) const STALE_CONFIRMATIONS: u8 = 4;
 /// Other servers' batches that wait for one replica.
 pub(crate) const IN_HAND_BYTES: usize = 64 << 20;

@@ -380,7 +380,7 @@ impl Router {
             Question::LocateKey(key) => {
                 self.net.lead(self.net.groups.place(&key).map(|it| it.group), None)
             }
-            Question::Groups(digest) => self.net.name_groups(digest),
+            Question::Groups(digest, version) => self.net.name_groups(digest, version),
             Question::Started(group, roster) => {
                 self.net.hear_of(&group, roster);
                 Reply::Declined

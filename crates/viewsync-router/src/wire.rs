@@ -9,7 +9,7 @@ use minicbor::bytes::ByteSlice;
 use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder};
 use viewsync_proto::{Name, tagged};
-use viewsync_replica::{Answer, Batch, Claim, Position, Route, Term};
+use viewsync_replica::{Answer, Batch, Claim, Position, Route, Serial, Term};
 
 use crate::AskFailure;
 
@@ -37,9 +37,10 @@ pub enum Question {
     /// Ask that server this encoded question, and pass its reply back as it is.
     #[n(4)]
     Relay(#[n(0)] Name, #[cbor(n(1), with = "tagged::bytes")] Bytes),
-    /// Name the groups that you know of, unless their names have this digest.
+    /// Name the groups that you know of, unless their names have this digest. Also say where the pieces are, if you
+    /// have a later version of the fleet's record than this.
     #[n(5)]
-    Groups(#[n(0)] Option<u64>),
+    Groups(#[n(0)] Option<u64>, #[n(1)] Option<Serial>),
     /// This group has just started on these servers. The reply says nothing.
     #[n(6)]
     Started(#[n(0)] Name, #[n(1)] Vec<Name>),
@@ -72,7 +73,7 @@ pub enum Reply {
     ShowPass(#[n(0)] u64),
     /// The second says whether this process must have heard of every group that has started. Release 0.3.0 omits it.
     #[n(8)]
-    Groups(#[n(0)] Option<Vec<Name>>, #[n(1)] Option<bool>),
+    Groups(#[n(0)] Option<Vec<Name>>, #[n(1)] Option<bool>, #[n(2)] Option<Vec<Claim>>),
     #[n(9)]
     Noted,
     /// An answer that leaves out requests for pieces that have moved, with all that its router has heard of pieces.

@@ -346,6 +346,24 @@ fn unless_its_owner_says_that_the_key_has_left() {
     assert!(it.heard().starts_with("-INDOUBT"));
 }
 
+#[test]
+fn a_server_that_keeps_being_paused_keeps_asking_for_ten_seconds() {
+    for (pauses, reply) in [(20, "+OK"), (25, "-INDOUBT")] {
+        let mut it = Outsider::new();
+        it.say("SET seat ann\n");
+        let checked = b"\xa4\x00\x81\x01\x01\x81\x05\x02\x45+OK\r\n\x09\xf5";
+        for pause_ms in (0..pauses).map(|_| 400).chain((pauses < 25).then_some(0)) {
+            assert_eq!(it.heard(), "");
+            it.now = it.now + Duration::from_millis(pause_ms);
+            it.end(Reply::Answer(Answer::Replies(
+                minicbor::decode(checked).unwrap(),
+                EraAge::default(),
+            )));
+        }
+        assert!(it.heard().starts_with(reply));
+    }
+}
+
 fn paused_with_a_write() -> Outsider {
     let mut it = Outsider::new();
     it.say("SET seat ann\n");
@@ -427,19 +445,6 @@ fn nor_does_a_relay_or_an_owner_pass_one_on() {
         let Some(Action::Reply(1, reply)) = router.poll_action() else { panic!("no reply") };
         assert_eq!(minicbor::decode::<Reply>(&reply).unwrap().confirms(), !is_paused);
     }
-}
-
-#[test]
-fn a_server_that_is_paused_in_every_round_trip_still_answers() {
-    let mut it = Outsider::new();
-    it.say("SET seat ann\n");
-    for _ in 0..10 {
-        it.now = it.now + Duration::from_millis(400);
-        if !it.batches.is_empty() {
-            it.serve();
-        }
-    }
-    assert!(it.heard().starts_with("-INDOUBT"));
 }
 
 #[test]

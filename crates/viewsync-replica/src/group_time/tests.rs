@@ -142,6 +142,17 @@ fn a_stalled_member_is_waited_for_only_to_settle_a_disagreement() {
 }
 
 #[test]
+fn and_only_briefly_if_that_is_too_small_to_be_reported() {
+    let mut world = World::new(3, &[Some(0), Some(0), None]);
+    let asked = world.moment();
+    assert_eq!(world.time.take_due(asked).len(), 2);
+    world.time.hear(&name(1), asked, Some(asked.wall_us + 300_000), asked);
+    assert_eq!(world.errors_ms(), None);
+    world.true_us += 101_000;
+    assert_eq!(world.errors_ms(), Some((0, 300)));
+}
+
+#[test]
 fn a_founder_goes_by_the_servers_that_have_yet_to_join_it() {
     let mut world = World::new(1, &[Some(HOUR_US), Some(0), Some(0)]);
     assert_eq!(world.errors_ms(), None);

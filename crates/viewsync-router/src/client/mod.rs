@@ -357,6 +357,15 @@ impl Clients {
         self.change(id, |connection, _| connection.note_unconfirmed(group, replies));
     }
 
+    /// For a connection with no run under way. Returns whether it has anything left for this group.
+    pub fn rehome(&mut self, net: &Net, id: ClientId, group: GroupId) -> bool {
+        let Some(connection) = self.connections.get_mut(&id) else { return false };
+        let before = connection.queued_bytes;
+        connection.rehome(net, &mut self.stats, group, &mut self.ready);
+        self.touched.extend((connection.queued_bytes < before).then_some(id));
+        connection.unsend(group)
+    }
+
     pub fn abandon(&mut self, net: &Net, id: ClientId, group: GroupId) {
         self.change(id, |connection, stats| connection.abandon(net, stats, group));
     }

@@ -12,6 +12,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use viewsync_proto::{MAX_MEMBERS, Name, Origin, Time, View};
+use viewsync_replica::Serial;
 
 use super::{Asked, GroupId, Net, Purpose, Way};
 use crate::limits::NEIGHBOURS;
@@ -243,15 +244,24 @@ impl Net {
         for server in Vec::from_iter(next) {
             own = own.or_else(|| Some(digest(&self.known_groups())));
             round.awaited.insert(server.clone());
-            self.ask(server, Way::Usual, Question::Groups(own), Purpose::Census(extent));
+            self.ask(
+                server,
+                Way::Usual,
+                Question::Groups(own, Some(self.groups.version_of_record())),
+                Purpose::Census(extent),
+            );
         }
     }
 
     pub(super) fn handle_census_reply(&mut self, extent: Extent, asked: &Asked, reply: Reply) {
         let is_answer = matches!(reply, Reply::Groups(..));
-        self.census.has_heard_enough |= matches!(reply, Reply::Groups(_, Some(true)));
-        self.census.has_met_an_old_build |= matches!(reply, Reply::Groups(_, None));
-        let names = if let Reply::Groups(Some(names), _) = reply { names } else { Vec::new() };
+        self.census.has_heard_enough |= matches!(reply, Reply::Groups(_, Some(true), _));
+        self.census.has_met_an_old_build |= matches!(reply, Reply::Groups(_, None, _));
+        // A group's name does not show that it has been given keys, perhaps by one that has come and gone.
+        if let Reply::Groups(.., Some(claims)) = &reply {
+            self.hear_of_pieces(claims);
+        }
+        let names = if let Reply::Groups(Some(names), ..) = reply { names } else { Vec::new() };
         let mut new =
             BTreeSet::from_iter(names.iter().filter_map(|it| self.groups.add_if_room(it)));
         new.retain(|id| !self.groups[*id].may_hold_keys());
@@ -269,10 +279,12 @@ impl Net {
     }
 
     /// Answers another server's census.
-    pub fn name_groups(&self, known: Option<u64>) -> Reply {
+    pub fn name_groups(&self, known: Option<u64>, version: Option<Serial>) -> Reply {
         let names = self.known_groups();
         let names = (known != Some(digest(&names))).then(|| names.into_iter().cloned().collect());
-        Reply::Groups(names, Some(self.census.is_informed))
+        let is_behind = version.is_some_and(|it| it < self.groups.version_of_record());
+        let claims = is_behind.then(|| self.groups.claims_to_pieces().collect());
+        Reply::Groups(names, Some(self.census.is_informed), claims)
     }
 
     fn known_groups(&self) -> Vec<&Name> {

@@ -97,7 +97,7 @@ impl Directory {
         self.revision
     }
 
-    /// Rises whenever a piece has changed groups.
+    /// Rises whenever a piece has changed groups, or a group has been removed.
     pub fn moves(&self) -> u64 {
         self.moves
     }
@@ -106,6 +106,7 @@ impl Directory {
     pub fn forget(&mut self, id: GroupId) {
         self[id].agreed = None;
         self[id].heard_on.clear();
+        self.moves += u64::from(!self[id].may_hold_keys());
         self.sort_keys();
     }
 
@@ -148,10 +149,20 @@ impl Directory {
 
     /// All that it has heard, for a router that has asked this group.
     pub fn claims(&self, asked: GroupId) -> Vec<Claim> {
-        let claim = |id, serial, pieces| Claim { group: self[id].name.clone(), serial, pieces };
-        let held =
-            self.pieces.all().map(|it| claim(it.group, it.serial, vec![(*it.piece).clone()]));
-        held.chain(self.gained(asked).map(|it| claim(asked, it, Vec::new()))).collect()
+        let own = |serial| Claim { group: self[asked].name.clone(), serial, pieces: Vec::new() };
+        self.claims_to_pieces().chain(self.gained(asked).map(own)).collect()
+    }
+
+    pub fn claims_to_pieces(&self) -> impl Iterator<Item = Claim> {
+        self.pieces.all().map(|it| Claim {
+            group: self[it.group].name.clone(),
+            serial: it.serial,
+            pieces: vec![(*it.piece).clone()],
+        })
+    }
+
+    pub fn version_of_record(&self) -> Serial {
+        self.pieces.version_of_record()
     }
 
     /// The last move or assignment by which this group is known to have gained pieces.

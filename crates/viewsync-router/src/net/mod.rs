@@ -296,7 +296,7 @@ impl Net {
 
     fn ask(&mut self, to: Name, way: Way, question: Question, purpose: Purpose) -> u64 {
         if let Some(relay) = self.paths.begin_trial(&to, self.clock.now) {
-            self.ask(relay, Way::Direct, Question::Groups(None), Purpose::Trial(None));
+            self.ask(relay, Way::Direct, Question::Groups(None, None), Purpose::Trial(None));
         }
         let (ticket, mut first_hop) = (self.new_ticket(), to.clone());
         if to == self.config.server {

@@ -48,6 +48,10 @@ impl PieceMap {
         self.held.get(origin).map_or(&[], |it| it)
     }
 
+    pub fn version_of_record(&self) -> Serial {
+        self.recorded.0
+    }
+
     pub fn gained(&self, group: GroupId) -> Option<Serial> {
         self.gained.get(&group).copied()
     }

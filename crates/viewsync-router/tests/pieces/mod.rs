@@ -236,6 +236,32 @@ fn a_listing_fails_if_its_group_turns_out_to_have_keys_that_began_in_an_unknown_
 }
 
 #[test]
+fn a_census_brings_word_of_the_pieces_from_a_server_that_has_a_later_record() {
+    let (mut informed, mut it) = (managed(), with_two_owners());
+    let merged = Piece { origin: "gala".into(), prefix: "gala:".into(), ..pieces()[0].clone() };
+    let record = [claims("g", 1, &pieces()), claims("h", 2, &[merged])].concat();
+    informed.router.hear_of_record(it.now, Serial { count: 3, ..Serial::default() }, &record);
+    let group = FiledGroup { roster: vec!["a".parse().unwrap()], settings: movable() };
+    let servers = std::collections::BTreeSet::from(
+        ["a", "x"].map(|it| it.parse::<viewsync::Name>().unwrap()),
+    );
+    let groups = ["g", "h"].map(|name| (name.parse().unwrap(), group.clone())).into();
+    it.router.set_layout(Layout { groups, servers: Box::new(servers) });
+    it.router.handle_input(it.now, 1, b"DBSIZE\n", false);
+    it.router.poll(it.now);
+    for action in Vec::from_iter(std::iter::from_fn(|| it.router.poll_action())) {
+        let Action::Ask(ticket, _, question) = action else { continue };
+        informed.router.handle_question(it.now, &"y".parse().unwrap(), ticket, &question);
+    }
+    while let Some(action) = informed.router.poll_action() {
+        let Action::Reply(ticket, reply) = action else { continue };
+        it.router.handle_reply(it.now, ticket, Ok(reply));
+    }
+    it.wait(600);
+    assert_eq!(it.batches.len(), 2, "one for each group");
+}
+
+#[test]
 fn a_scan_does_not_number_the_shares_while_it_knows_only_the_name_of_a_group() {
     let mut it = with_groups(&["g"]);
     it.router.hear_of(&"a-target".parse().unwrap(), vec!["a".parse().unwrap()]);

@@ -111,7 +111,7 @@ impl Connection {
                 }
             },
             Destination::FirstPiece => net.groups.first_piece().map_or(from, |it| it.0),
-            Destination::Fixed => from,
+            Destination::Fixed => heir(net, from, request, &encoded).unwrap_or(from),
         };
         Ok(vec![(to, request, encoded)])
     }
@@ -170,6 +170,17 @@ impl Connection {
             (id, request, encoded)
         };
         parts.into_iter().zip(numbers).map(request).collect()
+    }
+}
+
+/// If `from` has been removed, the group that takes its place for a command that names no key.
+fn heir(net: &Net, from: GroupId, request: Request, encoded: &[u8]) -> Option<GroupId> {
+    let Kind::Command(command) = request.kind else { return None };
+    match command.route {
+        // Another group's keys would be listed twice.
+        _ if net.groups[from].may_hold_keys() || command.is_listing() => None,
+        Route::Channel => net.groups.home_of_channel(request::words(encoded).get(1)?),
+        _ => net.groups.holders().first().copied(),
     }
 }
 
