@@ -23,4 +23,4 @@ I first tried it without the word on which servers are new, refusing whenever no
 - `a_new_group_starts_and_serves_while_an_unrelated_one_is_down` now first demands the refusal. Then one of the three old servers starts, their group stays down, and the rest is as it was.
 - The other test lost its reason to the new one. `init` now gives up to three distinct reasons, so that test is unchanged.
 - Another scene still omits the group. The old servers take the new file, miss the `init`, and are all put back on the first. I made a process wait for the servers of the groups that it remembers, and that changed nothing: it has no address for them.
-  Every file that it can see says that those servers have left, which is just how an operator drops dead ones. So the manual forbids it, and a managed fleet has no files to put back.
+  Every file that it can see says that those servers have left, which is just how an operator drops dead ones. So the manual forbade it, until [`remove` became the only way to drop a group](2027-01-10-older-files-hide-a-running-group.md).

@@ -1,4 +1,4 @@
-//! Keeps the groups that the fleet file lacks in the data directory, so that they still count after a restart.
+//! Keeps in the data directory the groups that the next fleet file may lack, so that they still count after a restart.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};

@@ -195,8 +195,8 @@ impl Operations {
     }
 
     /// Tells the program of each group that an `init` or a `force` is about to start anywhere in the fleet, and
-    /// of its roster. That is on the operator thread. Only the first call counts.
-    pub fn watch_orders(&self, hear: impl Fn(&Name, &[Name]) + Send + Sync + 'static) {
+    /// of its roster. With no roster, an operator removes the group. That is on the operator thread. Only the first call counts.
+    pub fn watch_orders(&self, hear: impl Fn(&Name, Option<&[Name]>) + Send + Sync + 'static) {
         self.port.order_watcher.get_or_init(|| OrderWatcher(Arc::new(hear)));
     }
 

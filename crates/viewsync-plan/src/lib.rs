@@ -74,8 +74,8 @@ impl Application for Planner {
         let conflict = |(group, share): &(&Name, Share)| {
             let other = shares.overlapping(group, share)?;
             let advice = format!(
-                "It holds some of the same keys as {other}, so a seat may be sold in both. Remove one \
-                 of the two, and check its sales against your system of record."
+                "It holds some of the same keys as {other}, so a seat may have been sold in both. Remove one \
+                 of the two, and check the other against your system of record. If it has halted, refill it."
             );
             Some(((*group).clone(), advice))
         };

@@ -36,9 +36,18 @@ pub struct Operator {
     /// It has come from or through a server that is not on the group's roster, so it gives no rights.
     #[n(4)]
     pub(crate) is_from_outside: Option<bool>,
+    /// It is the owner's own router, which has found another group serving the same keys. It is not encoded.
+    #[cbor(skip)]
+    pub(crate) has_rival: bool,
 }
 
 impl Operator {
+    /// For a `HALT` that is carried out whatever the group holds. No other process can give that.
+    pub fn beside_a_rival() -> Operator {
+        let (refill, era, is_outdated, own_halt, is_from_outside) = Default::default();
+        Operator { refill, era, is_outdated, own_halt, is_from_outside, has_rival: true }
+    }
+
     /// Only a client's own server checks the token, and only the word of the group's own servers counts.
     pub fn note_outsider(&mut self) {
         self.is_from_outside = Some(true);
@@ -172,7 +181,14 @@ impl KnownEra {
     /// this group. A connection that has itself resumed the group counts as opened then.
     pub fn operator(&self, opened: Time, refill: Option<Epoch>) -> Operator {
         let is_outdated = self.began_after(opened);
-        Operator { refill, era: self.id, is_outdated, own_halt: None, is_from_outside: None }
+        Operator {
+            refill,
+            era: self.id,
+            is_outdated,
+            own_halt: None,
+            is_from_outside: None,
+            has_rival: false,
+        }
     }
 }
 

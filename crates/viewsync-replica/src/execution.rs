@@ -350,6 +350,8 @@ impl<'a> Execution<'a> {
             Err(Bar::Refused(refusal::NAMES_ANOTHER_EPOCH.into()))
         } else if self.is_disk_full {
             Err(Bar::Refused(refusal::disk_full(self.group)))
+        } else if caller.operator.is_some_and(|it| it.has_rival) && !self.state.is_halted {
+            Ok(())
         } else if order == Order::Halt && !self.state.is_halted && self.state.engine.key_count() > 0
         {
             Err(Bar::Refused(refusal::not_empty(self.group)))

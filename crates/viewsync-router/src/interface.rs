@@ -40,6 +40,11 @@ pub trait FiledServers: Debug + Send {
 
     /// The one of this name.
     fn get(&self, server: &Name) -> Option<FiledServer<'_>>;
+
+    /// Whether they are those of a managed fleet's record, which a server leaves only when it is retired.
+    fn are_recorded(&self) -> bool {
+        false
+    }
 }
 
 /// Names alone, for a network that has no addresses.

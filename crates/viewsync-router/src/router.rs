@@ -104,15 +104,21 @@ impl Router {
         self.net.learn(id, configuration);
     }
 
-    /// This group is being started on these servers, or was among the [unfiled](Router::unfiled_groups) of an earlier process.
+    /// This group is being started on these servers, or was [remembered](Router::poll_groups_to_remember) by an earlier process.
     pub fn hear_of(&mut self, group: &Name, roster: Vec<Name>) {
-        self.net.hear_of(group, roster);
+        self.net.hear_at_first_hand(group, roster);
     }
 
-    /// The groups that count although the file lacks them, with their servers.
-    pub fn unfiled_groups(&self) -> BTreeMap<Name, Vec<Name>> {
-        let groups = self.net.groups.unfiled().iter().map(|id| &self.net.groups[*id]);
-        groups.map(|it| (it.name.clone(), it.likely_members())).collect()
+    /// An operator has removed this group.
+    pub fn hear_of_removal(&mut self, group: &Name) {
+        self.net.hear_of_removal(group);
+    }
+
+    /// The groups that must count after a restart with any file, with their servers, if they may have changed.
+    pub fn poll_groups_to_remember(&mut self) -> Option<BTreeMap<Name, Vec<Name>>> {
+        self.net.take_news_to_remember().then_some(())?;
+        let groups = self.net.groups_to_remember().map(|id| &self.net.groups[id]);
+        Some(groups.map(|it| (it.name.clone(), it.likely_members())).collect())
     }
 
     /// Asks the group's servers, and these, for its members' addresses and its share.
@@ -385,6 +391,10 @@ impl Router {
                 self.net.hear_of(&group, roster);
                 Reply::Declined
             }
+            Question::Rival(group, roster) => {
+                self.net.hear_of_rival(&group, roster);
+                Reply::Declined
+            }
             Question::Referred(group) => self.net.note_referral(joined(&group)),
             Question::Relay(..) => Reply::Declined,
         };
@@ -480,6 +490,7 @@ impl Router {
             | Purpose::Search(_)
             | Purpose::Census(_)
             | Purpose::Inquiry(_)
+            | Purpose::Rival(_)
             | Purpose::Notice
             | Purpose::Referral(_)
             | Purpose::Trial(_) => {}
@@ -540,6 +551,7 @@ impl Router {
         self.announcer.poll(net, &feeds.topics, &mut clients.sink());
         self.courier.poll(net);
         net.poll_inquiries();
+        net.poll_rivals();
         net.poll_searches();
         net.poll_census();
     }

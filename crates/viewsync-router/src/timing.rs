@@ -62,6 +62,8 @@ pub const LOOKUP_WAIT: Duration = ms(500);
 pub const SCRIPT_WAIT: Duration = ms(1000);
 /// How long a reply shows that its server is there, or a lookup that it need not be repeated.
 pub const NEWS_LASTS: Duration = ms(1000);
+/// A group halts only beside a rival that runs for this long. One that has been removed stops sooner, once it is heard from.
+pub const RIVAL_LASTS: Duration = ms(3000);
 /// How often a server whose clients listen to every group asks whether its file lacks one.
 pub const CENSUS_EVERY: Duration = ms(3000);
 /// How long a relay or a path that has failed is avoided.

@@ -47,6 +47,9 @@ pub enum Question {
     /// Sentinel clients are being sent to you.
     #[n(7)]
     Referred(#[n(0)] Name),
+    /// This group, on these servers, may serve some keys of one that you own. The reply says nothing.
+    #[n(8)]
+    Rival(#[n(0)] Name, #[n(1)] Vec<Name>),
 }
 
 #[derive(Encode, Decode)]

@@ -597,6 +597,7 @@ mod limits;
 mod local;
 mod lost_watches;
 mod pieces;
+mod rivals;
 mod scripts;
 mod stranded;
 mod turns;

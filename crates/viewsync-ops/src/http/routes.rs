@@ -66,9 +66,9 @@ impl fmt::Debug for Answerer {
     }
 }
 
-type HearOrder = dyn Fn(&Name, &[Name]) + Send + Sync;
+type HearOrder = dyn Fn(&Name, Option<&[Name]>) + Send + Sync;
 
-/// Is told of each group that an operator is about to start.
+/// Is told of each group that an operator is about to start, or removes.
 #[derive(Clone)]
 pub(crate) struct OrderWatcher(pub Arc<HearOrder>);
 
@@ -422,7 +422,7 @@ impl Port {
             fences
                 .iter()
                 .filter(|it| !is_directory_group(&it.group))
-                .for_each(|it| hear(&it.group, &it.configuration.roster));
+                .for_each(|it| hear(&it.group, Some(&it.configuration.roster)));
         }
         fences.iter_mut().for_each(|it| it.based_on = based_on.map(|it| it.to_string()));
         let server = self.server.clone();
@@ -447,6 +447,7 @@ impl Port {
             return say(StatusCode::CONFLICT, why);
         }
         tracing::warn!(%group, "an operator removes the group");
+        self.order_watcher.get().into_iter().for_each(|it| it.0(&group, None));
         let server = self.server.clone();
         self.carry_out(async move { server.remove(&group).await }).await
     }

@@ -150,7 +150,8 @@ impl Net {
     /// A process asks from its start, since a server may have died by the time that a client needs its answer.
     /// Only the file's first server asks the whole fleet, and the others hear from it, or from those that have.
     fn become_informed(&mut self) {
-        if !self.is_uninformed() {
+        // Even if no key is left for another group, a [rival](super::rivals) may have been started or passed over.
+        if self.census.is_informed {
         } else if self.census.has_heard_enough {
             self.census.is_informed = !self.is_inquiring_after_a_new_name();
             self.has_news |= self.census.is_informed;

@@ -237,6 +237,19 @@ impl Directory {
         self.sort_keys();
     }
 
+    /// The others that have some of its keys, by what they were last seen with or else by the file. None is movable.
+    pub fn overlapping(&self, id: GroupId) -> Vec<GroupId> {
+        let Some(share) = self[id].agreed_share().filter(|_| !self.is_movable(id)) else {
+            return Vec::new();
+        };
+        let overlaps = |other: &GroupId| {
+            let filed = self[*other].filed.as_ref().map(|it| &it.settings.share);
+            let theirs = self[*other].agreed_share().or(filed);
+            *other != id && theirs.is_some_and(|it| it.overlaps(share)) && !self.is_movable(*other)
+        };
+        (0..self.groups.len()).map(GroupId).filter(overlaps).collect()
+    }
+
     /// This group has just been found running. Shares do not overlap, so another that was once seen with
     /// some of its keys has been removed since. One answer does not overrule the file, though.
     pub fn supersede(&mut self, found: GroupId) {

@@ -4,8 +4,9 @@
 //! earlier file, an operator's order or another server. A server disowns a group that it has not joined, and that its own
 //! file lacks. Silence counts as that only from a server that has left the fleet, and only if nobody vouches for the group.
 //!
-//! A server that this file lacks may instead be newer than the file. So it has left only if an earlier file had it,
-//! or if every server of this file has answered, and none has it in its own.
+//! A server that this file lacks may instead be newer than the file, and **files can be put back**. So one that is known
+//! to have been in the fleet has left only by the word of the record, or of an operator who removes the group. Any
+//! other has left if every server of this file has answered, and none has it in its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,8 +23,11 @@ use crate::wire::{Question, Reply};
 pub struct Inquiries {
     under_way: BTreeMap<GroupId, Inquiry>,
     next_at: Time,
-    /// The servers that an earlier file had, and the next one lacked.
-    dropped: BTreeSet<Name>,
+    /// The servers that an earlier file, an order or an earlier process knew of.
+    former: BTreeSet<Name>,
+    /// The groups that an operator has removed.
+    removed: BTreeSet<GroupId>,
+    remembered: (u64, usize, Vec<Vec<Name>>),
 }
 
 /// It asks one server after another, and ends early if one has a view of the group.
@@ -76,7 +80,33 @@ impl Net {
     /// Call it before the next file takes effect.
     pub(super) fn note_dropped_servers(&mut self, next: &dyn FiledServers) {
         let dropped = self.servers.names().into_iter().filter(|it| next.get(it).is_none());
-        self.inquiries.dropped.extend(dropped.cloned());
+        self.inquiries.former.extend(dropped.cloned());
+        self.inquiries.removed.retain(|id| self.groups[*id].filed.is_none());
+    }
+
+    /// An operator is starting this group, or an earlier process counted it.
+    pub fn hear_at_first_hand(&mut self, group: &Name, roster: Vec<Name>) {
+        self.inquiries.removed.retain(|id| self.groups[*id].name != *group);
+        self.inquiries.former.extend(roster.iter().cloned());
+        self.hear_of(group, roster);
+    }
+
+    pub fn hear_of_removal(&mut self, group: &Name) {
+        self.inquiries.removed.extend(self.groups.add_if_room(group));
+    }
+
+    /// The groups that the next process must count, whatever file it is given.
+    pub fn groups_to_remember(&self) -> impl Iterator<Item = GroupId> {
+        let filed = self.groups.holders().iter().filter(|_| !self.servers.are_recorded());
+        let all = self.groups.unfiled().iter().chain(filed).copied();
+        all.filter(|id| !self.inquiries.removed.contains(id))
+    }
+
+    /// Whether those, or their servers, may have changed since the last call. It looks only at those that the file lacks.
+    pub fn take_news_to_remember(&mut self) -> bool {
+        let rosters = self.groups.unfiled().iter().map(|id| self.groups[*id].likely_members());
+        let now = (self.groups.revision(), self.inquiries.removed.len(), rosters.collect());
+        std::mem::replace(&mut self.inquiries.remembered, now) != self.inquiries.remembered
     }
 
     pub(super) fn is_inquiring_after(&self, id: GroupId) -> bool {
@@ -141,8 +171,11 @@ impl Net {
         let is_unfiled = |server: &Name| self.servers.get(server).is_none();
         let have_all_answered = fleet.iter().all(|it| inquiry.has_answer_from(it));
         let is_removed = inquiry.shows_removal(|server| {
-            let is_in_no_file = have_all_answered && !inquiry.filed_elsewhere.contains(server);
-            is_unfiled(server) && (is_in_no_file || self.inquiries.dropped.contains(server))
+            let has_left = match self.inquiries.former.contains(server) {
+                true => self.servers.are_recorded(),
+                false => have_all_answered && !inquiry.filed_elsewhere.contains(server),
+            };
+            is_unfiled(server) && (has_left || self.inquiries.removed.contains(&id))
         });
         if !is_removed && inquiry.shows_removal(is_unfiled) {
             inquiry.add(fleet.into_iter().cloned());

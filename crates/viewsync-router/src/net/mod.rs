@@ -9,6 +9,7 @@ mod passes;
 mod paths;
 mod pieces;
 mod referrals;
+mod rivals;
 mod search;
 mod slots;
 
@@ -24,6 +25,7 @@ pub use group::{Membership, Reach};
 use inquiry::Inquiries;
 use passes::Passes;
 use paths::{Paths, Way};
+use rivals::{Pair, Rivals};
 pub use search::Goal;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
@@ -48,6 +50,8 @@ pub enum Purpose {
     Census(Extent),
     /// To see whether this one exists.
     Inquiry(GroupId),
+    /// To see whether the second group serves keys of the first.
+    Rival(Pair),
     /// Only to tell.
     Notice,
     Referral(GroupId),
@@ -97,6 +101,7 @@ pub struct Net {
     /// Every group in the file has a prefix. One with none leaves no keys for a later group.
     has_keys_left: bool,
     inquiries: Inquiries,
+    rivals: Rivals,
     asked: BTreeMap<u64, Asked>,
     tickets: u64,
     pub actions: VecDeque<Action>,
@@ -130,6 +135,7 @@ impl Net {
             census: Census::default(),
             has_keys_left: true,
             inquiries: Inquiries::default(),
+            rivals: Rivals::default(),
             asked,
             tickets,
             actions,
@@ -364,6 +370,10 @@ impl Net {
             }
             Purpose::Inquiry(id) => {
                 self.handle_inquiry_reply(id, ticket, asked, reply);
+                return None;
+            }
+            Purpose::Rival(pair) => {
+                self.handle_rival_reply(pair, ticket, asked, reply);
                 return None;
             }
             Purpose::Referral(id) => {

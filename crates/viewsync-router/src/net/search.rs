@@ -386,6 +386,7 @@ impl Net {
             && let Some(id) = self.groups.add_if_room(&group)
         {
             self.hear(id, placement, asked_at);
+            self.look_for_rivals(id);
             self.groups.supersede(id);
         }
         referrals

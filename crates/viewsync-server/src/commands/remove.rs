@@ -68,6 +68,14 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
             Err(RequestError::Unreachable(_)) => _ = missed.insert(server),
         }
     }
+    // The others may count it still, if their files have dropped its servers too.
+    if refused.is_empty() {
+        let others = survey.answers.keys().filter(|it| !holders.contains(it));
+        let replies = client.remove(&Vec::from_iter(others.cloned()), &name).await;
+        missed.extend(replies.into_iter().filter_map(|(server, reply)| {
+            matches!(reply, Err(RequestError::Unreachable(_))).then_some(server)
+        }));
+    }
     if !removed.is_empty() {
         say(format_args!("removed {name} at {}", few(removed, 8)));
     }
@@ -142,10 +150,12 @@ async fn by_tombstone(mut fleet: ManagedFleet, name: &Name, yes: bool) -> anyhow
 async fn look(client: &Client, name: &Name) -> anyhow::Result<(GroupOverview, Survey)> {
     let (fleet, survey) = (client.fleet(), client.survey_with(name).await);
     let any_is_silent = fleet.servers().iter().any(|it| !survey.answers.contains_key(&it.name));
-    ensure!(
-        any_is_silent || is_known(fleet, &survey, name) || survey.past_servers.contains_key(name),
-        "the fleet file has no group {name}, and no server knows it"
-    );
+    if !any_is_silent && !is_known(fleet, &survey, name) && !survey.past_servers.contains_key(name)
+    {
+        // A cache that has only heard of it does not say so, and fails listings until it is told.
+        client.remove(&Vec::from_iter(survey.answers.keys().cloned()), name).await;
+        anyhow::bail!("the fleet file has no group {name}, and no server knows it any longer");
+    }
     Ok((GroupOverview::merge(name, fleet, &survey), survey))
 }
 
