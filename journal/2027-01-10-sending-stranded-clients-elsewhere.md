@@ -6,7 +6,7 @@
 
 | Library | Looks again when | So a server now |
 | --- | --- | --- |
-| node-redis | Its one sentinel publishes anything. It then asks each in turn, once | Says `+sdown` every 2 s while it has no owner for a group that it was asked for |
+| node-redis | Its one sentinel publishes anything. It then asks each in turn, once | Says `+sdown`, [ever more seldom](2027-01-10-another-groups-outage-hangs-node-redis.md), while it has no owner for a group that it was asked for |
 | Jedis | A sentinel says `+switch-master` | Follows such a group from outside too, while it has subscribers (`announcer.rs`) |
 | Cluster clients | They get `MOVED`. Jedis then asks that same connection for the map | Says `MOVED` of another member after 5 s, and that connection's map agrees |
 | Redisson in cluster mode | Every 5 s, at some master | Names the others in turn if it reaches no group, and itself if it reaches another |

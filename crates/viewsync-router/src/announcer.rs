@@ -3,14 +3,14 @@
 //! Most libraries ask for an owner once, and then only listen. So a server that has answered owes them the next owner,
 //! even from outside the group, and owes them word if it can no longer tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync_proto::{Name, Time};
 
 use crate::client::client_address;
 use crate::feed::{Kind, SWITCH_MASTER, Sink, Topics};
 use crate::net::{GroupId, Net};
-use crate::timing::{DOWN_IS_ANNOUNCED_EVERY, TICK, TIMEOUT};
+use crate::timing::{DOWN_IS_ANNOUNCED_EVERY, OLD_DOWN_IS_ANNOUNCED_EVERY, TICK, TIMEOUT};
 
 const OWNER_DOWN_HERE: &[u8] = b"+sdown";
 /// node-redis's pattern for that.
@@ -21,7 +21,10 @@ pub struct Announcer {
     /// The owner that each group's clients were last told of.
     owners: BTreeMap<GroupId, Name>,
     looks_at: Time,
-    tells_of_down_at: Time,
+    /// The followed groups that had no owner at the last look, and when the latest of them lost it.
+    down: BTreeSet<GroupId>,
+    went_down_at: Time,
+    told_of_down_at: Option<Time>,
     is_seeking: bool,
 }
 
@@ -73,7 +76,8 @@ impl Announcer {
     }
 
     fn look(&mut self, net: &mut Net, has_subscribers: bool, topics: &Topics, sink: Sink) {
-        let (now, may_tell_of_down) = (net.clock.now, net.clock.running >= self.tells_of_down_at);
+        let now = net.clock.now;
+        let was_down = std::mem::take(&mut self.down);
         self.is_seeking = false;
         for id in net.groups.holders().to_vec() {
             let group = &net.groups[id];
@@ -82,9 +86,8 @@ impl Announcer {
                 && let Some(placement) = group.placement()
             {
                 self.tell_of_owner(net, id, placement.owner(), topics, sink);
-            } else if is_followed && may_tell_of_down && net.is_down(id) {
-                self.tells_of_down_at = net.clock.running + DOWN_IS_ANNOUNCED_EVERY;
-                self.tell_of_down(net, id, topics, sink);
+            } else if is_followed && net.is_down(id) {
+                self.down.insert(id);
             }
             let is_unconfirmed = |at: Time| now - at < TIMEOUT && group.confirmed_at < Some(at);
             if group.is_outside()
@@ -95,5 +98,24 @@ impl Announcer {
                 net.seek_owner(id);
             }
         }
+        let running = net.clock.running;
+        if !self.down.is_subset(&was_down) {
+            self.went_down_at = running;
+        }
+        if let Some(&id) = self.down.first()
+            && running >= self.tells_of_down_at()
+        {
+            self.told_of_down_at = Some(running);
+            self.tell_of_down(net, id, topics, sink);
+        }
+    }
+
+    /// node-redis holds its commands while it asks the sentinels, whichever group it uses, and begins again if more has
+    /// been said meanwhile. A dead sentinel makes that slow, so each pause is as long as the outage has lasted.
+    fn tells_of_down_at(&self) -> Time {
+        self.told_of_down_at.map_or_else(Time::default, |at| {
+            at + (at - self.went_down_at)
+                .clamp(DOWN_IS_ANNOUNCED_EVERY, OLD_DOWN_IS_ANNOUNCED_EVERY)
+        })
     }
 }

@@ -22,8 +22,8 @@ pub(crate) const WINDOW_BYTES: usize = 1 << 20;
 /// The unanswered commands of all connections together.
 pub(crate) const SHARED_BYTES: usize = 64 << 20;
 
-/// A connection that has this much of renewals in hand keeps none for another try.
-pub(crate) const RENEWALS_BYTES: usize = SPARE_BYTES / 2;
+/// The renewals of Redisson's locks that a server keeps for another try, which is about 200,000 locks.
+pub(crate) const RENEWALS_BYTES: usize = 32 << 20;
 /// The most watched keys of ended connections that a server remembers.
 pub(crate) const LOST_WATCHES: usize = 20_000;
 /// The most passes of Redisson's watchdogs that a server remembers, and the most locks.

@@ -50,6 +50,8 @@ pub const STRANDED_AFTER: Duration = ms(5000);
 pub const OWNERLESS_IS_DOWN_AFTER: Duration = ms(1000);
 /// How often Sentinel's subscribers are told that it is.
 pub const DOWN_IS_ANNOUNCED_EVERY: Duration = ms(2000);
+/// The same, once the outage has lasted this long.
+pub const OLD_DOWN_IS_ANNOUNCED_EVERY: Duration = ms(30_000);
 /// The longest that a renewal of Redisson's locks waits, which is a third of its timeout, and the pause before another try.
 pub const RENEWAL_WAIT: Duration = ms(1000);
 /// A lock that lasts longer is treated as if it lasted this long.

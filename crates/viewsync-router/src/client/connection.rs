@@ -231,10 +231,7 @@ impl Connection {
         let unstarted =
             self.input.len() + self.parser.held_bytes() + held + self.transaction.bytes();
         Usage {
-            requests: unstarted
-                + self.queued_bytes
-                + self.outbox.slot_bytes()
-                + self.renewals.bytes,
+            requests: unstarted + self.queued_bytes + self.outbox.slot_bytes(),
             writable: self.outbox.writable_bytes,
             held: self.outbox.held_bytes,
         }

@@ -109,6 +109,7 @@ impl Clients {
             self.memory.recount(&mut connection.counted, Usage::default());
             self.turns.forget(&mut connection);
             connection.scripts.forget(&mut self.texts);
+            self.watchdogs.forget(&connection.renewals);
             connection.outbox.release_redirects(u64::MAX);
             self.pass_on(id, connection.outbox.redirects);
         }

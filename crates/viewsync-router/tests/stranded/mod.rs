@@ -76,10 +76,14 @@ fn a_sentinel_that_has_lost_the_owner_says_so_again_and_again() {
     it.wait(5000);
     assert!(!it.heard().contains("pmessage"));
     it.placement = None;
-    it.wait(5000);
-    it.heard();
-    it.wait(6000);
-    assert_eq!(it.heard().matches("master g a 1").count(), 3);
+    let mut told_at = Vec::new();
+    for second in 0..100 {
+        it.wait(1000);
+        told_at.extend(it.heard().matches("master g a 1").map(|_| second));
+    }
+    assert!(told_at[0] < 5, "{told_at:?}");
+    let pauses = Vec::from_iter(told_at.windows(2).map(|it| it[1] - it[0]));
+    assert_eq!(pauses, [2, 2, 4, 8, 16, 30, 30]);
 }
 
 #[test]

@@ -80,6 +80,18 @@ fn a_client_is_asked_for_the_script_before_this_server_takes_its_renewal_over() 
 }
 
 #[test]
+fn a_renewal_that_there_is_no_room_to_keep_gets_its_groups_refusal() {
+    let (mut it, holder) = (Outsider::new(), "x".repeat(10_000));
+    let is_refused = |it: &mut Outsider| {
+        it.say(&format!("{RENEW} 1 seat 30000 {holder}:1\n"));
+        it.end(Reply::Answer(replies(&["-OOM full\r\n"], false)));
+        it.heard() == "-OOM full\r\n"
+    };
+    let kept = (0..4000).position(|_| is_refused(&mut it)).expect("there is a limit");
+    assert!(kept * holder.len() > 28 << 20, "{kept}");
+}
+
+#[test]
 fn a_scripts_own_error_is_passed_on() {
     let mut it = Outsider::new();
     renew(&mut it, "seat");

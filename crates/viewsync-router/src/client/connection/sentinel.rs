@@ -47,6 +47,7 @@ impl Connection {
         self.stage == Stage::Open
             && self.outbox.is_settled()
             && self.has_started_all_input()
+            && self.renewals.is_empty()
             && !self.listening.has_subscriptions()
             && !self.would_lose_tracking()
     }

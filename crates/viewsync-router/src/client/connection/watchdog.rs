@@ -5,6 +5,7 @@
 //!
 //! All that it does with a reply is to stop renewing each lock that is gone. So a [renewal](super::renewal) waits only so long, and
 //! the locks that have no answer by then are reported as worth renewing still. This server then sees to those itself.
+//! It says so only of a renewal that it has room to keep. Any other gets its group's own answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
@@ -39,6 +40,7 @@ pub struct Watchdogs {
     /// Locks that proved to be gone after their renewal was answered. Their watchdog must hear that at its next pass, or it
     /// would overlook the next thread to take one.
     doubtful: BTreeSet<u64>,
+    kept_bytes: usize,
 }
 
 /// One connection's, by their slots, until each lock has had its answer.
@@ -46,7 +48,6 @@ pub struct Watchdogs {
 pub struct Renewals {
     all: BTreeMap<u64, Renewal>,
     changed: Vec<u64>,
-    pub bytes: usize,
 }
 
 struct Renewal {
@@ -66,6 +67,9 @@ struct Renewal {
     /// A part has been sent on to other groups than those.
     has_moved: bool,
     is_answered: bool,
+    /// Whether the server has room to keep it after its answer. It is `None` until that has been asked.
+    is_kept: Option<bool>,
+    refusal: Option<Vec<u8>>,
     /// The first that is the script's own.
     error: Option<Vec<u8>>,
 }
@@ -91,6 +95,17 @@ fn hash(it: impl Hash) -> u64 {
 }
 
 impl Watchdogs {
+    fn keep(&mut self, bytes: usize) -> bool {
+        let has_room = self.kept_bytes + bytes <= RENEWALS_BYTES;
+        self.kept_bytes += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    /// Their connection has ended.
+    pub fn forget(&mut self, renewals: &Renewals) {
+        self.kept_bytes -= renewals.all.values().map(Renewal::kept_bytes).sum::<usize>();
+    }
+
     fn note_outcome(&mut self, locks: &[Lock]) {
         for lock in locks {
             match lock.state {
@@ -125,6 +140,10 @@ impl Renewal {
         size_of::<Renewal>() + words + self.locks.len() * size_of::<Lock>()
     }
 
+    fn kept_bytes(&self) -> usize {
+        if self.is_kept == Some(true) { self.bytes() } else { 0 }
+    }
+
     fn has(&self, is_wanted: impl Fn(State) -> bool) -> bool {
         self.locks.iter().any(|it| is_wanted(it.state))
     }
@@ -147,8 +166,9 @@ impl Renewal {
 
     fn take_reply(&mut self, part: u16, reply: &[u8]) {
         let is_refusal = REFUSALS.iter().any(|it| reply.starts_with(it));
-        if reply.starts_with(b"-") && !is_refusal {
-            self.error.get_or_insert(reply.into());
+        if reply.starts_with(b"-") {
+            if is_refusal { &mut self.refusal } else { &mut self.error }
+                .get_or_insert(reply.into());
         }
         let mut items = reply.split(|it| *it == b'\n').filter(|it| it.starts_with(b":"));
         for lock in self.locks.iter_mut().filter(|it| it.state == State::InPart(part)) {
@@ -162,6 +182,10 @@ impl Renewal {
 
     /// Returns whether its client should wait any longer.
     fn wait(&mut self, net: &Net, watchdogs: &mut Watchdogs) -> bool {
+        let bytes = self.bytes();
+        if !*self.is_kept.get_or_insert_with(|| watchdogs.keep(bytes)) {
+            return self.is_under_way();
+        }
         let now = net.clock.running;
         let under_way = || self.locks.iter().filter(|it| matches!(it.state, State::InPart(_)));
         let (accounts, since) = self.awaited.get_or_insert_with(|| {
@@ -187,7 +211,8 @@ impl Renewal {
             State::InPart(_) => is_late || net.is_down(it.group),
             State::Settled | State::Gone => false,
         };
-        if let Some(error) = &self.error {
+        let refusal = self.refusal.as_ref().filter(|_| self.is_kept == Some(false));
+        if let Some(error) = self.error.as_ref().or(refusal) {
             return error.clone();
         }
         // That group may lack the script, and the client would not hear of it in time.
@@ -269,6 +294,8 @@ impl Connection {
             awaited: None,
             has_moved: false,
             is_answered: false,
+            is_kept: None,
+            refusal: None,
             error: None,
         };
         self.last_slot = self.outbox.reserve(None);
@@ -277,7 +304,6 @@ impl Connection {
             self.listening.begin_reads(cx, client, (slot, *id), true);
         }
         self.send_parts(cx, slot, &mut renewal, division, |_| true);
-        self.renewals.bytes += renewal.bytes();
         self.renewals.all.insert(slot, renewal);
         self.renewals.changed.push(slot);
         Ok(true)
@@ -346,7 +372,7 @@ impl Connection {
 
     /// Answers those that have waited enough, and forgets those that are done with.
     pub fn review_renewals(&mut self, net: &Net, watchdogs: &mut Watchdogs) {
-        let Renewals { all, changed, bytes } = &mut self.renewals;
+        let Renewals { all, changed } = &mut self.renewals;
         for slot in changed.drain(..) {
             let Some(renewal) = all.get_mut(&slot) else { continue };
             if !renewal.is_answered && !renewal.wait(net, watchdogs) {
@@ -357,14 +383,14 @@ impl Connection {
                 }
             }
             // By then the watchdog has come round again.
-            let is_spent =
-                net.clock.running - renewal.began >= renewal.lease / 2 || *bytes > RENEWALS_BYTES;
+            let is_spent = net.clock.running - renewal.began >= renewal.lease / 2
+                || renewal.is_kept == Some(false);
             if renewal.is_answered
                 && !renewal.is_under_way()
                 && (is_spent || !renewal.has(|it| it == State::Unsent))
             {
                 watchdogs.note_outcome(&renewal.locks);
-                *bytes -= renewal.bytes();
+                watchdogs.kept_bytes -= renewal.kept_bytes();
                 all.remove(&slot);
             }
         }
