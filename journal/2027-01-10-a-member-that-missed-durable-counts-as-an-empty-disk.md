@@ -6,6 +6,13 @@
 
 **Cause.** `Client::complete` waits for the disks of the view's members, and not of the roster. A server that was out has a note and no log, which proves no more than an empty disk.
 
-**What to try.** Have `apply`, `create` and `init` exit with 3 until every server on the roster has a log, or state the limit.
+**Fix.** An `apply` or `reload` that makes a group durable succeeds only once its whole roster is in the view, and says who is missing. The promise now says that a server with no log yet counts as an empty disk.
 
-**Test.** `tests/bugs/restarts/a-member-that-missed-durable-counts-as-an-empty-disk`.
+| Other option | Why not |
+| --- | --- |
+| Wait for the whole roster after every command | No durable group could be changed cleanly beside a dead server. |
+| Count a note from before the change as a sound disk | An old image looks the same, so an old disk beside an empty one would become a silent loss. It is not modelled. |
+
+**Left.** A repeat of the command cannot know that the silent server never had a log, and exits with 0. `create` and `split` do not wait for a member that is evicted at the start.
+
+**Test.** `tests/bugs/restarts/a-member-that-missed-durable-counts-as-an-empty-disk`. It used to end at any failure of `apply`, and now goes on to the crash.

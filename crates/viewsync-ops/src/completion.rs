@@ -29,6 +29,8 @@ pub enum Goal {
     Running,
     /// The same after a `force`, which may have left it only one server that runs it.
     Forced,
+    /// The same for a group that has just become durable, on its whole roster. A server with no log counts as an empty disk.
+    Logged,
     /// What most of its servers ask for, also on the disks of those that it has left. It need not be running.
     Wanted {
         /// The servers that may not have heard of the change, and whose wishes therefore show nothing.
@@ -47,7 +49,7 @@ pub enum Goal {
 
 impl Goal {
     fn is_to_run(&self) -> bool {
-        matches!(self, Goal::Running | Goal::Forced)
+        matches!(self, Goal::Running | Goal::Forced | Goal::Logged)
     }
 }
 
@@ -145,7 +147,7 @@ fn progress(client: &Client, survey: &Survey, name: &Name, goal: &Goal) -> Progr
         return Progress::Blocked("it has had two primaries: see `viewsync status`".into());
     }
     let (target, keepers, may_be_stopped) = match goal {
-        Goal::Running | Goal::Forced => (group.agreed.as_deref(), None, false),
+        Goal::Running | Goal::Forced | Goal::Logged => (group.agreed.as_deref(), None, false),
         Goal::Wanted { unaware } => {
             let keepers = survey.remembering(name).into_iter().cloned().collect();
             let Some(wanted) = most_wanted(survey, name, unaware) else {
@@ -275,6 +277,9 @@ fn saving(
     let (silent, outdated) = (few(silent, 8), few(outdated, 8));
     let is_learning =
         |it: &&Name| survey.status(it, name).is_some_and(|it| it.phase == Phase::Learning);
+    let needs_logs = agreed.durable && matches!(goal, Goal::Logged);
+    let unlogged =
+        Vec::from_iter(agreed.roster.iter().filter(|it| needs_logs && !members.contains(it)));
     if let Some(founder) = group.hung_founder.as_ref().filter(|_| agreed.durable) {
         Progress::Blocked(format!("it waits for the application at {founder}"))
     } else if !unsaved.is_empty() {
@@ -287,6 +292,14 @@ fn saving(
             none if none.is_empty() && is_left_alone => Progress::Done(agreed),
             none if none.is_empty() => Progress::Blocked("it is on only one server's disk".into()),
             learners => Progress::Saving(learners),
+        }
+    } else if !unlogged.is_empty() {
+        match unlogged.iter().all(is_learning) {
+            true => Progress::Saving(unlogged.into_iter().cloned().collect()),
+            false => Progress::Blocked(format!(
+                "it is durable, but {} will count as an empty disk until it has rejoined",
+                few(unlogged, 8)
+            )),
         }
     } else if !silent.is_empty() {
         Progress::Blocked(format!("there is no word that {silent} has saved its note"))

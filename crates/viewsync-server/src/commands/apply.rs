@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, bail};
-use viewsync::directory::{Edit, Item, Key, Record, Summary, Version, is_directory_group};
+use viewsync::directory::{
+    Edit, GroupEntry, Item, Key, Record, Summary, Version, is_directory_group,
+};
 use viewsync::{Fleet, Name};
 use viewsync_ops::managed::{Command, ManagedFleet, edit_of, fleet_of, local_settings, to_text};
 use viewsync_ops::{Goal, differences};
@@ -108,6 +110,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let is_named = |group: &Name| file.get("groups").is_some_and(|it| it.get(&**group).is_some());
     let keys = Vec::from_iter(edit.changes_to(record.description()).iter().map(Item::key));
     say_plan(&Fleet::load_local(&args.target.file.fleet)?, &record, &edit)?;
+    let made_durable = made_durable(&record, &edit);
     let version = fleet.change(Command::Apply(edit)).await?;
     match few(&keys, 8) {
         keys if keys.is_empty() => say("the record has all of that already"),
@@ -133,6 +136,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Every other server has just been seen to follow this version.
     let goal = Goal::Wanted { unaware: Arc::new(summary.silent.iter().cloned().collect()) };
     let mut unfinished = fleet.complete(groups, goal, wait).await?.unfinished;
+    let agreed = made_durable.iter().filter(|it| !unfinished.contains_key(*it));
+    unfinished.extend(fleet.complete(Vec::from_iter(agreed), Goal::Logged, wait).await?.unfinished);
     // The controller does not call a group moving while a hold, or a lack of servers, keeps it as it is.
     for (name, group) in record.description().groups.iter().filter(|it| is_named(it.0)) {
         if let Some(replicas) = group
@@ -152,6 +157,20 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     say_problems("not finished", &unfinished);
     Ok(if unfinished.is_empty() { ExitCode::SUCCESS } else { TROUBLE.into() })
+}
+
+/// Only the servers know what the application makes of a table that does not say.
+fn made_durable(record: &Record, edit: &Edit) -> Vec<Name> {
+    let says = |it: &GroupEntry| {
+        viewsync::app_table(it.settings.as_bytes()).ok()?.get("durable")?.as_bool()
+    };
+    let may_flip = |(group, new): &(&Name, &GroupEntry)| {
+        let old = record.description().groups.get(*group).map(says);
+        old.is_some_and(|old| {
+            matches!((old, says(new)), (Some(false), None | Some(true)) | (None, Some(true)))
+        })
+    };
+    edit.items.groups.iter().filter(may_flip).map(|it| it.0.clone()).collect()
 }
 
 /// Returns whether every running server has put the version into effect, and these groups have moved.

@@ -34,6 +34,8 @@ pub struct Target {
     pub note_keepers: BTreeSet<Name>,
     /// Whether the group is new, or had agreed on something else at the time of the dry run.
     pub is_change: bool,
+    /// Whether that was without a log, and this is with one.
+    pub becomes_durable: bool,
 }
 
 impl Plan {
@@ -86,7 +88,14 @@ impl Plan {
         let concerns = [&group.roster[..], &wanted.roster].concat();
         let is_change = group.agreed.as_deref() != Some(&wanted);
         let note_keepers = survey.remembering(&name).into_iter().cloned().collect();
-        let target = Target { configuration: wanted.clone(), concerns, note_keepers, is_change };
+        let becomes_durable = wanted.durable && group.agreed.as_ref().is_some_and(|it| !it.durable);
+        let target = Target {
+            configuration: wanted.clone(),
+            concerns,
+            note_keepers,
+            is_change,
+            becomes_durable,
+        };
         self.targets.insert(name.clone(), target);
         let mut change = match group.agreed.as_deref() {
             Some(_) if !is_change => return,

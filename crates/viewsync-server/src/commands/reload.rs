@@ -168,7 +168,10 @@ async fn follow(client: &Client, targets: BTreeMap<Name, Target>, wait: Duration
         let Target { configuration, note_keepers, is_change, .. } = target.clone();
         (group.clone(), Goal::File { configuration, note_keepers, is_change })
     });
-    let Completion { done, unfinished } = client.complete(goals, wait).await;
+    let Completion { done, mut unfinished } = client.complete(goals, wait).await;
+    let durable = done.keys().filter(|it| targets[*it].becomes_durable);
+    let goals = Vec::from_iter(durable.map(|it| (it.clone(), Goal::Logged)));
+    unfinished.extend(client.complete(goals, wait).await.unfinished);
     match few(done.keys().filter(|it| changed.contains(it)), 8) {
         moved if moved.is_empty() => {}
         moved => say(format_args!("now running as the file says: {moved}")),
@@ -190,7 +193,13 @@ mod tests {
     fn target(note_keepers: &str) -> Target {
         let configuration = Configuration::new("abc".chars().map(name));
         let note_keepers = note_keepers.chars().map(name).collect();
-        Target { configuration, concerns: Vec::new(), note_keepers, is_change: false }
+        Target {
+            configuration,
+            concerns: Vec::new(),
+            note_keepers,
+            is_change: false,
+            becomes_durable: false,
+        }
     }
 
     #[test]
