@@ -9,8 +9,11 @@
 //! known to be later.** Those are its *passes*: the epochs of the orders that were recorded since, and those that were
 //! [seen running](Sighting) since. An epoch is named by its nonce, and inherits the passes of those that it follows.
 //! No clock is compared for that.
+//!
+//! The same record keeps [views of other servers' groups](KnownView), since the same answers carry them.
 
 mod false_order;
+mod known_view;
 mod quorum;
 #[cfg(test)]
 mod tests;
@@ -28,6 +31,7 @@ use crate::configuration::Configuration;
 use crate::name::Name;
 use crate::rivals::AreRivals;
 use crate::view::{Epoch, View, ViewId};
+pub use crate::wire::KnownView;
 use crate::wire::{self, GroupKey, RecordedOrder, Rivals, Stage, Standing};
 
 /// The record of an order.
@@ -140,6 +144,9 @@ pub struct Fences {
     /// The passes for this server's notes of stopped groups.
     #[serde(default)]
     since_notes: BTreeMap<Name, (Remains, Vec<u64>)>,
+    /// The latest that it has been told of, for each of some groups that run elsewhere.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    views: BTreeMap<Name, KnownView>,
 }
 
 /// Gaps.
@@ -301,6 +308,22 @@ impl Fences {
         self.since_notes.insert(rival.clone(), (remains, passes));
     }
 
+    /// Takes note of a group's view, and forgets those of groups that no longer `exist`. Returns whether it is news.
+    pub fn know_view(
+        &mut self,
+        group: Name,
+        view: KnownView,
+        exists: impl Fn(&Name) -> bool,
+    ) -> bool {
+        let is_news = exists(&group)
+            && self.views.get(&group).is_none_or(|it| *it != view && !it.supersedes(&view));
+        if is_news {
+            self.views.retain(|it, _| exists(it));
+            self.views.insert(group, view);
+        }
+        is_news
+    }
+
     /// Takes note of a silent server whose files have a pass.
     pub fn welcome(&mut self, group: &Name, its: &Standing) {
         // It may only have heard of that view.
@@ -367,7 +390,8 @@ impl Fences {
             let own = since.iter().find(|(name, _)| wire::digest([&***name]) == group);
             own.map_or(Vec::new(), |(_, passes)| passes.clone())
         });
-        Rivals { orders, since_gap, ..answer }
+        let view = self.views.iter().find(|(name, _)| wire::digest([&***name]) == group);
+        Rivals { orders, since_gap, known_view: view.map(|it| it.1.clone()), ..answer }
     }
 
     fn orders_against(

@@ -100,4 +100,12 @@ pub enum Mistake {
     RetiresUnsynced,
     /// Rule 12: a founder that is still alone is enough for that.
     RetiresForLoneFounder,
+    /// Rule 13: a member resumes whatever the outsider says.
+    ResumesAgainstOutsider,
+    /// Rule 13: so does a founder.
+    FoundsAgainstOutsider,
+    /// Rule 13: `force` says that nothing was lost, whatever the outsider has said.
+    ForcesAgainstOutsider,
+    /// Rule 13: the outsider is told of a view that only one disk has.
+    TellsOfOneDisk,
 }

@@ -93,6 +93,12 @@ pub struct Options {
     /// A restarted server asks before it votes (rules 3, 6 and 9), and any other may be out of its reach. By default it does not ask.
     #[arg(long)]
     pub asks: bool,
+    /// A server outside the group is told of its views (rule 13).
+    #[arg(long, requires = "asks")]
+    pub outsider: bool,
+    /// Disks are harmed only all at once, in a power cut after which none has the view that the outsider knows.
+    #[arg(long, requires = "outsider")]
+    pub long_ago: bool,
 
     /// From every state, the servers must come to a primary with nothing lost and no operator.
     #[arg(long)]

@@ -18,6 +18,8 @@ pub struct State {
     /// The latest that has begun.
     pub epoch: u8,
     pub send: Send,
+    /// The latest view that the server outside the group has been told of.
+    pub told: Option<ViewId>,
     pub faults_left: Faults,
     /// A violation that the last step showed.
     pub violation: Option<Violation>,
@@ -204,6 +206,7 @@ impl State {
             ballots: ArrayVec::new(),
             epoch: 1,
             send: Send::default(),
+            told: None,
             faults_left: Faults { images, wipes, crashes, quits },
             violation: None,
         };

@@ -12,7 +12,7 @@ use crate::state::{Ballot, Replica, Send, State, View, ViewId};
 impl Hash for State {
     // Every struct is taken apart in full, so that a new field cannot be left out unnoticed.
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let State { servers, views, ballots, epoch, send, faults_left, violation } = self;
+        let State { servers, views, ballots, epoch, send, told, faults_left, violation } = self;
         // For each server, one bit for each set in the state.
         let mut roles = [0u128; MAX_SERVERS];
         let mut add = |sets: &[Set]| {
@@ -23,7 +23,8 @@ impl Hash for State {
         };
 
         let Send { view, sender, acknowledged, early, is_freed } = *send;
-        (epoch, faults_left, violation, byte(view), is_freed, views.len()).hash(hasher);
+        (epoch, faults_left, violation, byte(view), byte(*told), is_freed, views.len())
+            .hash(hasher);
         add(&[sender, acknowledged, early]);
         for &view in views {
             let View {

@@ -192,6 +192,7 @@ impl Group {
             missed_order: self.clearances().find_map(Clearance::missed_order),
             is_behind: Some(!self.has_primary() && !self.app.inbox.has_caught_up()),
             has_met_a_gap: self.clearances().any(Clearance::has_met_a_gap).then_some(true),
+            is_outrun: self.clearances().any(Clearance::is_outrun).then_some(true),
             is_synced: primary.then(|| !self.is_view_unsynced()),
             ..bare
         };

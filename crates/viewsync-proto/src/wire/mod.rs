@@ -23,6 +23,7 @@ pub use hello::MAGIC;
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES, probe_bytes};
 pub(crate) use message::*;
 pub(crate) use path::PathFault;
+pub use recovery::KnownView;
 pub(crate) use recovery::*;
 pub(crate) use standing::*;
 pub use standing::{Standing, UNVERIFIED_CALLER};

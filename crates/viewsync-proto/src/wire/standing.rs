@@ -94,6 +94,10 @@ pub struct Standing {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[n(19)]
     pub(crate) is_synced: Option<bool>,
+    /// Set if it has asked the fleet, and a server knows that the group went on from its view.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[n(30)]
+    pub(crate) is_outrun: Option<bool>,
     /// What is wrong with its path to the server that has asked, if that one may have been evicted for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[n(24)]

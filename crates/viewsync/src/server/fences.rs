@@ -1,6 +1,7 @@
 //! The orders that this server has recorded, so that the servers which they passed over get no consent from it.
 
 mod catch_up;
+mod outsiders;
 mod sightings;
 
 use std::io;
@@ -153,6 +154,7 @@ impl FenceFile {
         self.brief(&mut hold.lock()?.node);
         tokio::select! {
             () = catch_up::run(&self, &hold, &me, fleet.clone()) => None,
+            end = outsiders::run(&self, &hold, &me, fleet.clone()) => end,
             end = sightings::watch(&self, &hold, &me, fleet, &scope_of) => end,
         }
     }

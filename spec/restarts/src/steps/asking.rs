@@ -49,9 +49,11 @@ impl State {
     pub fn may_resume(&self, options: &Options, server: ServerId) -> bool {
         let Some(id) = self.asks_about(server) else { return false };
         let willing = self.willing_to_answer(options, server);
+        let is_barred =
+            self.outsider_objects(Some(id)) && !options.makes(Mistake::ResumesAgainstOutsider);
         self.is_vouched_for(options, id, willing)
             || options.makes(Mistake::NoFleetWait)
-            || self.has_consent(options, server, id, Set::NONE)
+            || self.has_consent(options, server, id, Set::NONE) && !is_barred
     }
 
     /// Rule 9. A group that does not log needs the consent of the whole fleet. A founder's proof has

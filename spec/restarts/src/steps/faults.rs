@@ -53,13 +53,15 @@ impl State {
         let (it, left, logs) = (&self.servers[server], self.faults_left, self.logs(server));
         let has_state = it.replica.view.is_some();
         let may_copy = left.images > 0 && it.image.is_none();
-        let may_empty = left.wipes > 0 && self.may_harm(options, server, Harm::Empty);
+        let may_empty =
+            !options.long_ago && left.wipes > 0 && self.may_harm(options, server, Harm::Empty);
+        let may_restore = !options.long_ago && it.image.is_some();
         let faults = [
             (Fault::Restart, has_state && !options.no_restarts),
             (Fault::Crash, has_state && !logs && left.crashes > 0),
             (Fault::CopyRunning, may_copy && (logs || options.crashes > 0)),
             (Fault::CopyStopped, may_copy && !logs),
-            (Fault::Restore, it.image.is_some() && self.may_harm(options, server, Harm::Old)),
+            (Fault::Restore, may_restore && self.may_harm(options, server, Harm::Old)),
             (Fault::Wipe, may_empty && (has_state || it.note.is_some())),
             (Fault::DamageLog, may_empty && logs && options.notes),
             (Fault::Quit, it.replica.in_place && left.quits > 0),

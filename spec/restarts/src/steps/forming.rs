@@ -80,14 +80,17 @@ impl State {
     ) {
         let Some(answers) = Answers::gather(self, options, participants) else { return };
         let roster = self.noted_roster(participants);
+        let is_barred = self.outsider_objects(self.newest_known(participants))
+            && !options.makes(Mistake::FoundsAgainstOutsider);
         let has_consent = |it| {
             !options.asks
                 || self.any_has_stayed(participants)
                 || options.makes(Mistake::LogsFoundUnasked)
-                || self
-                    .replica(it)
-                    .view
-                    .is_some_and(|id| self.has_consent(options, it, id, participants))
+                || !is_barred
+                    && self
+                        .replica(it)
+                        .view
+                        .is_some_and(|id| self.has_consent(options, it, id, participants))
         };
         let proved = answers.founders(Trust::Answers);
         // Otherwise no note may be missing, which might have told of a move. And some state must have
@@ -116,6 +119,9 @@ impl State {
         let trust =
             if participants == options.fleet() { Trust::WholeFleet } else { Trust::Nothing };
         let proved = answers.as_ref().map_or(Set::NONE, |it| it.founders(trust));
+        let is_barred = self.outsider_objects(self.newest_known(participants))
+            && !options.makes(Mistake::ForcesAgainstOutsider);
+        let proved = proved.filter(|_| !is_barred);
         let nothing_lost = !proved.is_empty();
         let founders = match &answers {
             _ if nothing_lost || !options.lossy => proved,

@@ -7,10 +7,11 @@ pub mod forming;
 mod proofs;
 pub mod retiring;
 pub mod sending;
+mod telling;
 
 use crate::options::Options;
-use crate::set::ServerId;
-use crate::state::State;
+use crate::set::{ServerId, Set};
+use crate::state::{State, ViewId};
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Step {
@@ -20,6 +21,8 @@ pub enum Step {
     Flush(flush::Step),
     Retiring(ServerId, retiring::Step),
     Forming(forming::Plan),
+    Telling(ViewId),
+    RollBack(Set),
 }
 
 impl State {
@@ -32,6 +35,8 @@ impl State {
         }
         self.offer_flush(options, |it| steps.push(Step::Flush(it)));
         self.offer_forming(options, |it| steps.push(Step::Forming(it)));
+        self.offer_telling(options, |it| steps.push(Step::Telling(it)));
+        self.offer_rollbacks(options, |it| steps.push(Step::RollBack(it)));
     }
 
     pub fn take(&mut self, options: &Options, step: Step) {
@@ -42,6 +47,8 @@ impl State {
             Step::Flush(step) => self.take_flush(options, step),
             Step::Retiring(server, step) => self.take_retiring(options, server, step),
             Step::Forming(plan) => self.found(options, plan),
+            Step::Telling(view) => self.told = Some(view),
+            Step::RollBack(emptied) => self.roll_back(options, emptied),
         }
     }
 
@@ -54,6 +61,10 @@ impl State {
             Step::Flush(step) => step.tell(self),
             Step::Retiring(server, step) => step.tell(self, server),
             Step::Forming(plan) => plan.tell(self),
+            Step::RollBack(emptied) => {
+                format!("the power fails, every image is put back, and [{emptied}] are emptied")
+            }
+            Step::Telling(view) => format!("the outsider is told of {}", self[view]),
         }
     }
 }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::answers::Answers;
 use super::survey::Survey;
-use crate::fence::Quorum;
+use crate::fence::{KnownView, Quorum};
 use crate::group::context::Context;
 use crate::name::Name;
 use crate::note::{Note, SavedNote};
@@ -46,6 +46,8 @@ pub(crate) struct Clearance {
     /// Those that may have forgotten an order, with their passes.
     gaps: BTreeMap<Name, Vec<u64>>,
     has_met_a_gap: bool,
+    /// What each has been told of the group's views.
+    known_views: BTreeMap<Name, KnownView>,
     /// Those whose files put most of the group on servers that this one cannot ask.
     point_elsewhere: BTreeSet<Name>,
     /// The rosters that answers' files give the group, or its rivals. It needs a majority of each.
@@ -80,6 +82,16 @@ impl Clearance {
         self.has_met_a_gap
     }
 
+    /// Whether some server knows that the group went on from the view.
+    pub fn is_outrun(&self) -> bool {
+        self.known_views.keys().any(|it| self.knows_a_later_view(it))
+    }
+
+    fn knows_a_later_view(&self, server: &Name) -> bool {
+        let both = self.known_views.get(server).zip(self.subject.as_ref());
+        both.is_some_and(|(known, subject)| known.follows(subject.as_of))
+    }
+
     pub fn pass_over(&mut self, strangers: impl Iterator<Item = Name>) {
         for server in
             strangers.filter(|it| !self.objectors.contains(it) && !self.always_asked.contains(it))
@@ -93,6 +105,7 @@ impl Clearance {
     pub fn waiting_for(&self) -> Vec<Wait> {
         let why = |it| match self.fears_rival.get(it) {
             Some(true) => Why::KnowsRival,
+            _ if self.knows_a_later_view(it) => Why::Remembers,
             _ if self.objectors.contains(it) || self.is_fenced_by(it) => Why::Remembers,
             _ if self.point_elsewhere.contains(it) => Why::FileDiffers,
             _ => Why::Silent,
@@ -132,6 +145,7 @@ impl Clearance {
         let orders = rivals.orders.clone().filter(|it| !it.is_empty());
         self.orders.extend(orders.map(|it| (from.clone(), it)));
         let gap = rivals.since_gap.clone().or(rivals.orders.is_none().then(Vec::new));
+        self.known_views.extend(rivals.known_view.clone().map(|it| (from.clone(), it)));
         self.gaps.remove(from);
         self.gaps.extend(gap.map(|passes| (from.clone(), passes)));
     }
@@ -193,6 +207,7 @@ impl Clearance {
         // Without a record of orders, a file is the only sign of one.
         let has_record = self.remembers(server);
         self.cleared_by.contains(server)
+            && !self.knows_a_later_view(server)
             && self.fears_rival.get(server) == Some(&false)
             && (has_record || !self.point_elsewhere.contains(server))
     }
@@ -284,6 +299,7 @@ impl Clearance {
         let leads =
             self.leads.iter().filter(|it| 2 * it.iter().filter(is_in_doubt).count() >= it.len());
         let needed = leads.flatten().filter(is_in_doubt).chain(&self.objectors).chain(fearful);
+        let needed = needed.chain(self.known_views.keys().filter(|it| self.knows_a_later_view(it)));
         let needed = needed.filter(|it| cx.is_in_fleet(it) && !self.has_no_objection(it));
         let counts = |it: &Name| consents(it) && self.remembers(it);
         // If all consent, no record of an order is left anywhere.

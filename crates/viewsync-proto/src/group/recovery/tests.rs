@@ -47,6 +47,7 @@ fn blank(server: &str, file: &str) -> Standing {
         missed_order: None,
         is_behind: Some(false),
         has_met_a_gap: None,
+        is_outrun: None,
         has_run_for_ms: None,
         is_synced: None,
         path_to_asker: None,
