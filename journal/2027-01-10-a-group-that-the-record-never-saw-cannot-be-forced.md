@@ -8,4 +8,6 @@
 
 **Fix.** As the record is rebuilt, such a cache group gets a life, with the share that a creation beside the saved groups would have given it. Merely to enrol it would not do, since a movable group with no life begins with no keys. To let it start unenrolled would open it before the roll call has ended.
 
+A model tester then found that a group which had been given a tag of a saved one got a share that overlapped it, so neither could be forced. Such a group is now left out, and the saved one halts with those keys, as with any stale file. That is `CASE=tag`.
+
 **Test.** `tests/bugs/managed/a-group-that-the-record-never-saw-cannot-be-forced`.

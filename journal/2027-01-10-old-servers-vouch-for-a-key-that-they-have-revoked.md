@@ -18,6 +18,6 @@ Found by a model tester of the fixes. It is what is left of S601.
 
 **Cost.** With TLS and a fleet that is wholly on 0.4.0, this release's command works only where `ca.key` is, and a new server cannot join by `--seed`, until one server is upgraded. The refusal says so.
 
-**Left.** A witness that was away at the revocation has no list to give, and an erased server can call before its peers have told it. 0.4.0's own command sends the token to anybody.
+**Left.** A machine that has `ca.key` without its `ca.crl` is still deceived, as a model tester pointed out. It looks like one that has never revoked, and to refuse it would shut this release out of every fleet of 0.4.0 with TLS. The script as it was shows that, as `the-authoritys-key-without-its-list-trusts-old-servers`. A witness that was away at the revocation has no list to give, and an erased server can call before its peers have told it. 0.4.0's own command sends the token to anybody.
 
 **Test.** `old-servers-vouch-for-a-key-that-they-have-revoked`, also with `CASE=greeting`. Its second operator no longer has a copy of `ca.key`, which the manual gives to nobody. It used to demand that old servers answer that operator, which no cure can allow. It now demands the refusal's words, and that both ways out work.

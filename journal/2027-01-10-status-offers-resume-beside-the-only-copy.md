@@ -13,6 +13,8 @@ A lead of [a model tester](2027-01-10-testing-pops-and-mixed-fleets.md), which a
 | Refuse `RESUME` | The halted members may run 0.4.0. And if the owner's files are gone, a refill is the only way. |
 | The owner never takes a state with an old skip | A group that was resumed long ago could not be upgraded. |
 
-**Left.** An empty joiner gives the same warning, so the steps ask whether it was the owner. A `RESUME` that is sent anyway is obeyed.
+**A mistake in the first cure.** A model tester brought the owner back with an empty disk. It gave the same warning, and the printed steps then deleted the only real copies. Now only a server that has a state counts, and the steps move files away in place of deleting them. That is `CASE=erased`.
+
+**Left.** Any member with files gives the warning, so the steps ask whether it was the owner. A `RESUME` that is sent anyway is obeyed.
 
 **Test.** `status-offers-resume-beside-the-only-copy`, durable and not, with old and with upgraded followers.

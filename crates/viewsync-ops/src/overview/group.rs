@@ -246,7 +246,10 @@ impl GroupOverview {
         if let Some((asked, view)) = overview.epoch_asked_for().zip(overview.view.as_mut()) {
             view.epoch = asked;
         }
-        let apps = overview.servers.iter_mut().map(|it| (&it.server, &mut it.app));
+        // One with an empty disk says the same of its files.
+        let has_files = |it: &ServerInGroup| it.state_as_of.is_some() || it.saved_age_ms.is_some();
+        let servers = overview.servers.iter_mut().filter(|it| it.in_view || has_files(it));
+        let apps = servers.map(|it| (&it.server, &mut it.app));
         only_copy::put_it_first(group, &members, apps.collect());
         overview.remedy = match (&overview.hung_founder, &obstacle) {
             _ if overview.sides.len() > 1 => {

@@ -18,7 +18,7 @@ pub(super) fn put_it_first(group: &Name, members: &[Name], apps: Vec<(&Name, &mu
     }
     let steps = format!(
         "{keepers} {CLAIM} of later writes, and gives that up if the group is resumed. If the last owner is among \
-         those, stop the other members, delete {group}.note and {group}.saved there, start them, and run \
+         those, stop the other members, move {group}.note and {group}.saved to a safe place there, start them, and run \
          `viewsync force {group}`. If not, stop {keepers}, and ask again"
     );
     for (_, app) in inside {

@@ -48,7 +48,15 @@ pub async fn rebuild_if_lost(
     let remains = remains_in(&std::fs::read_to_string(&file.fleet)?).map_err(Error::msg);
     let mut remains = remains.with_context(|| file.fleet.display().to_string())?;
     remains.retain(|group, _| client.fleet().group(group).is_some());
-    remains.extend(caches_added_by_hand(client.fleet(), &remains)?);
+    let (apart, within) = caches_added_by_hand(client.fleet(), &remains)?;
+    remains.extend(apart);
+    if !within.is_empty() {
+        let within = few(&within, 8);
+        say(format_args!(
+            "{within} is left out, since the file was saved while other groups had its keys. They get them."
+        ));
+    }
+    let client = client.with_fleet(client.fleet().clone().without_groups(&within));
     let is_known =
         |it: &&Name| client.fleet().server(it).is_some() || seen.noted.servers.contains_key(*it);
     let gone = args.gone.iter().filter(is_known).cloned().collect();
@@ -68,11 +76,12 @@ pub async fn rebuild_if_lost(
     Ok(true)
 }
 
-/// The record must have a cache group's first share, before the group can wait to be told its keys.
+/// The record must have a cache group's first share, before the group can wait to be told its keys. It also gives the
+/// groups that can have none, since they were given keys of a saved one.
 fn caches_added_by_hand(
     fleet: &Fleet,
     remains: &BTreeMap<Name, Remains>,
-) -> anyhow::Result<Vec<(Name, Remains)>> {
+) -> anyhow::Result<(BTreeMap<Name, Remains>, Vec<Name>)> {
     let apps = remains.iter().filter_map(|(group, it)| Some((group, it.app()?)));
     let began = |(group, app): (&Name, &[u8])| {
         let configuration = Configuration { app: app.to_vec().into(), ..Configuration::new([]) };
@@ -83,12 +92,19 @@ fn caches_added_by_hand(
     if added.clone().next().is_none()
         || !census.started.iter().any(|it| settings::is_a_caches(&it.1.app))
     {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     let fleet = Planner.prepare(fleet, &census).map_err(Error::msg)?;
-    let unseen =
-        |it: &Name| Some((it.clone(), Remains::unseen(fleet.configuration(it)?.app.to_vec())));
-    Ok(added.filter_map(unseen).collect())
+    let saved = Vec::from_iter(census.started.iter().flat_map(|it| settings::agreed(&it.1)));
+    let (mut apart, mut within) = (BTreeMap::new(), Vec::new());
+    for (group, it) in added.filter_map(|it| Some((it.clone(), fleet.configuration(it)?))) {
+        let share = settings::agreed(&it)?.share;
+        match saved.iter().any(|it| it.share.overlaps(&share)) {
+            true => within.push(group),
+            false => _ = apart.insert(group, Remains::unseen(it.app.to_vec())),
+        }
+    }
+    Ok((apart, within))
 }
 
 /// Release 0.4.0 saved no pieces, and gave a move's target no prefix. From such a file, the target would share the keys
