@@ -113,6 +113,7 @@ func Join[State, Command, Result any](
 	// No retries, since a new connection has not joined. A call waits as long as its context allows.
 	options.MaxRetries, options.DialerRetries, options.ReadTimeout, options.ContextTimeoutEnabled = -1, 1, -1, true
 	options.PoolSize, options.ConnMaxIdleTime = cmp.Or(options.PoolSize, defaultPoolSize), -1
+	options.Protocol = 3 // whatever the URL says, since a heartbeat is a push
 	options.Dialer = probingDialer(*options)
 	options.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
 	r := &Replica[State, Command, Result]{

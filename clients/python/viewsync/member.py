@@ -61,7 +61,8 @@ class Member:
     def _run(self) -> None:
         logged = ""
         while not self.closing.is_set():
-            connection = self._sidecar.connection(protocol=3)
+            # Its end costs the state, so it waits for a paused sidecar, even in the middle of a reply.
+            connection = self._sidecar.connection(protocol=3, socket_timeout=None)
             try:
                 self._take_part(connection)
                 problem = "it has left the group"

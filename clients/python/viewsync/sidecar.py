@@ -15,6 +15,7 @@ from redis.retry import Retry
 
 MAX_PAYLOAD_BYTES = 256 << 10
 CONNECT_WITHIN_S = 5.0
+HEARTBEAT = [b"heartbeat"]
 MOST_IDLE = 256  # of a sidecar's 2,048 places
 ALWAYS_KEPT, SPARE_AFTER_S = 4, 1.0
 # A machine that has rebooted resets a waiting connection only when it is probed. A silent one gets half a minute.
@@ -96,11 +97,14 @@ class Sidecar:
 
 def call(connection: Any, *command: str | int | bytes, timeout: float | None = None) -> Any:
     connection.send_command(*command)
-    try:
-        while not connection.can_read(CONNECT_WITHIN_S if timeout is None else timeout):
-            if timeout is not None:
-                raise redis.TimeoutError("the sidecar has not answered")
-    except BaseException:
-        connection.disconnect()  # or the next command would get this one's reply
-        raise
-    return connection.read_response()
+    while True:
+        try:
+            while not connection.can_read(CONNECT_WITHIN_S if timeout is None else timeout):
+                if timeout is not None:
+                    raise redis.TimeoutError("the sidecar has not answered")
+        except BaseException:
+            connection.disconnect()  # or the next command would get this one's reply
+            raise
+        # Left to itself, redis-py gives a push as a reply, or recurses for each, depending on its release and parser.
+        if (reply := connection.read_response(push_request=True)) != HEARTBEAT:
+            return reply
