@@ -303,6 +303,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Independent checks and reviews
 
+- [Testing the cures for recovery and healing](2027-01-10-testing-recovery-and-healing.md)
 - [Testing the cures for pops, mixed fleets and stock clients](2027-01-10-testing-pops-and-mixed-fleets.md)
 - [Testing the audit](2027-01-10-testing-the-audit.md)
 - [Testing the cures for recovery after a move](2027-01-10-testing-recovery-after-a-move.md)
@@ -375,6 +376,7 @@ Since 0.4.0:
 - [A group that sold unseen is created again](2027-01-10-a-group-that-sold-unseen-is-created-again.md)
 - [A group that the record never saw cannot be forced](2027-01-10-a-group-that-the-record-never-saw-cannot-be-forced.md)
 - [A member that missed `durable` counts as an empty disk](2027-01-10-a-member-that-missed-durable-counts-as-an-empty-disk.md)
+- [A rollback of every server stops the directory](2027-01-10-a-rollback-of-every-server-stops-the-directory.md)
 - [A relay was sent its own post](2027-01-10-a-relay-was-sent-its-own-post.md)
 - [A borrowed server leads commands to its old fleet](2027-01-10-a-borrowed-server-leads-commands-to-its-old-fleet.md)
 - [A directory of 0.4.0 ends a roll call early](2027-01-10-a-directory-of-the-last-release-ends-the-roll-call.md)
