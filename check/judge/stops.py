@@ -1,7 +1,7 @@
 """What must outlive a stop of many servers."""
 
 from collections import Counter
-from itertools import accumulate, pairwise
+from itertools import accumulate, combinations, pairwise
 
 from ..plans import Group
 from ..record import NEVER, SECOND
@@ -25,18 +25,24 @@ def _possible_gains(history: History, stay: Stay, after: Stay) -> set[tuple[int,
     """The count and checksum of each run of sends that this member can have made in its view.
 
     A view that no application lived to hear of may lie between. As that began, the sends that were waiting and
-    tied were refused, perhaps unheard, and the untied ones went on.
+    tied were refused, perhaps unheard, and the untied ones went on. A minority's refusals can go unheard too, since
+    replies come in order, and the sends after its end went on.
     """
     number, member = stay.view[1], stay.member
     before = max((seq for n, seq in history.last_delivered[member.name].items() if n < number), default=0)
     sends = [s for s in member.sends[before:] if not s.when("refused") and s.tied in (None, number)]
     runs = [sends]
     delivered = sum(view == stay.view for view in history.delivered_in[member.name].values())
-    for at in reversed(range(delivered, len(sends) if after.view[1] > number + 1 else 0)):
-        if sends[at].tied is not None:
-            if sends[at].commits or sends[at].when("stable"):
-                break
-            runs.append(sends[:at] + [s for s in sends[at:] if s.tied is None])
+    for ended in (end for start, end in member.minorities if stay.t < start and end < NEVER):
+        heard = max((at + 1 for at, s in enumerate(sends) if s.commits or s.when("stable")), default=0)
+        unheard = range(max(delivered, heard), sum(s.t < ended for s in sends) + 1)
+        runs += [sends[:first] + sends[last:] for first, last in combinations(unheard, 2)]
+    for run in list(runs):
+        for at in reversed(range(delivered, len(run) if after.view[1] > number + 1 else 0)):
+            if run[at].tied is not None:
+                if run[at].commits or run[at].when("stable"):
+                    break
+                runs.append(run[:at] + [s for s in run[at:] if s.tied is None])
     totals = (enumerate(accumulate((s.sum for s in run), initial=0)) for run in runs)
     return {(count, total % 2**32) for each in totals for count, total in each}
 

@@ -163,6 +163,23 @@ class Doctored(Trial):
                 drop("a.1", 3.1)(record)
             self.assertEqual(judge_group(record)["resumed-views-lose-nothing"].broken, broken)
 
+    def test_a_send_may_be_skipped_only_if_a_minority_can_have_refused_it_unheard(self):
+        def unheard(record):
+            both(resume_with(**state(2, 1 + 3)), drop("a.1", 3.1))(record)
+
+        def minority(start, end):
+            return both(add("a.1", line(start, "minority")), add("a.1", line(end, "primary")))
+
+        for doctor, broken in (
+            (both(unheard, minority(3.2, 3.5)), 0),
+            (both(unheard, minority(2.4, 2.5)), 1),
+            (both(unheard, add("a.1", line(3.2, "minority"))), 1),
+            (both(unheard, minority(3.2, 3.5), add("b.1", deliver(3.3, 2))), 1),
+            (both(resume_with(**state(2, 1 + 3)), minority(3.2, 3.5)), 1),
+        ):
+            doctor(record := group_record())
+            self.assertEqual(judge_group(record)["resumed-views-lose-nothing"].broken, broken)
+
     def test_a_tied_send_that_somebody_delivered_was_not_refused(self):
         record = group_record()
         both(resume_with(view=3, **state(2, 1 + 3)), change("a.1", 3, tied=1), drop("a.1", 3.1))(record)
