@@ -23,3 +23,6 @@ Those are single runs of `a-view-takes-over-five-seconds-on-slow-disks`, on a bu
 
 `a_group_that_crashes_whole…` once demanded 30 MiB of files for 5 MiB of state, and now allows 45. The guess was that the crash had only come before a second checkpoint. So the test was made to overwrite until
 another checkpoint had ended. The files then took 39.6 to 40.4 MiB, in four runs of four, so that guess is wrong. The likely cause is the room ahead and the spare segments, which follow the longest replay. The test is unchanged.
+
+**One stall counted as a slow disk.** A model tester found by reading that the last write alone decided it. So after one write of 400 ms and a rest, a copy of up to 12 s could pass on a quick disk. A disk is now slow only if its last three writes were, since one stall can hold up two.
+It was not staged on real programs. The test is `one_stall_lets_no_older_copy_pass_but_a_slow_disk_does`.

@@ -3,7 +3,7 @@
 //! It is made once a group can use it, and deleted at a stop or after a failure. Until there is one, or if the disk
 //! cannot spare the room, appends go straight to their logs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -79,6 +79,8 @@ struct Writers {
     last_began: Option<Instant>,
     usual_write: Duration,
     last_write: Duration,
+    /// The last few writes' times, the latest last.
+    recent_writes: VecDeque<Duration>,
 }
 
 /// The task that makes, drains and deletes rings. To drop this stops it.
@@ -107,16 +109,23 @@ impl Writers {
         is_idle || since_the_last >= WRITES_BETWEEN_SYNCS * self.last_write
     }
 
+    /// One stall, which holds up every write that is under way, does not make a disk slow.
+    fn is_timely(&self) -> bool {
+        self.recent_writes.iter().min().is_none_or(|it| *it <= SLOWEST_TIMELY_WRITE)
+    }
+
     fn oldest_mark(&self) -> Duration {
-        match self.last_write <= SLOWEST_TIMELY_WRITE {
-            true => OLDEST_COPY - LEAST_TIME_FOR_A_SYNC.max(self.last_write),
+        match self.is_timely() {
+            true => {
+                OLDEST_COPY - self.last_write.clamp(LEAST_TIME_FOR_A_SYNC, SLOWEST_TIMELY_WRITE)
+            }
             false => WRITES_IN_OLDEST_MARK * self.last_write,
         }
     }
 
     /// How long the sync of a mark of this age can wait, if it can.
     fn mark_can_wait(&self, age: Duration) -> Option<Duration> {
-        match self.last_write <= SLOWEST_TIMELY_WRITE {
+        match self.is_timely() {
             true => SYNC_MARK_AT.min(self.oldest_mark()).checked_sub(age),
             false => (!self.can_spare_a_sync(age)).then_some(SLOW_WRITE),
         }
@@ -132,6 +141,10 @@ impl Writers {
         // So that one stall does not enlarge a checkpoint's slices.
         let counted = took.min(2 * self.usual_write + LEAST_COUNTED_WRITE);
         (self.usual_write, self.last_write) = ((7 * self.usual_write + counted) / 8, took);
+        self.recent_writes.push_back(took);
+        if self.recent_writes.len() > WRITERS + 1 {
+            self.recent_writes.pop_front();
+        }
     }
 }
 
@@ -363,6 +376,18 @@ mod tests {
     use viewsync_store::MemoryDir;
 
     use super::*;
+
+    #[test]
+    fn one_stall_lets_no_older_copy_pass_but_a_slow_disk_does() {
+        let (mut writers, stall) = (Writers::default(), Duration::from_millis(400));
+        for took in [Duration::from_millis(1), stall, stall] {
+            writers.note_write(took);
+            assert!(writers.oldest_mark() < OLDEST_COPY);
+            assert_eq!(writers.mark_can_wait(OLDEST_COPY), None);
+        }
+        writers.note_write(stall);
+        assert_eq!(writers.oldest_mark(), WRITES_IN_OLDEST_MARK * stall);
+    }
 
     /// The driver does not know of its log, so nothing drains that or frees the ring.
     struct Server {
