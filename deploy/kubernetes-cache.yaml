@@ -4,7 +4,7 @@
 # fleet/fleet.toml, and then:
 #
 #   viewsync certs --fleet fleet/fleet.toml
-#   mv certs/ca.key SOMEWHERE_SAFE
+#   mv certs/ca.key SOMEWHERE_SAFE   # keep ca.crl with it, once you have revoked a key
 #   kubectl create secret generic cache-certs --from-file=certs
 #   kubectl create secret generic cache-token --from-file=token
 #   kubectl apply -f kubernetes-cache.yaml

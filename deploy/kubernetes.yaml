@@ -3,7 +3,7 @@
 # fleet/fleet.toml, and then:
 #
 #   viewsync certs --fleet fleet/fleet.toml
-#   mv certs/ca.key SOMEWHERE_SAFE
+#   mv certs/ca.key SOMEWHERE_SAFE   # keep ca.crl with it, once you have revoked a key
 #   kubectl create secret generic seats-certs --from-file=certs
 #   kubectl create secret generic seats-token --from-file=token
 #   kubectl apply -f kubernetes.yaml

@@ -32,6 +32,17 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [Work for a crowd](2027-01-10-work-for-a-crowd.md)
+- [Where the documents disagreed](2027-01-10-where-the-documents-disagreed.md)
+- [The cache beside Redis, under faults](2027-01-10-the-cache-beside-redis-under-faults.md)
+- [Testing the core under random faults](2027-01-10-testing-the-core-under-random-faults.md)
+- [Testing crowds, loans and relays](2027-01-10-testing-crowds-loans-and-relays.md)
+- [Playing the table of client settings](2027-01-10-playing-the-table-of-settings.md)
+- [Servers outside a group know of its later views](2027-01-10-outsiders-know-of-later-views.md)
+- [Large requests take turns (H605, H606, and work that is admitted too late)](2027-01-10-large-requests-take-turns.md)
+- [A returning zone sends one server ahead](2027-01-10-a-zone-sends-one-server-ahead.md)
+- [Do the promises hold on 1,000 machines?](2027-01-10-a-thousand-machines.md)
+- [A managed fleet of 600](2027-01-10-a-managed-fleet-of-600.md)
 - [The cures for lateness, in turn with 0.4.0](2027-01-10-lateness-in-turn.md)
 - [200,000 seeds after the cures for lateness](2027-01-10-seeds-after-the-cures-for-lateness.md)
 - [Testing the cures for lateness](2027-01-10-testing-the-cures-for-lateness.md)
@@ -373,6 +384,54 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [Two groups sell the same seats](2027-01-10-two-groups-sell-the-same-seats.md)
+- [`status` offered `RESUME` beside the only copy](2027-01-10-status-offers-resume-beside-the-only-copy.md)
+- [Slow readers hold up every subscriber's messages](2027-01-10-slow-readers-hold-up-every-subscribers-messages.md)
+- [Sending stranded clients elsewhere (H616, W632)](2027-01-10-sending-stranded-clients-elsewhere.md)
+- [Redisson's cluster subscribers were deaf after a move (P616)](2027-01-10-redissons-cluster-subscribers-are-deaf-after-a-move.md)
+- [Readers of a channel evict their sidecar](2027-01-10-readers-of-a-channel-evict-their-sidecar.md)
+- [Python and Go read a command differently](2027-01-10-python-and-go-read-a-command-differently.md)
+- [One stalled member holds up a committed group (P612)](2027-01-10-one-stalled-member-holds-up-a-committed-group.md)
+- [One bad spare or member stalled healing (H615)](2027-01-10-one-bad-spare-stalled-healing.md)
+- [Older files hide a running group](2027-01-10-older-files-hide-a-running-group.md)
+- [node-redis hangs for good after a fault in a watch](2027-01-10-node-redis-hangs-for-good-after-a-fault-in-a-watch.md)
+- [No group holds up Redisson's watchdog (W633)](2027-01-10-no-group-holds-up-redissons-watchdog.md)
+- [Near caches that read from many groups freeze their server](2027-01-10-near-caches-that-read-from-many-groups-freeze-their-server.md)
+- [A move of many groups fails requests (open)](2027-01-10-moving-many-groups-in-turns.md)
+- [Import left out a hash whose fields no longer expire (P617)](2027-01-10-import-left-out-a-hash.md)
+- [A saved file of 4 MiB after any number of restarts](2027-01-10-four-mebibytes-after-any-number-of-restarts.md)
+- [Each group keeps tens of MiB](2027-01-10-each-group-keeps-tens-of-mib.md)
+- [Closed clients' reads switch off every near cache](2027-01-10-closed-clients-reads-switch-off-every-near-cache.md)
+- [BUSYGROUP counts as overload](2027-01-10-busygroup-counts-as-overload.md)
+- [Another group's outage hangs node-redis](2027-01-10-another-groups-outage-hangs-node-redis.md)
+- [An older redis-py takes a heartbeat for a reply](2027-01-10-an-older-redis-py-takes-a-heartbeat-for-a-reply.md)
+- [An old member hides a delete from a pop that is put back](2027-01-10-an-old-member-hides-a-delete.md)
+- [An old `force` stopped the restart of a new group](2027-01-10-an-old-force-stops-the-restart-of-a-new-group.md)
+- [An exported stream crashed the Redis that read it (H617)](2027-01-10-an-exported-stream-crashed-redis.md)
+- [A user voids another's stamps](2027-01-10-a-user-voids-anothers-stamps.md)
+- [A throttled server leaves every write in doubt (P611)](2027-01-10-a-throttled-server-leaves-every-write-in-doubt.md)
+- [A test had to win a race](2027-01-10-a-test-had-to-win-a-race.md)
+- [A slow snapshot evicts its donor (open)](2027-01-10-a-slow-snapshot-and-promise-5.md)
+- [A silent rack kept failing requests (H603)](2027-01-10-a-silent-rack-kept-failing-requests.md)
+- [A short outage gives Redisson's locks away](2027-01-10-a-short-outage-gives-redissons-locks-away.md)
+- [A removed group's waiting news crashes its follower](2027-01-10-a-removed-groups-waiting-news-crashes-its-follower.md)
+- [A publisher forges an expiry in another database](2027-01-10-a-publisher-forges-an-expiry-in-another-database.md)
+- [A power cut on an older btrfs halted the group](2027-01-10-a-power-cut-on-an-older-btrfs-halts-the-group.md)
+- [A pop that is put back restores an old deadline](2027-01-10-a-pop-that-is-put-back-restores-an-old-deadline.md)
+- [A parked or erased server said that it was ready (P607)](2027-01-10-a-parked-server-said-it-was-ready.md)
+- [A parked server held on to its address (P618)](2027-01-10-a-parked-server-held-its-address.md)
+- [A new group lacks the loaded scripts](2027-01-10-a-new-group-lacks-the-loaded-scripts.md)
+- [A near cache stays stale behind other clients' messages](2027-01-10-a-near-cache-stays-stale-behind-other-clients-messages.md)
+- [A move leaves a gap in a channel](2027-01-10-a-move-leaves-a-gap-in-a-channel.md)
+- [A merge fails publish and script commands (P610)](2027-01-10-a-merge-fails-publish-and-script-commands.md)
+- [A judge forgot a minority's refusal](2027-01-10-a-judge-forgot-a-minoritys-refusal.md)
+- [A joiner could not send while views were quick](2027-01-10-a-joiner-sends-while-views-are-quick.md)
+- [A held confirmation outlives a refill](2027-01-10-a-held-confirmation-outlives-a-refill.md)
+- [A heartbeat makes Python give up on a paused sidecar](2027-01-10-a-heartbeat-makes-python-give-up-on-a-paused-sidecar.md)
+- [Writes failed while a large group was made durable](2027-01-10-a-head-start-for-the-first-log.md)
+- [A few hundred messages close every subscriber](2027-01-10-a-few-hundred-messages-close-every-subscriber.md)
+- [A chain of moves hid a removal from `backup`](2027-01-10-a-chain-of-moves-hides-a-removal-from-backup.md)
+- [A burst of jobs freezes the waiters' servers](2027-01-10-a-burst-of-jobs-freezes-the-waiters-servers.md)
 - [A group that sold unseen is created again](2027-01-10-a-group-that-sold-unseen-is-created-again.md)
 - [A group that the record never saw cannot be forced](2027-01-10-a-group-that-the-record-never-saw-cannot-be-forced.md)
 - [A member that missed `durable` counts as an empty disk](2027-01-10-a-member-that-missed-durable-counts-as-an-empty-disk.md)
