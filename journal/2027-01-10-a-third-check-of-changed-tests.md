@@ -29,3 +29,5 @@ The other changed tests are, or are stricter. These rewritten scripts still show
 ## CI
 
 Three scripts left `soaks.txt`, and no existing one entered it. With Redis 7.0, the scripts for the exported stream and the imported hash are always skipped. All four cases pass with 8.8.0. The engine's unit tests have both formats, but nothing that runs with 7.0 checks that `export` picks another packing. `tests/bugs.sh` does not ask for `btrfs-progs`, so the btrfs script is skipped too, and only its rule's unit test runs.
+
+The two sentences that had been added to the promises, for a throttled server and for a member with no log, were taken out again. Both bugs are known issues.

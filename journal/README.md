@@ -32,6 +32,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [A third check of changed tests](2027-01-10-a-third-check-of-changed-tests.md)
 - [Work for a crowd](2027-01-10-work-for-a-crowd.md)
 - [Where the documents disagreed](2027-01-10-where-the-documents-disagreed.md)
 - [The cache beside Redis, under faults](2027-01-10-the-cache-beside-redis-under-faults.md)
