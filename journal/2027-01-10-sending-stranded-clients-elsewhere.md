@@ -9,7 +9,7 @@
 | node-redis | Its one sentinel publishes anything. It then asks each in turn, once | Says `+sdown`, [ever more seldom](2027-01-10-another-groups-outage-hangs-node-redis.md), while it has no owner for a group that it was asked for |
 | Jedis | A sentinel says `+switch-master` | Follows such a group from outside too, while it has subscribers (`announcer.rs`) |
 | Cluster clients | They get `MOVED`. Jedis then asks that same connection for the map | Says `MOVED` of another member after 5 s, and that connection's map agrees |
-| Redisson in cluster mode | Every 5 s, at some master | Names the others in turn if it reaches no group, and itself if it reaches another |
+| Redisson in cluster mode | Every 5 s, at some master | Names the others in turn if it reaches no group, and itself if it reaches another, [on a member's word](2027-01-10-a-cut-between-groups-gives-a-redisson-lock-away.md) |
 | Redisson's and Lettuce's near caches | They connect again without tracking | Never closes those. redis-py and go-redis track on every connection, and need the close |
 
 A server outside a group also went on giving a dead owner for ever to a client that only asked, since a search ended with the half second that a question waits. It now asks until it knows.

@@ -59,14 +59,18 @@ impl Net {
     }
 
     /// For a group that is down. If this server still reaches another, it names itself, since a dead master stops some
-    /// libraries' work for every group. Otherwise it is probably the one that is cut off, and names the others in turn.
+    /// libraries' work for every group. That takes a member's word: a group that is only silent may be serving its clients.
+    /// If it reaches none, it is probably the one that is cut off, and names the others in turn.
     fn stand_in(&self, id: GroupId) -> Option<Name> {
-        let since = self.groups[id].referrals.ownerless_since.filter(|_| self.is_down(id))?;
+        let group = &self.groups[id];
+        let since = group.referrals.ownerless_since.filter(|_| self.is_down(id))?;
         let is_reached = |it: &Group| {
             it.placement().is_some() && (!it.is_outside() || it.confirmed_at > Some(since))
         };
         if self.groups.all().any(is_reached) {
-            return self.cluster_port_of(&self.config.server).map(|_| self.config.server.clone());
+            let has_word = !group.is_outside() || group.minority_at >= since;
+            let can_stand_in = has_word && self.cluster_port_of(&self.config.server).is_some();
+            return can_stand_in.then(|| self.config.server.clone());
         }
         let others = self.other_masters(id);
         let turn = (self.clock.now - since).as_secs() / STRANDED_AFTER.as_secs();
