@@ -6,7 +6,7 @@ Found in Java by a model tester of the fixes, and then in Python and Go by readi
 
 **Cause.** No byte moves in a stall, and any broken connection ends a membership.
 
-**Fix.** A client asks with `CLIENT HEARTBEAT ON`, and the sidecar then pushes a word after each second of silence, whatever that connection is waiting for. Java asks on all of its connections. Python and Go ask on the joined one, since only that one's end ends their member.
+**Fix.** A client asks with `CLIENT HEARTBEAT ON`, and the sidecar then pushes a word after each second of silence, whatever that connection is waiting for. Java asks on all that are in use. Python and Go ask on the joined one, since only that one's end ends their member.
 
 | Option | Why not |
 | --- | --- |

@@ -53,7 +53,25 @@ final class Session {
   }
 
   void prepareForSnapshots() throws IOException {
-    spare.add(connect());
+    putAside(connect());
+  }
+
+  /** Nobody reads it there, so heartbeats would fill it, and the sidecar would close it. */
+  private void putAside(Connection connection) {
+    try {
+      setHeartbeats(connection, "OFF");
+      spare.add(connection);
+    } catch (IOException broken) {
+      JChannel.LOG.log(Level.DEBUG, "a connection for snapshots has ended", broken);
+    }
+  }
+
+  private static void setHeartbeats(Connection connection, String state) throws IOException {
+    try {
+      connection.call("CLIENT", "HEARTBEAT", state);
+    } catch (Connection.ErrorReply older) {
+      JChannel.LOG.log(Level.DEBUG, "the sidecar is of release 0.4.0 or earlier", older);
+    }
   }
 
   /** Gives a snapshot on a thread and a connection of its own, since it waits for its reader. */
@@ -78,7 +96,7 @@ final class Session {
       long count = Parts.cut(state, part -> connection.call("SNAPSHOT", group, id, "PART", part));
       connection.call("SNAPSHOT", group, id, "END", count);
     } finally {
-      spare.add(connection);
+      putAside(connection);
     }
   }
 
@@ -86,7 +104,7 @@ final class Session {
   private Connection takeSpare() throws IOException {
     for (Connection idle = spare.poll(); idle != null; idle = spare.poll()) {
       try {
-        idle.call("PING");
+        setHeartbeats(idle, "ON");
         return idle;
       } catch (IOException broken) {
         JChannel.LOG.log(Level.DEBUG, "a connection for snapshots has ended", broken);
