@@ -32,6 +32,8 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [Testing the cures for clients](2027-01-10-testing-the-cures-for-clients.md)
+- [Testing large requests, loaded scripts and pops that go back](2027-01-10-testing-large-requests-scripts-and-pops.md)
 - [A third check of changed tests](2027-01-10-a-third-check-of-changed-tests.md)
 - [Work for a crowd](2027-01-10-work-for-a-crowd.md)
 - [Where the documents disagreed](2027-01-10-where-the-documents-disagreed.md)
@@ -385,6 +387,9 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [Unread heartbeats closed Java's connection for snapshots](2027-01-10-unread-heartbeats-close-javas-connection-for-snapshots.md)
+- [Slow uploaders hold up everybody's large writes](2027-01-10-slow-uploaders-hold-up-everybodys-large-writes.md)
+- [A cut between groups gives a Redisson lock away](2027-01-10-a-cut-between-groups-gives-a-redisson-lock-away.md)
 - [Two groups sell the same seats](2027-01-10-two-groups-sell-the-same-seats.md)
 - [`status` offered `RESUME` beside the only copy](2027-01-10-status-offers-resume-beside-the-only-copy.md)
 - [Slow readers hold up every subscriber's messages](2027-01-10-slow-readers-hold-up-every-subscribers-messages.md)
