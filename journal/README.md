@@ -32,6 +32,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [Testing first logs, known views and dropped groups](2027-01-10-testing-first-logs-and-known-views.md)
 - [Testing the cures for clients](2027-01-10-testing-the-cures-for-clients.md)
 - [Testing large requests, loaded scripts and pops that go back](2027-01-10-testing-large-requests-scripts-and-pops.md)
 - [A third check of changed tests](2027-01-10-a-third-check-of-changed-tests.md)
@@ -387,6 +388,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A slow member does not return](2027-01-10-a-slow-member-does-not-return.md)
 - [Unread heartbeats closed Java's connection for snapshots](2027-01-10-unread-heartbeats-close-javas-connection-for-snapshots.md)
 - [Slow uploaders hold up everybody's large writes](2027-01-10-slow-uploaders-hold-up-everybodys-large-writes.md)
 - [A cut between groups gives a Redisson lock away](2027-01-10-a-cut-between-groups-gives-a-redisson-lock-away.md)
