@@ -10,7 +10,7 @@ This replaces [the list at 0.4.0](2027-01-10-what-was-next-at-0.4.0.md). [The kn
 | [A pop is lost between two quick changes of owner](2027-01-10-a-pop-is-not-put-back-by-a-new-owner.md) | It has no test. A few other lost jobs, in runs with kills, were not traced |
 | [A revoked key gets the token](2027-01-10-old-servers-vouch-for-a-key-that-they-have-revoked.md) from a machine with `ca.key` and no `ca.crl`, while every server runs 0.4.0 | The cure's own test had deleted `ca.key` |
 | [Contested groups](2027-01-10-two-groups-sell-the-same-seats.md) go on selling if one is movable or has one member | |
-| At the cluster port, a write that got `INDOUBT` can land after a redirected one | The manual admits it. Say no `MOVED` during a doubt. Nobody has staged it |
+| At the cluster port, a write that got `INDOUBT` can land after a redirected one | The manual admits it, and nobody has staged it. To say no `MOVED` while a lane needs its fence would cure only part: a cut-off server must send its clients away, and a client also changes servers when it refreshes its map |
 | A refill may miss a piece, and a backup of 0.4.0 is still replaced after a chain of moves | The first is not staged |
 
 Format 9 is still unused.
