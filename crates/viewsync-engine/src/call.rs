@@ -219,7 +219,7 @@ impl Call {
             return Err(self.budget.refuse(NO_STREAMS));
         }
         self.budget.spend(STEPS_PER_EDIT)?;
-        self.loans.note_edit(edit, &self.context);
+        self.loans.note_edit(edit, &self.keys, &self.context);
         format::append(edit, &mut self.edits);
         if self.written_bytes() > MAX_WRITE_BYTES {
             return Err(self.budget.refuse(WRITE_TOO_LARGE));

@@ -4,6 +4,9 @@
 //! the popped member. So a pop leaves a *loan*, which a delete ends, and a pop with no loan stays popped. To forget a loan
 //! is always safe.
 //!
+//! A loan has the deadline that its key has, or had when it was last emptied, and ends when that passes. So to put back
+//! never changes a deadline that clients have seen. Elements have none of their own.
+//!
 //! Loans are replicated beside the edits, where release 0.4.0 skips them. An owner's first changes are its whole table,
 //! so no member keeps a loan that its owner does not know of, and would therefore not end.
 
@@ -250,23 +253,38 @@ impl Loans {
         for (name, deadline_ms) in
             std::mem::take(&mut self.deadlines).into_iter().filter(|_| stands)
         {
-            if let Some(loan) = self.own().table.get(name).cloned() {
-                self.put(name, loan.given(deadline_ms));
+            let loan = self.own().table.get(name).filter(|it| it.deadline_ms != deadline_ms);
+            if let Some(mut loan) = loan.cloned() {
+                loan.deadline_ms = deadline_ms;
+                self.put(name, loan);
             }
         }
+    }
+
+    fn note_deadline(&mut self, key: &[u8], deadline_ms: Option<u64>, context: &Context) {
+        let has_loan = self.end_if_lapsed(key, context).is_some();
+        self.deadlines.extend(has_loan.then(|| (name_of_key(key), deadline_ms)));
     }
 
     pub fn end_for_key(&mut self, key: &[u8]) {
         self.end(name_of_key(key));
     }
 
-    pub fn note_edit(&mut self, edit: Edit, context: &Context) {
+    /// Call it before the edit is applied to `keys`.
+    pub fn note_edit(&mut self, edit: Edit, keys: &Keyspace, context: &Context) {
+        if self.table().is_empty() {
+            return;
+        }
+        // A key that is made afresh has no deadline.
+        if let Edit::Insert { key, .. } | Edit::PutScore { key, .. } = edit
+            && keys.get(key).is_none()
+        {
+            self.note_deadline(key, None, context);
+        }
         let (key, ends) = match edit {
-            _ if self.table().is_empty() => return,
             Edit::Expire { key } => return self.end_for_key(key),
             Edit::Deadline { key, deadline_ms } => {
-                let has_loan = self.end_if_lapsed(key, context).is_some();
-                return self.deadlines.extend(has_loan.then(|| (name_of_key(key), deadline_ms)));
+                return self.note_deadline(key, deadline_ms, context);
             }
             Edit::PutScore { key, member, .. } => return self.end(name_of_member(key, member)),
             // Anything may have been deleted from a piece while it was away.

@@ -33,11 +33,8 @@ pub struct Receipt {
     /// How many edits the group had made before the pop.
     #[n(0)]
     version: u64,
-    /// That of its key.
-    #[n(1)]
-    pub deadline_ms: Option<u64>,
     /// See [`Context::term`].
-    #[n(2)]
+    #[n(1)]
     term: u64,
 }
 
@@ -48,7 +45,7 @@ impl Receipt {
         let mut numbers = str::from_utf8(take_line(&mut rest)?).ok()?.split(' ');
         let mut next = || numbers.next()?.parse().ok();
         *reply = rest;
-        Some(Receipt { term: next()?, version: next()?, deadline_ms: next() })
+        Some(Receipt { term: next()?, version: next()? })
     }
 
     fn pop(self) -> Moment {
@@ -64,8 +61,7 @@ pub fn give_receipt(call: &mut Call, keys: &Words) -> Option<Moment> {
     for key in keys {
         call.loans.lend_key(key, pop, call.keys.deadline_ms(key), &call.context);
     }
-    let deadline_ms = call.keys.deadline_ms(keys[0]).map_or("-".into(), |it| it.to_string());
-    let line = format!("{RECEIPT}{term} {} {deadline_ms}\r\n", pop.version);
+    let line = format!("{RECEIPT}{term} {}\r\n", pop.version);
     call.reply.bytes.extend_from_slice(line.as_bytes());
     Some(pop)
 }
@@ -192,7 +188,10 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
     let (pop, name_of_loan, version) = (receipt.pop(), name_of_key(key), call.keys.version());
     let outcome = call.atomically(context, |call| {
         call.require_owner()?;
-        let is_due = call.keys.get(key).is_some_and(|it| it.is_due(context.expired_before_ms));
+        let has_lapsed = |loan: &Loan| match call.keys.get(key) {
+            Some(entry) => entry.is_due(context.expired_before_ms),
+            None => loan.has_lapsed(context.expired_before_ms),
+        };
         let is_wanted = |words: &&Words| match words {
             [_, member] => loans.covering(name_of_member(key, member), pop).is_some(),
             _ => false,
@@ -205,7 +204,7 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
             _ => rest.to_vec(),
         };
         let is_any = *name != b"ZADD" || arguments.len() > 1;
-        match loans.covering(name_of_loan, pop).filter(|_| is_any && !is_due) {
+        match loans.covering(name_of_loan, pop).filter(|it| is_any && !has_lapsed(it)) {
             Some(loan) => restore(call, &[&[*name, key], &arguments[..]].concat(), receipt, loan),
             None => {
                 fail("ERR the owner cannot rule out that it has been deleted or replaced since")
@@ -226,12 +225,6 @@ pub fn put_back(call: &mut Call, context: &Context, words: &Words, receipt: Rece
 fn restore(call: &mut Call, words: &Words, receipt: Receipt, loan: &Loan) -> Result {
     let (command, key, bytes) = (Command::resolve(words)?, words[1], call.keys.bytes());
     let is_new = call.keys.get(key).is_none();
-    // They would have expired, even if the key has been made afresh. No read empties a stream.
-    let is_due = |it| it < call.context.expired_before_ms;
-    if command.name != "xclaim" && loan.deadline_of(receipt.deadline_ms).is_some_and(is_due) {
-        call.reply.ok();
-        return Ok(());
-    }
     // Elements go behind any that were popped earlier from the same end, and are back already.
     let depth = |end: usize| loan.depth(end, receipt.pop());
     call.announce(command.event);

@@ -43,12 +43,9 @@ pub struct Loan {
     /// Higher for one that has changed later.
     #[n(3)]
     serial: u64,
-    /// The key's latest deadline, which it would still have if no pop had emptied it.
+    /// The deadline that the key has, or had when it was last emptied.
     #[n(4)]
     pub deadline_ms: Option<u64>,
-    /// That was given after a pop, and so outranks the pop's own.
-    #[n(5)]
-    is_deadline_given: Option<bool>,
 }
 
 impl Loan {
@@ -61,24 +58,12 @@ impl Loan {
     }
 
     /// Whether the key's time would be up. No later deadline can then save what has been popped.
-    pub(super) fn has_lapsed(&self, expired_before_ms: u64) -> bool {
+    pub fn has_lapsed(&self, expired_before_ms: u64) -> bool {
         self.deadline_ms.is_some_and(|it| it < expired_before_ms)
     }
 
-    /// That of elements whose key had this one when they were popped.
-    pub fn deadline_of(&self, at_pop: Option<u64>) -> Option<u64> {
-        if self.is_deadline_given == Some(true) { self.deadline_ms } else { at_pop }
-    }
-
-    pub(super) fn given(self, deadline_ms: Option<u64>) -> Loan {
-        Loan { deadline_ms, is_deadline_given: Some(true), ..self }
-    }
-
     pub(super) fn extended_to(mut self, pop: Moment, deadline_ms: Option<u64>) -> Loan {
-        // The key has been emptied, and made afresh.
-        if deadline_ms != self.deadline_ms {
-            (self.deadline_ms, self.is_deadline_given) = (deadline_ms, None);
-        }
+        self.deadline_ms = deadline_ms;
         if !self.covers(pop) {
             self.firsts.push(pop);
             self.firsts.drain(..self.firsts.len().saturating_sub(MOST_TERMS));

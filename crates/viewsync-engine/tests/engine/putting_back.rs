@@ -91,7 +91,7 @@ fn nothing_is_put_back_in_a_key_whose_time_would_be_up() {
     owner.say("PEXPIRE left 5");
     let taken = owner.take("BLMPOP 0 1 left LEFT COUNT 9");
     (owner.context.now_ms, owner.context.expired_before_ms) = (NOW_MS + 6, NOW_MS + 6);
-    owner.put_back(&taken).unwrap();
+    owner.put_back(&taken).unwrap_err();
     assert_eq!(owner.engine.key_count(), 3);
 }
 
@@ -259,7 +259,7 @@ fn the_latest_pops_keep_their_loans_within_a_limit_and_a_busy_queue_adds_nothing
 }
 
 #[test]
-fn what_goes_back_has_its_keys_latest_deadline_unless_its_own_had_passed_first() {
+fn what_goes_back_has_its_keys_latest_deadline_unless_that_has_passed() {
     // `T` is the moment at which the pop's deadline passes. Then come whether `a` is back, and the key's deadline.
     let stories = [
         ("PERSIST left; LPOP left; T", true, -1),
@@ -273,7 +273,7 @@ fn what_goes_back_has_its_keys_latest_deadline_unless_its_own_had_passed_first()
         ),
         ("LPOP left; T; RPUSH left c", false, -1),
         ("LPOP left; T; RPUSH left c; PEXPIRE left 20", false, 20),
-        ("LPOP left; RPUSH left c; BLPOP left 0; T", false, -2),
+        ("LPOP left; RPUSH left c; BLPOP left 0; T", true, -1),
         ("LPOP left; RPUSH left c; BLPOP left 0", true, -1),
     ];
     for (story, is_back, left_ms) in stories {
@@ -294,5 +294,94 @@ fn what_goes_back_has_its_keys_latest_deadline_unless_its_own_had_passed_first()
         let found = ["LPOS left a", "PTTL left"]
             .map(|it| owner.ask(&Vec::from_iter(it.split(' '))).integer());
         assert_eq!(found, [is_back.then_some(0), Some(left_ms)], "{story}");
+    }
+}
+
+/// A queue to which a put-back is a push. Once it is empty, it remembers its deadline until the next push.
+#[derive(Default)]
+struct Model {
+    jobs: Vec<u64>,
+    deadline_ms: Option<u64>,
+    /// Those that have been popped, and neither deleted nor expired since.
+    lent: Vec<u64>,
+}
+
+#[test]
+fn a_put_back_changes_no_deadline_and_is_refused_only_after_a_delete_or_an_expiry() {
+    for seed in 0..2000 {
+        let (dice, mut owner) = (&mut fastrand::Rng::with_seed(seed), Member::new());
+        let (mut model, mut pops, mut story) = (Model::default(), Vec::new(), Vec::new());
+        let (push, pop, wait, list) = match seed % 2 {
+            0 => ("RPUSH q J", "LPOP q", "BLPOP q 0", "LRANGE q 0 -1"),
+            _ => ("ZADD q J J", "ZPOPMIN q", "BZPOPMIN q 0", "ZRANGE q 0 -1"),
+        };
+        for job in 0..60 {
+            let (now_ms, exists) = (owner.context.now_ms, !model.jobs.is_empty());
+            let (push, life_ms) = (push.replace('J', &job.to_string()), dice.u64(1..12));
+            let expire = format!("PEXPIRE q {life_ms}");
+            let mut line = "";
+            match dice.u8(..20) {
+                0..4 => {
+                    line = &push;
+                    model.deadline_ms.take_if(|_| !exists);
+                    model.jobs.push(job);
+                }
+                4..6 if exists => (line, _) = (pop, model.jobs.remove(0)),
+                6..9 if exists => {
+                    pops.push((model.jobs[0], owner.take(wait)));
+                    story.push(wait.into());
+                    model.lent.push(model.jobs.remove(0));
+                }
+                9..12 if exists => (line, model.deadline_ms) = (&expire, Some(now_ms + life_ms)),
+                12 if exists => (line, model.deadline_ms) = ("PERSIST q", None),
+                13 if !exists => {
+                    owner.transact(&[], &[&push, "PERSIST q", pop]);
+                    story.push("push, persist and pop".into());
+                    model.deadline_ms = None;
+                }
+                14 if dice.u8(..4) == 0 => (line, model) = ("DEL q", Model::default()),
+                15..17 if !pops.is_empty() => {
+                    let (job, taken) = pops.swap_remove(dice.usize(..pops.len()));
+                    story.push(format!("put back {job}"));
+                    let is_lent = model.lent.contains(&job);
+                    assert_eq!(owner.put_back(&taken).is_ok(), is_lent, "{seed}: {story:?}");
+                    model.jobs.extend(is_lent.then_some(job));
+                }
+                17 => {
+                    story.push("the loans are taken over".into());
+                    if let Some(changes) = owner.engine.seal_loans() {
+                        owner.engine.apply_loans(&changes).unwrap();
+                    }
+                    owner.engine.take_loans_over(true);
+                }
+                18.. => {
+                    story.push("3 ms pass".into());
+                    let later_ms = now_ms + 3;
+                    (owner.context.now_ms, owner.context.expired_before_ms) = (later_ms, later_ms);
+                    if model.deadline_ms.is_some_and(|it| it < later_ms) {
+                        model = Model::default();
+                    }
+                    // To look would delete an expired key.
+                    continue;
+                }
+                _ => continue,
+            }
+            if !line.is_empty() {
+                story.push(line.into());
+                owner.say(line);
+            }
+            let found = owner.ask(&Vec::from_iter(list.split(' '))).items;
+            let jobs = found.iter().map(|it| str::from_utf8(&it.text).unwrap().parse().unwrap());
+            // Other tests see to the order. The model takes the queue's.
+            let jobs: Vec<u64> = jobs.collect();
+            let mut sorted = jobs.clone();
+            sorted.sort_unstable();
+            model.jobs.sort_unstable();
+            assert_eq!(sorted, model.jobs, "{seed}: {story:?}");
+            model.jobs = jobs;
+            let left_ms = model.deadline_ms.map_or(-1, |it| (it - now_ms) as i64);
+            let expected = if model.jobs.is_empty() { -2 } else { left_ms };
+            assert_eq!(owner.ask(&["PTTL", "q"]).integer(), Some(expected), "{seed}: {story:?}");
+        }
     }
 }

@@ -37,7 +37,7 @@ impl Outsider {
             let replies = Vec::from_iter(batch.runs.iter().map(|run| match &run.requests[3..6] {
                 b"BLP" if jobs.len > 0 => {
                     (jobs.tries, jobs.len) = (jobs.tries + 1, jobs.len - 1);
-                    format!("+TAKEN 1 7 -\r\n{JOB}")
+                    format!("+TAKEN 1 7\r\n{JOB}")
                 }
                 b"BLP" => {
                     jobs.tries += 1;
@@ -198,7 +198,7 @@ fn a_job_is_put_back_however_its_client_goes_while_the_try_is_under_way() {
         |it| it.router.close(1),
         |it| {
             it.end(Reply::Answer(crate::pieces::replies(
-                &[&format!("+TAKEN 1 7 -\r\n{JOB}")],
+                &[&format!("+TAKEN 1 7\r\n{JOB}")],
                 false,
             )));
             it.measure_sockets(true);
@@ -221,14 +221,15 @@ fn a_job_goes_back_with_its_receipt_and_is_offered_to_a_full_group_for_a_minute(
     it.measure_sockets(false);
     it.router.close(1);
     let answer = |reply: &str| Reply::Answer(crate::pieces::replies(&[reply], false));
-    let pop = it.end(answer(&format!("+TAKEN 1 7 5000\r\n{JOB}")));
+    let pop = it.end(answer(&format!("+TAKEN 2 5000\r\n{JOB}")));
     assert_eq!(pop.runs[0].caller.wants_receipts, Some(true));
+    let receipt = viewsync_engine::Receipt::take(&mut &b"+TAKEN 2 5000\r\n"[..]).unwrap();
     let began = it.now;
     while !it.router.end_pops() {
         it.wait(10);
         if !it.batches.is_empty() {
             let push = it.end(answer("-OOM\r\n"));
-            assert_eq!(push.runs[0].caller.puts_back.unwrap().deadline_ms, Some(5000));
+            assert_eq!(push.runs[0].caller.puts_back, Some(receipt));
         }
     }
     assert_eq!((it.now - began).as_secs(), 60);
@@ -240,7 +241,7 @@ fn a_job_whose_reply_is_in_doubt_only_after_a_pause_is_put_back() {
     it.tell_of_jobs();
     it.measure_sockets(false);
     it.now = it.now + std::time::Duration::from_secs(1);
-    it.end(Reply::Answer(crate::pieces::replies(&[&format!("+TAKEN 1 7 -\r\n{JOB}")], false)));
+    it.end(Reply::Answer(crate::pieces::replies(&[&format!("+TAKEN 1 7\r\n{JOB}")], false)));
     it.end(Reply::Answer(Answer::Forgotten));
     assert_eq!(it.play(0).len, 1);
     assert_eq!(it.heard(), "-INDOUBT the write may or may not have happened\r\n");

@@ -1,8 +1,9 @@
 //! A group is given a loaded script that it lacks, before the first `EVALSHA` of that goes to it.
 //!
 //! `SCRIPT LOAD` reaches only the groups that are running. One that starts later, or has lost its data, would answer
-//! `NOSCRIPT`, and run the rest of the transaction. So once for each script, group and epoch, a server asks the group for
-//! the text. If it has none, the server asks other groups, and loads what they give. The command waits meanwhile.
+//! `NOSCRIPT`, and run the rest of the transaction. So a server asks the group for the text. If it has none, the server
+//! asks other groups, and loads what they give. The command waits meanwhile. Any server may pass a group over with a
+//! later load, but only after an outage, so what has been found out is believed for [`NEWS_LASTS`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,13 +19,13 @@ use super::super::{Connection, Context, Halt, Outcome, Words};
 use super::epoch_of;
 use crate::limits::{CHECKED_SCRIPTS, SCRIPT_DONORS};
 use crate::net::GroupId;
-use crate::timing::{SCRIPT_WAIT, TIMEOUT};
+use crate::timing::{NEWS_LASTS, SCRIPT_WAIT, TIMEOUT};
 
 /// What a server has found out.
 #[derive(Default)]
 pub struct Checked {
-    /// The group had the script in that epoch, or no other had. It has been sent any later load.
-    scripts: BTreeMap<(GroupId, Digest), Epoch>,
+    /// The group had the script in that epoch and at that time, or no other had.
+    scripts: BTreeMap<(GroupId, Digest), (Epoch, Time)>,
     /// When each group was last waited for in vain.
     silent_at: BTreeMap<GroupId, Time>,
 }
@@ -90,7 +91,9 @@ impl Connection {
         if self.held_since.is_none() {
             (self.scripts.fetching.under_way, self.scripts.fetching.ended) = Default::default();
         }
-        let is_present = |epoch: &Epoch| epoch_of(cx.net, id).is_none_or(|it| it == *epoch);
+        let is_present = |&(epoch, at): &(Epoch, Time)| {
+            epoch_of(cx.net, id).is_none_or(|it| it == epoch && now - at < NEWS_LASTS)
+        };
         if cx.net.groups.holders().len() < 2
             || checked.scripts.get(&(id, digest)).is_some_and(is_present)
             || checked.is_silent(id, now)
@@ -129,7 +132,7 @@ impl Connection {
             checked.scripts.clear();
         }
         let epoch = epoch_of(cx.net, id).filter(|_| is_checked);
-        checked.scripts.extend(epoch.map(|it| ((id, digest), it)));
+        checked.scripts.extend(epoch.map(|it| ((id, digest), (it, now))));
         self.scripts.fetching.ended.insert((id, digest));
         Ok(())
     }
