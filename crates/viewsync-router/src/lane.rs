@@ -13,6 +13,7 @@
 //! At a member other than the owner, what is likely to make no edit is first tried [locally](local).
 
 mod checking;
+mod doubts;
 mod following;
 mod local;
 
@@ -22,9 +23,10 @@ use viewsync_proto::Time;
 use viewsync_replica::{Answer, Batch, LocalAnswer, LocalReplies, Replies, Run};
 
 use self::checking::Check;
+use self::doubts::Doubts;
 use self::following::SMOOTH_TRIP;
 use self::local::Local;
-use crate::client::Clients;
+use crate::client::{Clients, Warrant};
 use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, STALE_CONFIRMATIONS, TURN_BYTES};
 use crate::net::{GroupId, Net};
 use crate::timing::{LAST_CHANCE, NEWS_LASTS, TICK, TIMEOUT};
@@ -34,6 +36,7 @@ use crate::{AskFailure, ClientId};
 pub struct Lane {
     id: GroupId,
     local: Local,
+    pub doubts: Doubts,
     /// The clients that have requests for the owner, with the next to be served first.
     waiting: VecDeque<ClientId>,
     sessions: [Session; SESSIONS],
@@ -99,6 +102,7 @@ impl Lane {
         Lane {
             id,
             local,
+            doubts: Doubts::default(),
             waiting,
             sessions,
             batch_bytes: BATCH_BYTES,
@@ -120,7 +124,9 @@ impl Lane {
         } else {
             self.waiting.append(&mut self.local.waiting);
         }
-        self.local.watch(self.id, net) | self.forward(net, clients)
+        self.local.watch(self.id, net)
+            | self.forward(net, clients)
+            | self.doubts.poll(self.id, net, clients)
     }
 
     /// A write that was given up on could take effect after a later read, unless the owner has been told.
@@ -346,6 +352,9 @@ impl Lane {
         asked_at: Time,
         mut reply: Reply,
     ) {
+        if self.doubts.awaits(ticket) {
+            return self.doubts.handle_reply(self.id, net, clients, asked_at, reply);
+        }
         let is_for = |it: &Session| it.trip.as_ref().is_some_and(|it| it.ticket == Some(ticket));
         let Some(at) = self.sessions.iter().position(is_for) else { return };
         let (is_behind, smooth_batches) =
@@ -438,7 +447,8 @@ impl Lane {
                 passed_over.push(client);
             } else {
                 self.unanswered.0.remove(&client);
-                answered_bytes += clients.answer(net, client, self.id, replies);
+                answered_bytes +=
+                    clients.answer(net, client, self.id, Warrant::of(&trip.batch), replies);
                 self.local.waiting.extend(clients.unsend(client, self.id).then_some(client));
             }
         }

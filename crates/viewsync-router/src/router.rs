@@ -546,6 +546,10 @@ impl Router {
             lanes.entry(id).or_insert_with(|| Lane::new(id, net)).enlist(client);
             busy_lanes.insert(id);
         }
+        for (id, doubt) in clients.doubts.drain(..) {
+            lanes.get_mut(&id).expect("a lane is never removed").doubts.add(doubt);
+            busy_lanes.insert(id);
+        }
         feeds.poll(net, clients.are_catching_up(net.clock.running), &mut clients.sink());
         busy_lanes.retain(|id| lanes.get_mut(id).is_some_and(|lane| lane.poll(net, clients)));
         self.announcer.poll(net, &feeds.topics, &mut clients.sink());

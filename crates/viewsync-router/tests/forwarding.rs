@@ -593,6 +593,7 @@ fn a_command_that_has_waited_in_the_socket_for_a_silent_group_does_not_wait_in_f
 /// Backlogs, and other servers that ask or say too much.
 mod blocking;
 mod feed;
+mod held;
 mod limits;
 mod local;
 mod lost_watches;

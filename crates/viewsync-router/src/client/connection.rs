@@ -1,9 +1,10 @@
 //! One connection: its input, as commands that start in order.
 
-mod backlog;
+pub mod backlog;
 mod blocking;
 mod by_group;
 mod cluster;
+pub mod confirmations;
 mod dispatch;
 mod habits;
 mod info;
@@ -39,6 +40,7 @@ use self::backlog::{Backlog, Kind, Request};
 use self::blocking::Waiting;
 use self::by_group::ByGroup;
 use self::cluster::Redirects;
+use self::confirmations::Confirmations;
 use self::habits::Habits;
 use self::listening::Listening;
 use self::lost_watches::LostWatches;
@@ -132,6 +134,7 @@ pub struct Connection {
 
     pub backlogs: ByGroup<Backlog>,
     pub outbox: Outbox,
+    confirmations: Confirmations,
     /// The memory that the backlogs take, and what the client sent for them.
     pub queued_bytes: usize,
     pub unanswered_bytes: usize,
@@ -196,6 +199,7 @@ impl Connection {
             deadline_ms,
             backlogs,
             outbox,
+            confirmations: Confirmations::default(),
             queued_bytes,
             unanswered_bytes,
             unanswered_writes,
@@ -231,7 +235,10 @@ impl Connection {
         let unstarted =
             self.input.len() + self.parser.held_bytes() + held + self.transaction.bytes();
         Usage {
-            requests: unstarted + self.queued_bytes + self.outbox.slot_bytes(),
+            requests: unstarted
+                + self.queued_bytes
+                + self.outbox.slot_bytes()
+                + self.confirmations.bytes,
             writable: self.outbox.writable_bytes,
             held: self.outbox.held_bytes,
         }

@@ -5,6 +5,8 @@ mod connection;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
+pub use connection::backlog::Warrant;
+pub use connection::confirmations::Doubt;
 use connection::lost_watches::LostWatches;
 use connection::memory::{Memory, Usage};
 pub use connection::own::specs;
@@ -35,6 +37,8 @@ pub struct Clients {
     pub stats: Stats,
     /// Connections that have requests for a group, and that its lane does not know of.
     pub ready: Vec<(GroupId, ClientId)>,
+    /// The same for confirmations that have been held through a pause.
+    pub doubts: Vec<(GroupId, Doubt)>,
     /// Those whose requests wait for replies to be read.
     parked: Vec<(GroupId, ClientId)>,
     /// Those that have input that could not start.
@@ -328,11 +332,12 @@ impl Clients {
         net: &Net,
         id: ClientId,
         group: GroupId,
+        warrant: Warrant,
         replies: RunReplies,
     ) -> usize {
         let before = self.connections.get(&id).map_or(0, |it| it.unanswered_bytes);
-        let bytes =
-            self.change(id, |connection, stats| connection.answer(net, stats, group, replies));
+        let bytes = self
+            .change(id, |connection, stats| connection.answer(net, stats, group, warrant, replies));
         self.turns.note_sign_of_life(group, net.clock.running);
         if let Some(connection) = self.connections.get(&id) {
             self.turns.note_answers(connection, before - connection.unanswered_bytes);
@@ -356,6 +361,18 @@ impl Clients {
     /// Its run has had these replies, which it may yet be denied.
     pub fn note_unconfirmed(&mut self, id: ClientId, group: GroupId, replies: RunReplies) {
         self.change(id, |connection, _| connection.note_unconfirmed(group, replies));
+    }
+
+    pub fn resolve_doubt(
+        &mut self,
+        net: &Net,
+        group: GroupId,
+        doubt: &Doubt,
+        vouched_at: Option<Time>,
+    ) {
+        let (id, key) = (doubt.client, (doubt.slot, group));
+        self.change(id, |it, stats| it.resolve_doubt(&net.clock, stats, key, vouched_at));
+        self.touched.push(id);
     }
 
     /// For a connection with no run under way. Returns whether it has anything left for this group.
@@ -422,7 +439,7 @@ impl Clients {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.touched.is_empty() || !self.ready.is_empty()
+        !self.touched.is_empty() || !self.ready.is_empty() || !self.doubts.is_empty()
     }
 
     pub fn poll(&mut self, net: &mut Net, feeds: &mut Feeds) {
@@ -534,6 +551,8 @@ impl Clients {
     /// Does what follows from any change to a connection.
     fn settle(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.heed_pause(&net.clock);
+        connection.take_doubts(&net.clock, &mut self.doubts);
         if !connection.renewals.is_empty() {
             connection.review_renewals(net, &mut self.watchdogs);
             match connection.renewals.is_empty() {

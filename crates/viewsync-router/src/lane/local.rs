@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use viewsync_proto::Time;
 use viewsync_replica::LocalAnswer;
 
-use crate::client::Clients;
+use crate::client::{Clients, Warrant};
 use crate::limits::{BATCH_BYTES, LOCAL_BATCH_BYTES, SESSIONS, TURN_BYTES};
 use crate::net::{GroupId, Net};
 use crate::timing::TICK;
@@ -112,7 +112,7 @@ impl Local {
         {
             let (is_served, needs_owner) = (!replies.lengths.is_empty(), stopped.next_if_eq(&&at));
             if is_served {
-                clients.answer(net, client, id, replies);
+                clients.answer(net, client, id, Warrant::local(net, id), replies);
             }
             match clients.unsend(client, id) {
                 true if needs_owner.is_some() => for_owner.push(client),

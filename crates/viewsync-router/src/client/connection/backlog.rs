@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
 use viewsync_engine::Command;
-use viewsync_proto::Time;
-use viewsync_replica::{Caller, Run, RunReplies, Watch};
+use viewsync_proto::{Epoch, Time};
+use viewsync_replica::{Batch, Caller, Run, RunReplies, Serial, Watch};
 use viewsync_resp::Protocol;
 
 use super::Connection;
 use crate::Stats;
 use crate::net::{GroupId, Net};
 
-const IN_DOUBT: &[u8] = b"-INDOUBT the write may or may not have happened\r\n";
+pub const IN_DOUBT: &[u8] = b"-INDOUBT the write may or may not have happened\r\n";
 const ORDER_IN_DOUBT: &[u8] = b"-INDOUBT the command may have taken effect, or may yet: \
                                 do not refill the group again, but repeat this command\r\n";
 
@@ -62,6 +62,25 @@ pub enum Kind {
     Order,
     /// A step in giving a group a script. No client asked for it, so it has no slot.
     Fetch,
+}
+
+/// What a confirmation rests on: its group's epoch, and the last gain of pieces that its batch named.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Warrant {
+    pub epoch: Option<Epoch>,
+    pub gained: Option<Serial>,
+}
+
+impl Warrant {
+    pub fn of(batch: &Batch) -> Warrant {
+        Warrant { epoch: Some(batch.term.view.epoch), gained: batch.gained }
+    }
+
+    /// For what this server's own member has just answered.
+    pub fn local(net: &Net, id: GroupId) -> Warrant {
+        let epoch = net.groups[id].term().map(|it| it.view.epoch);
+        Warrant { epoch, gained: net.groups.gained(id) }
+    }
 }
 
 impl Request {
@@ -176,6 +195,7 @@ impl Connection {
         net: &Net,
         stats: &mut Stats,
         id: GroupId,
+        warrant: Warrant,
         replies: RunReplies,
     ) -> usize {
         let Some(mut backlog) = self.backlogs.remove(&id) else { return 0 };
@@ -184,6 +204,7 @@ impl Connection {
         let mut writes = 0;
         for reply in replies.iter().skip(given_up).take(left) {
             self.note_if_slow(stats, net.clock.now, &backlog);
+            self.note_confirmation(&net.clock, (id, warrant), &backlog, reply);
             let request = backlog.pop().expect("what was sent is still there");
             backlog.sent[0].left -= 1;
             writes += usize::from(request.writes);
@@ -265,6 +286,7 @@ impl Connection {
         request: Request,
         reply: &[u8],
     ) {
+        self.heed_pause(&net.clock);
         self.queued_bytes -= request.memory_bytes();
         self.unanswered_bytes -= request.sent_bytes as usize;
         self.unanswered_writes -= usize::from(request.writes);

@@ -133,6 +133,16 @@ impl Connection {
         if waiting.state == State::Answered { reply } else { b"" }
     }
 
+    /// If this slot's reply is a pop that the client has yet to get, it is put back, and the client gets this error.
+    pub(super) fn retract_pop(&mut self, slot: u64, error: &[u8]) {
+        if let Some(waiting) = self.waiting.as_mut().filter(|_| slot == self.last_slot)
+            && let State::Holding(reply) = &waiting.state
+        {
+            waiting.debt.commands = waiting.wait.undoing(reply);
+            (waiting.debt.error, waiting.state) = (Some(error.into()), State::Owing);
+        }
+    }
+
     /// Does what is due. Fails if that has to be done later.
     pub(super) fn go_on_waiting(&mut self, cx: &mut Context) -> Option<()> {
         let Some(mut waiting) = self.waiting.take() else { return Some(()) };

@@ -3,7 +3,7 @@
 //! A client matches replies to commands by counting, so one too many or too few would make every later answer wrong.
 //! Each command is therefore [owed](Outbox::owe) one here, and a connection is closed sooner than be paid any other number.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use viewsync_engine::Command;
@@ -40,6 +40,12 @@ pub struct Outbox {
     slots: VecDeque<Slot>,
     /// The number of the first of those.
     first: u64,
+    /// No slot leaves from this one on.
+    held_from: Option<u64>,
+    /// Nothing is joined to the reply in a slot before this, since it may be retracted.
+    apart_until: u64,
+    /// What goes in place of the replies that have been.
+    retractions: BTreeMap<u64, &'static [u8]>,
     /// The latest command has neither a reply nor a slot for one.
     owes_reply: bool,
     is_misaligned: bool,
@@ -91,6 +97,31 @@ impl Outbox {
     /// Or has left already, as a [renewal's](super::watchdog) may.
     pub fn is_next(&self, slot: u64) -> bool {
         slot <= self.first || slot == NO_SLOT
+    }
+
+    pub fn has_left(&self, slot: u64) -> bool {
+        slot < self.first
+    }
+
+    /// Whether a reply for this slot may have to wait for another.
+    pub fn would_hold(&self, slot: u64) -> bool {
+        !self.is_next(slot)
+            || slot == self.first && matches!(self.slots.front(), Some(Slot::Gathering(_)))
+    }
+
+    /// So that its reply can be retracted.
+    pub fn keep_apart(&mut self, slot: u64) {
+        self.apart_until = self.apart_until.max(slot + 1);
+    }
+
+    pub fn hold_from(&mut self, slot: Option<u64>) {
+        self.held_from = slot;
+        self.release_ready();
+    }
+
+    /// The client gets this instead, unless the slot has nothing for it.
+    pub fn retract(&mut self, slot: u64, error: &'static [u8]) {
+        self.retractions.insert(slot, error);
     }
 
     pub fn slot_bytes(&self) -> usize {
@@ -175,9 +206,12 @@ impl Outbox {
 
     /// Adds what is sent unasked, or a connection's last words.
     pub fn push(&mut self, reply: &[u8]) {
+        let may_join = self.first + self.slots.len() as u64 > self.apart_until;
         match self.slots.back_mut() {
             None => return self.release(reply),
-            Some(Slot::Ready(last)) if last.len() < BLOCK_BYTES => last.extend_from_slice(reply),
+            Some(Slot::Ready(last)) if may_join && last.len() < BLOCK_BYTES => {
+                last.extend_from_slice(reply)
+            }
             Some(_) => self.slots.push_back(Slot::Ready(reply.into())),
         }
         self.held_bytes += reply.len();
@@ -239,12 +273,15 @@ impl Outbox {
     }
 
     fn release_ready(&mut self) {
-        while let Some(Slot::Ready(_) | Slot::Shared(_) | Slot::Redirect(..)) = self.slots.front() {
+        while let Some(Slot::Ready(_) | Slot::Shared(_) | Slot::Redirect(..)) = self.slots.front()
+            && self.held_from.is_none_or(|it| self.first < it)
+        {
             self.first += 1;
             match self.slots.pop_front() {
                 Some(Slot::Ready(reply)) => {
                     self.held_bytes -= reply.len();
-                    self.release(&reply);
+                    let error = self.retractions.remove(&(self.first - 1));
+                    self.release(error.filter(|_| !reply.is_empty()).unwrap_or(&reply));
                 }
                 Some(Slot::Shared(message)) => {
                     self.seal();

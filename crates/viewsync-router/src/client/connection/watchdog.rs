@@ -231,6 +231,10 @@ impl Renewals {
         self.all.is_empty()
     }
 
+    pub fn has(&self, slot: u64) -> bool {
+        self.all.contains_key(&slot)
+    }
+
     /// Takes a group's reply, if it is to a renewal.
     pub fn take_reply(&mut self, request: &Request, reply: &[u8]) -> bool {
         let Some(renewal) = self.all.get_mut(&request.slot) else { return false };
