@@ -9,3 +9,5 @@
 **Fix.** The judge allows one gap of sends that nobody delivered, that got no outcome, and that were made before the end of a minority in that view. It passes the kept record.
 
 **As strict.** `test_a_send_may_be_skipped_only_if_a_minority_can_have_refused_it_unheard` still fails a gap that was committed, or delivered, or made after the minority, or whose minority never ended.
+
+A second reader found it slightly looser, and rightly so. The gap is bounded only by the end of the minority, so it would also excuse a send with no outcome from well before it.

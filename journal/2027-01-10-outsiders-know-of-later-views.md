@@ -34,3 +34,6 @@ A view that lasts costs one question to each member, four calls, and four small 
 **Left.** It is no promise. It needs outsiders that were up, run this release, and were not rolled back too. The simulator does not tell them, so only the model and the script test it.
 
 **Test.** `outsiders-know-that-every-disk-is-old`. Each of its three cases sold 100 seats twice before.
+
+**It unstaged one script.** `a-roll-call-waits-for-a-server-that-the-record-has-lost` rolls an outsider's disk back in place, so that it is not known for a copy. That server now replaces `known-orders.json` when it hears of a view, so the old bytes landed in a file with a later birth. It was known for a copy, rightly gave no consent, and `CASE=late` failed in six runs of six.
+The script now puts back the old file itself, as a volume's rollback does. What it demands is unchanged.

@@ -6,6 +6,7 @@ This replaces [the list at 0.4.0](2027-01-10-what-was-next-at-0.4.0.md). [The kn
 
 | Bug | What to try |
 | --- | --- |
+| [A held confirmation outlives a refill](2027-01-10-a-held-confirmation-outlives-a-refill.md) that takes under 10 s | It is cured only for a server that was paused. A check by age would cure the rest, at the price of some `INDOUBT`s |
 | Redisson in cluster mode loses a healthy group's locks if all of another group's servers are dead | As in 0.4.0. [A cure for it](2027-01-10-a-cut-between-groups-gives-a-redisson-lock-away.md) lost locks in an ordinary cut, and was taken back |
 | [A pop is lost between two quick changes of owner](2027-01-10-a-pop-is-not-put-back-by-a-new-owner.md) | It has no test. A few other lost jobs, in runs with kills, were not traced |
 | [A revoked key gets the token](2027-01-10-old-servers-vouch-for-a-key-that-they-have-revoked.md) from a machine with `ca.key` and no `ca.crl`, while every server runs 0.4.0 | The cure's own test had deleted `ca.key` |
@@ -28,7 +29,7 @@ Format 9 is still unused.
 
 ## Size and speed
 
-- [A managed fleet of 600](2027-01-10-a-managed-fleet-of-600.md) sold no seat twice and needed no operator, but evicted a healthy member in some runs.
+- [A managed fleet of 600](2027-01-10-a-managed-fleet-of-600.md) sold no seat twice and needed no operator, but evicted a healthy member in some runs. Twice it was s356 from g012, which is untraced.
 - [On 500 machines](2027-01-10-a-thousand-machines.md) every promise held, and evictions missed their target. **A thousand machines were not to be had.**
 - [The figures in turn with 0.4.0](2027-01-10-lateness-in-turn.md) miss most targets for time. The main job's p99.9 shows no gain, and [the calm figure's entry](2027-01-10-the-calm-figure.md#what-stands-in-the-way) says what stands in the way.
 - **The chronic state has no measured gain of its own**, and delays an eviction by up to 1.5 s. [The runs that would have priced it](2027-01-10-lateness-on-many-machines.md) were lost. Repeat them, and remove it if it gains nothing.
@@ -53,7 +54,7 @@ Each tester's entry ends with its leads: [the operator's tools](2027-01-10-testi
 
 ## Checks that are owed
 
-- **Nearly every tester of a cure has found a bug in it**, and the cures for clients had five regressions. No tester has tried the last ones: heartbeats (947f6247), standing in for a group (155831c9), renewals and `+sdown` (56a2abab), one stall (da088641), 3047dcf1, and whatever follows those. Two clean testers of recovery in a row are still owed.
+- **Nearly every tester of a cure has found a bug in it**, and the cures for clients had five regressions. No tester has tried the last ones: heartbeats (947f6247), standing in for a group (155831c9), renewals and `+sdown` (56a2abab), one stall (da088641), 3047dcf1, the deadlines of pops (7a24a682) and held confirmations (3f9b6076). The last two changed tests that nobody has checked, and their cost is not measured. Two clean testers of recovery in a row are still owed.
 - The planted mistakes apply, but most were not replayed. Putting pops back and halting rivals have no model.
 - CI skips the scripts for btrfs, which need `btrfs-progs`, and two for `export` and `import`, which need Redis 8.
 - Of [the weakened tests](2027-01-10-tests-that-were-weakened.md): the bound of 30 MiB is not restored, since the files take 40, and [a copy's second](2027-01-10-one-second-on-slow-disks.md) holds only for syncs of up to 350 ms. [The third check](2027-01-10-a-third-check-of-changed-tests.md) has more.

@@ -388,6 +388,9 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A script loaded in an outage stays unknown](2027-01-10-a-script-loaded-in-an-outage-stays-unknown.md)
+- [A pop that is put back undoes a persist](2027-01-10-a-pop-that-is-put-back-undoes-a-persist.md)
+- [A pop is dropped for a deadline that was extended](2027-01-10-a-pop-is-dropped-for-a-deadline-that-was-extended.md)
 - [A slow member does not return](2027-01-10-a-slow-member-does-not-return.md)
 - [Unread heartbeats closed Java's connection for snapshots](2027-01-10-unread-heartbeats-close-javas-connection-for-snapshots.md)
 - [Slow uploaders hold up everybody's large writes](2027-01-10-slow-uploaders-hold-up-everybodys-large-writes.md)
