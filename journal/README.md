@@ -388,6 +388,9 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A script with no key was vouched for unasked](2027-01-10-a-keyless-script-was-vouched-for-unasked.md)
+- [A group that had just returned was not given a script](2027-01-10-a-group-that-has-just-returned-is-not-given-a-script.md)
+- [A dead path was never named](2027-01-10-a-dead-path-was-never-named.md)
 - [A script loaded in an outage stays unknown](2027-01-10-a-script-loaded-in-an-outage-stays-unknown.md)
 - [A pop that is put back undoes a persist](2027-01-10-a-pop-that-is-put-back-undoes-a-persist.md)
 - [A pop is dropped for a deadline that was extended](2027-01-10-a-pop-is-dropped-for-a-deadline-that-was-extended.md)

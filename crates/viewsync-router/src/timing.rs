@@ -70,6 +70,8 @@ pub const RIVAL_LASTS: Duration = ms(3000);
 pub const CENSUS_EVERY: Duration = ms(3000);
 /// How long a relay or a path that has failed is avoided.
 pub const DETOUR_LASTS: Duration = ms(5000);
+/// Well within the five seconds after which a server forgets a peer that it has not called, and so its silence.
+pub const DEAD_PATH_IS_TRIED_EVERY: Duration = ms(3000);
 /// A connection that was behind has caught up once it has stayed so for this long.
 pub const CAUGHT_UP_AFTER: Duration = ms(50);
 

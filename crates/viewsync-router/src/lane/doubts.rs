@@ -1,6 +1,7 @@
 //! Asks the group to vouch for confirmations that connections have held through a pause of this server.
 //!
 //! It does so by reading their keys, as in a [check](super::checking), but in any term of the same epoch.
+//! A write that names no key, as a script may, needs only an answer from that epoch.
 
 use std::collections::VecDeque;
 
@@ -36,15 +37,10 @@ impl Doubts {
         self.asked.take_if(|it| term.is_some_and(|term| term != it.1));
         while let Some(first) = self.all.front() {
             let is_lost = term.is_some_and(|it| Some(it.view.epoch) != first.warrant.epoch);
-            let names_no_key = first.count == 0;
-            if !(names_no_key
-                || is_lost
-                || !group.may_hold_keys()
-                || net.clock.running - first.began >= timeout)
-            {
+            if !(is_lost || !group.may_hold_keys() || net.clock.running - first.began >= timeout) {
                 break;
             }
-            clients.resolve_doubt(net, id, first, names_no_key.then_some(net.clock.now));
+            clients.resolve_doubt(net, id, first, None);
             self.all.pop_front();
             self.asked = None;
         }

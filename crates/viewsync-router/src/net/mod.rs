@@ -31,7 +31,7 @@ use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
 use viewsync_replica::{Answer, Batch, Claim, Placement, Process, Route, Term};
 
-use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
+use crate::timing::{ASK_AGAIN, Clock, DEAD_PATH_IS_TRIED_EVERY, NEWS_LASTS};
 use crate::wire::{Question, Reply, Sender, encode};
 use crate::work::Ration;
 use crate::{Action, AskFailure, Config, FiledServers, Layout};
@@ -269,7 +269,7 @@ impl Net {
         match (detour, has_passed) {
             (None, true) => self.paths.note_passed_trial(&asked.to),
             (Some(detour), true) => *detour = None,
-            (Some(Some((_, due))), false) => *due = self.clock.now + DETOUR_LASTS,
+            (Some(Some((_, due))), false) => *due = self.clock.now + DEAD_PATH_IS_TRIED_EVERY,
             (_, false) => {}
         }
     }
@@ -422,7 +422,8 @@ impl Net {
             Way::Usual | Way::Aside => self.random.choice(others).map(Way::Through),
             Way::Through(_) | Way::Direct => None,
         };
-        self.groups[id].approach.detour = next.map(|way| (way, self.clock.now + DETOUR_LASTS));
+        self.groups[id].approach.detour =
+            next.map(|way| (way, self.clock.now + DEAD_PATH_IS_TRIED_EVERY));
     }
 
     /// The members other than the owner, beginning with the one after it.

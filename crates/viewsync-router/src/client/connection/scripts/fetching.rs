@@ -18,7 +18,7 @@ use super::super::permissions::takes_rules;
 use super::super::{Connection, Context, Halt, Outcome, Words};
 use super::epoch_of;
 use crate::limits::{CHECKED_SCRIPTS, SCRIPT_DONORS};
-use crate::net::GroupId;
+use crate::net::{GroupId, Net};
 use crate::timing::{NEWS_LASTS, SCRIPT_WAIT, TIMEOUT};
 
 /// What a server has found out.
@@ -26,13 +26,15 @@ use crate::timing::{NEWS_LASTS, SCRIPT_WAIT, TIMEOUT};
 pub struct Checked {
     /// The group had the script in that epoch and at that time, or no other had.
     scripts: BTreeMap<(GroupId, Digest), (Epoch, Time)>,
-    /// When each group was last waited for in vain.
-    silent_at: BTreeMap<GroupId, Time>,
+    /// When each group was last waited for in vain, and its last sign of life by then.
+    silent_at: BTreeMap<GroupId, (Time, Option<Time>)>,
 }
 
 impl Checked {
-    fn is_silent(&self, id: GroupId, now: Time) -> bool {
-        self.silent_at.get(&id).is_some_and(|at| now - *at < TIMEOUT)
+    fn is_silent(&self, net: &Net, id: GroupId) -> bool {
+        self.silent_at.get(&id).is_some_and(|&(at, confirmed_at)| {
+            net.clock.running - at < TIMEOUT && net.groups[id].confirmed_at == confirmed_at
+        })
     }
 }
 
@@ -96,7 +98,7 @@ impl Connection {
         };
         if cx.net.groups.holders().len() < 2
             || checked.scripts.get(&(id, digest)).is_some_and(is_present)
-            || checked.is_silent(id, now)
+            || checked.is_silent(cx.net, id)
             || self.scripts.fetching.ended.contains(&(id, digest))
         {
             return Ok(());
@@ -126,7 +128,9 @@ impl Connection {
         };
         let checked = &mut cx.texts.checked;
         if fetch.source.is_none() {
-            checked.silent_at.extend(fetch.awaited.iter().map(|id| (*id, now)));
+            checked.silent_at.extend(
+                fetch.awaited.iter().map(|&id| (id, (now, cx.net.groups[id].confirmed_at))),
+            );
         }
         if checked.scripts.len() >= CHECKED_SCRIPTS {
             checked.scripts.clear();
@@ -177,9 +181,7 @@ impl Connection {
 fn donors(cx: &Context, lacking: GroupId) -> Vec<GroupId> {
     let mut donors = cx.net.groups.holders().to_vec();
     donors.retain(|&id| {
-        id != lacking
-            && !cx.net.groups[id].is_refusing()
-            && !cx.texts.checked.is_silent(id, cx.net.clock.running)
+        id != lacking && !cx.net.groups[id].is_refusing() && !cx.texts.checked.is_silent(cx.net, id)
     });
     donors.sort_unstable();
     donors.truncate(SCRIPT_DONORS);
