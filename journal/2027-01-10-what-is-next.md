@@ -54,7 +54,7 @@ Each tester's entry ends with its leads: [the operator's tools](2027-01-10-testi
 
 ## Checks that are owed
 
-- **Nearly every tester of a cure has found a bug in it**, and the cures for clients had five regressions. No tester has tried the last ones: heartbeats (947f6247), standing in for a group (155831c9), renewals and `+sdown` (56a2abab), one stall (da088641), 3047dcf1, the deadlines of pops (7a24a682) and held confirmations (3f9b6076). The last two changed tests that nobody has checked, and their cost is not measured. Two clean testers of recovery in a row are still owed.
+- **Nearly every tester of a cure has found a bug in it**, and the cures for clients had five regressions. No tester has tried the last ones: heartbeats (d9097f69, 155831c9), standing in for a group (beaf021d), renewals and `+sdown` (56a2abab), one stall (da088641), 3047dcf1 and 8d47fe18. Most of those were only read. What held confirmations (3f9b6076) and the checks of scripts (7a24a682) cost is not measured. Two clean testers of recovery in a row are still owed.
 - The planted mistakes apply, but most were not replayed. Putting pops back and halting rivals have no model.
 - CI skips the scripts for btrfs, which need `btrfs-progs`, and two for `export` and `import`, which need Redis 8.
 - Of [the weakened tests](2027-01-10-tests-that-were-weakened.md): the bound of 30 MiB is not restored, since the files take 40, and [a copy's second](2027-01-10-one-second-on-slow-disks.md) holds only for syncs of up to 350 ms. [The third check](2027-01-10-a-third-check-of-changed-tests.md) has more.

@@ -32,6 +32,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [Testing held confirmations, loans and scripts](2027-01-10-testing-held-confirmations-loans-and-scripts.md)
 - [Testing first logs, known views and dropped groups](2027-01-10-testing-first-logs-and-known-views.md)
 - [Testing the cures for clients](2027-01-10-testing-the-cures-for-clients.md)
 - [Testing large requests, loaded scripts and pops that go back](2027-01-10-testing-large-requests-scripts-and-pops.md)
