@@ -5,7 +5,7 @@ These ran at ef732610, whose programs are those of 3047dcf1, on virtual machines
 
 ## Speed
 
-[One script](results/long-checks-speed.py) ran 4ce23894 and ef732610 in turn, three times each. The host withheld 0.7 to 4 CPU-seconds from a turn. [The results](results/long-checks-speed.txt) have every figure. Times are in ms.
+[One script](results/long-checks-speed-script.txt) ran 4ce23894 and ef732610 in turn, three times each. The host withheld 0.7 to 4 CPU-seconds from a turn. [The results](results/long-checks-speed.txt) have every figure. Times are in ms.
 
 The main job is `LAB=../shared/scenarios/deployed-lab ../shared/scenarios/judge deployed deployed-churn`. No run broke a promise, refused a send or evicted a healthy member. All six miss one of that file's limits, for cores.
 
@@ -41,7 +41,7 @@ None of 71,033 seats was sold twice or lost, and no claim failed. The start took
 
 ## The outside check
 
-[A second script](results/long-checks-faults.py) ran `check/run full --part N/10 --seconds 250`, with the audit, on eight cores for each batch. Batches 1 to 4 ran side by side, then 5 to 8, and then 9 and 10 beside the simulator. [The results](results/long-checks-faults.txt) have each batch's seed. **Eight batches of ten held**, and there were 2,862 faults in all.
+[A second script](results/long-checks-faults-script.txt) ran `check/run full --part N/10 --seconds 250`, with the audit, on eight cores for each batch. Batches 1 to 4 ran side by side, then 5 to 8, and then 9 and 10 beside the simulator. [The results](results/long-checks-faults.txt) have each batch's seed. **Eight batches of ten held**, and there were 2,862 faults in all.
 
 This is not a full run, which takes 30 minutes a batch, and `no-creep` had no case. The host withheld 1,603 CPU-seconds from batches 1 to 4, or 18% of the machine, and under 5 from each later round.
 

@@ -6,6 +6,8 @@ This replaces [the list at 0.4.0](2027-01-10-what-was-next-at-0.4.0.md). [The kn
 
 | Bug | What to try |
 | --- | --- |
+| **[A write got `CLUSTERDOWN` and took effect](2027-01-10-a-refused-write-takes-effect-beside-a-move.md)**, in `--moves` 951140004830 | Trace it before any change to the cache, which can give the seed another course |
+| **[One send was missing after a graceful stop](2027-01-10-long-checks-after-the-third-cures.md#the-outside-check)**, in the outside check | Run `check/run full --only stops --seed 1694946533` on starved cores, and keep the record. Also `cache-large-durable` with 2426211850, which did not mend, and the other seeds there |
 | [A held confirmation outlives a refill](2027-01-10-a-held-confirmation-outlives-a-refill.md) that takes under 10 s | It is cured only for a server that was paused. A check by age would cure the rest, at the price of some `INDOUBT`s |
 | Redisson in cluster mode loses a healthy group's locks if all of another group's servers are dead | As in 0.4.0. [A cure for it](2027-01-10-a-cut-between-groups-gives-a-redisson-lock-away.md) lost locks in an ordinary cut, and was taken back |
 | [A pop is lost between two quick changes of owner](2027-01-10-a-pop-is-not-put-back-by-a-new-owner.md) | It has no test. A few other lost jobs, in runs with kills, were not traced |

@@ -32,6 +32,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 ## Designs and checks since 0.4.0
 
+- [Long checks after the third cures](2027-01-10-long-checks-after-the-third-cures.md)
 - [Testing held confirmations, loans and scripts](2027-01-10-testing-held-confirmations-loans-and-scripts.md)
 - [Testing first logs, known views and dropped groups](2027-01-10-testing-first-logs-and-known-views.md)
 - [Testing the cures for clients](2027-01-10-testing-the-cures-for-clients.md)
@@ -389,6 +390,7 @@ The other entries follow by topic, with later days mostly first. [patches/](patc
 
 Since 0.4.0:
 
+- [A refused write takes effect beside a move (open)](2027-01-10-a-refused-write-takes-effect-beside-a-move.md)
 - [A script with no key was vouched for unasked](2027-01-10-a-keyless-script-was-vouched-for-unasked.md)
 - [A group that had just returned was not given a script](2027-01-10-a-group-that-has-just-returned-is-not-given-a-script.md)
 - [A dead path was never named](2027-01-10-a-dead-path-was-never-named.md)

@@ -100,6 +100,17 @@ fn the_cache_keeps_them_beside_workers_in_a_full_group_and_while_keys_move() {
     }
 }
 
+/// Any change to the cache can give this seed another course, so a pass does not show a cure.
+#[test]
+#[should_panic(expected = "was refused, and happened")]
+// known issue: A refused write takes effect beside a move
+fn known_issue_a_write_that_gets_clusterdown_beside_a_move_has_no_effect() {
+    let (seed, options) =
+        (951_140_004_830, Options { cache: true, moves: true, ..Options::default() });
+    let campaign = Campaign::run(seed..seed + 1, 1, 1, options);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..50 {
